@@ -103,6 +103,7 @@ final class ReplicaTest {
       Files.move(getDataDirectory(number), directory.resolve("lost-" + number));
     }
     cluster.runWeir("cluster start").requireSuccess();
+    assertThat(getCommittedId()).isGreaterThanOrEqualTo(committedId);
     cluster.waitForCommit("counter");
     assertThat(getCommittedId()).isGreaterThan(committedId);
   }

@@ -118,7 +118,7 @@ final class JobLauncher {
     context.continueAfter(
         context.saveRecord(record),
         _ -> {
-          jobs.addJob(record);
+          jobs.addJob(record, 0);
           result.complete(spec.id());
         });
     return result;

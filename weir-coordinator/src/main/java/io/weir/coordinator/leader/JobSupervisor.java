@@ -40,6 +40,10 @@ final class JobSupervisor {
   private final JobPlanning planning;
   private final String jobId;
   private final HaltController halts;
+
+  /** See {@link RecordAdoption.Adopted}. */
+  private final long durableCheckpointId;
+
   private JobRecord record;
   private MigrationPolicy migration;
   private Deployer deployer;
@@ -57,7 +61,8 @@ final class JobSupervisor {
   /** Why the attempt must be replaced. */
   private JobRecord.@Nullable Failure failure;
 
-  JobSupervisor(LeaderContext context, JobPlanning planning, JobRecord record) {
+  JobSupervisor(LeaderContext context, JobPlanning planning, JobRecord record, long durableCheckpointId) {
+    this.durableCheckpointId = durableCheckpointId;
     this.planning = planning;
     this.context = context;
     this.jobId = record.getJobId();
@@ -107,7 +112,7 @@ final class JobSupervisor {
     return new JobView(
         new JobRecord(record.version(), record.state(), deployment, listErrors()),
         failure == null && !inTransition && deployer.isRunningOnAllMembers(),
-        getState().committedCheckpointId(),
+        getReportedCheckpointId(),
         context.workers.getMillis() - lastCommitMillis,
         context.workers.listReports(deployment));
   }
@@ -170,6 +175,11 @@ final class JobSupervisor {
     return !record.isActive();
   }
 
+  /** Is at least what any earlier leader has reported, even if the log has lost commits. */
+  private long getReportedCheckpointId() {
+    return Math.max(getState().committedCheckpointId(), durableCheckpointId);
+  }
+
   private boolean hasCommitted() {
     return CheckpointIds.getAttempt(getState().committedCheckpointId())
         == record.deployment().attempt();
@@ -227,12 +237,7 @@ final class JobSupervisor {
     } else if (halts.hasRequest()
         && aligned != null
         && aligned.requestId() == halts.getRequestId(record.version())) {
-      serveHalt(
-          new Deployment.Base(
-              aligned.checkpointId(),
-              record.deployment().plan(),
-              record.deployment().placement(),
-              false));
+      serveHalt(record.deployment().createBase(aligned.checkpointId()));
     } else {
       sendDirective();
     }
@@ -275,7 +280,16 @@ final class JobSupervisor {
   private void endJob(JobRecord.State state) {
     startTransition()
         .fenceAttempt(
-            () -> saveRecord(state, record.deployment(), () -> halts.refuseRequest("is " + state)));
+            () -> saveRecord(state, createFinalDeployment(), () -> halts.refuseRequest("is " + state)));
+  }
+
+  /** An ended job's checkpoints are deleted, so only its record can keep the id of the last one. */
+  private Deployment createFinalDeployment() {
+    Deployment last = record.deployment();
+    long checkpointId = getReportedCheckpointId();
+    return CheckpointIds.getAttempt(checkpointId) == last.attempt()
+        ? new Deployment(last.job(), last.attempt(), last.plan(), last.placement(), last.createBase(checkpointId))
+        : last;
   }
 
   /**

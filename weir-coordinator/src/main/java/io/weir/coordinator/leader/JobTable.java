@@ -17,9 +17,9 @@ final class JobTable {
     this.planning = planning;
   }
 
-  void addJob(JobRecord record) {
+  void addJob(JobRecord record, long durableCheckpointId) {
     raiseSequence(record.deployment().job().sequence());
-    jobsById.put(record.getJobId(), new JobSupervisor(context, planning, record));
+    jobsById.put(record.getJobId(), new JobSupervisor(context, planning, record, durableCheckpointId));
   }
 
   Collection<JobSupervisor> listJobs() {

@@ -161,9 +161,9 @@ public final class Leader {
     planning.handleResponse(response);
   }
 
-  private void startLeading(List<JobRecord> records) {
-    records.forEach(jobs::addJob);
-    records.stream()
+  private void startLeading(List<RecordAdoption.Adopted> adopted) {
+    adopted.forEach(job -> jobs.addJob(job.record(), job.durableCheckpointId()));
+    adopted.stream().map(RecordAdoption.Adopted::record)
         .filter(JobRecord::isActive)
         .map(JobRecord::getJobId)
         .forEach(savepoints::releaseEarlierPins);

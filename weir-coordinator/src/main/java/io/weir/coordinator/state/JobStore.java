@@ -73,29 +73,8 @@ public final class JobStore {
    */
   public Deployment.@Nullable Base findBase(Deployment deployment, long committedCheckpointId)
       throws IOException {
-    int requiredCount = deployment.placement().countObjects();
-    var objectCounts = new TreeMap<Long, Integer>();
-    for (ObjectInfo object :
-        store.listObjects(
-            StoreLayout.getCheckpointPrefix(deployment.job().id()),
-            StoreLayout.getCheckpointPrefix(deployment.job().id())
-                + StoreLayout.formatId(committedCheckpointId))) {
-      if (StoreLayout.parseLastNumber(object.name()) < requiredCount) {
-        objectCounts.merge(StoreLayout.parseCheckpointId(object.name()), 1, Integer::sum);
-      }
-    }
-    Deployment.Base base =
-        objectCounts.descendingMap().entrySet().stream()
-            .filter(
-                count ->
-                    CheckpointIds.getAttempt(count.getKey()) == deployment.attempt()
-                        && count.getValue() == requiredCount)
-            .map(
-                count ->
-                    new Deployment.Base(
-                        count.getKey(), deployment.plan(), deployment.placement(), false))
-            .findFirst()
-            .orElse(deployment.base());
+    long durableId = findDurableCheckpoint(deployment, committedCheckpointId);
+    Deployment.Base base = durableId == 0 ? deployment.base() : deployment.createBase(durableId);
     if ((base == null ? 0 : base.checkpointId()) < committedCheckpointId) {
       throw new IOException(
           "the store lacks the committed checkpoint="
@@ -104,6 +83,28 @@ public final class JobStore {
               + deployment.job().name());
     }
     return base;
+  }
+
+  /**
+   * Returns the id of the newest checkpoint from {@code firstCheckpointId} on that all workers of
+   * the attempt have written, or 0.
+   */
+  public long findDurableCheckpoint(Deployment deployment, long firstCheckpointId)
+      throws IOException {
+    int requiredCount = deployment.placement().countObjects();
+    var objectCounts = new TreeMap<Long, Integer>();
+    for (ObjectInfo object :
+        store.listObjects(
+            StoreLayout.getCheckpointPrefix(deployment.job().id()),
+            StoreLayout.getCheckpointPrefix(deployment.job().id())
+                + StoreLayout.formatId(firstCheckpointId))) {
+      if (StoreLayout.parseLastNumber(object.name()) < requiredCount) {
+        objectCounts.merge(StoreLayout.parseCheckpointId(object.name()), 1, Integer::sum);
+      }
+    }
+    return objectCounts.descendingMap().entrySet().stream()
+        .filter(count -> CheckpointIds.getAttempt(count.getKey()) == deployment.attempt() && count.getValue() == requiredCount)
+        .mapToLong(Map.Entry::getKey).findFirst().orElse(0);
   }
 
   public ObjectStore getObjectStore() {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * One attempt of a job.
  *
  * @param attempt starts at 1, or above the attempt that wrote the job's savepoint
- * @param base the committed checkpoint to restore, or null for empty state
+ * @param base the committed checkpoint to restore, or null for empty state; in an ended job, the last one
  */
 public record Deployment(
     JobSpec job, int attempt, JobPlan plan, Placement placement, @Nullable Base base) {
@@ -21,6 +21,11 @@ public record Deployment(
   /** Returns true if there is a base whose tasks and channels are those of this attempt. */
   public boolean keepsTasksOfBase() {
     return base != null && base.plan().hasSameTasks(plan);
+  }
+
+  /** Returns a checkpoint of this attempt as a base. */
+  public Base createBase(long checkpointId) {
+    return new Base(checkpointId, plan, placement, false);
   }
 
   public boolean startsFromSavepoint() {

@@ -1,0 +1,82 @@
+package io.weir.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.coordinator.leader.JobView;
+import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.JobSpec;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Checks that the reported commit never decreases when all replicas lose log entries (P6). */
+final class LogLossTest {
+  private static final int TIMEOUT_MILLIS = 60_000;
+
+  @TempDir Path directory;
+  private EventQueue queue;
+  private SimulatedCluster cluster;
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, 8);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsTheCommitOfAJobWithoutWorkers(long seed) {
+    startJob(seed);
+    cluster.workerIds.forEach(id -> cluster.restartNode(id, 2 * TIMEOUT_MILLIS));
+    checkCommitAfterLogLoss(waitForView(_ -> true));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsTheCommitOfAFinishedJob(long seed) {
+    startJob(seed);
+    checkCommitAfterLogLoss(waitForView(view -> view.record().state() == JobRecord.State.FINISHED));
+  }
+
+  private void startJob(long seed) {
+    queue = new EventQueue(new Random(seed * 0x9E3779B97F4A7C15L));
+    cluster = new SimulatedCluster(queue, directory, RandomJob::new);
+    queue.runUntil(600, () -> false);
+    CompletableFuture<?> submission =
+        cluster.callLeader(leader -> leader.submitJob(new JobSpec("", 0, "job", "", Map.of(), List.of(), 2)));
+    assertThat(queue.runUntil(TIMEOUT_MILLIS, submission::isDone)).isTrue();
+    long firstId = waitForView(view -> view.committedCheckpointId() > 0).committedCheckpointId();
+    waitForView(view -> view.committedCheckpointId() > firstId + 1);
+  }
+
+  private void checkCommitAfterLogLoss(JobView before) {
+    SimulatedCluster.COORDINATOR_IDS.forEach(id -> cluster.restartNode(id, 10));
+    cluster.raft.truncateLog();
+    cluster.raft.loseMajority();
+    queue.runUntil(100, () -> false);
+    cluster.raft.electLeader();
+    assertThat(waitForView(_ -> true).committedCheckpointId())
+        .isGreaterThanOrEqualTo(before.committedCheckpointId());
+  }
+
+  private JobView waitForView(Predicate<JobView> condition) {
+    long endMillis = queue.getMillis() + TIMEOUT_MILLIS;
+    while (queue.getMillis() < endMillis) {
+      CompletableFuture<?> response =
+          cluster.callLeader(leader -> CompletableFuture.completedFuture(leader.getJob("job")));
+      queue.runUntil(20, () -> false);
+      if (response.getNow(null) instanceof Optional<?> result
+          && result.orElse(null) instanceof JobView view
+          && condition.test(view)) {
+        return view;
+      }
+    }
+    throw new AssertionError("no matching status: " + cluster.describeProgress());
+  }
+}

@@ -1,4 +1,7 @@
 package io.weir.simulation;
+import io.weir.api.Aggregation;
+import io.weir.api.Windows;
+import java.util.stream.Collectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,7 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Updates a job that a rejected record keeps from reaching a checkpoint with empty channels. */
 final class JobRepairTest {
-  private static final String DISCARD_PARAMETER = "discard";
+  private static final String REJECTS_PARAMETER = "rejects";
+  private static final long WINDOW_MILLIS = 3_600_000;
   private static final long LATE_ID = 1000;
 
   record Item(long id, long timestamp, String padding) {}
@@ -31,6 +35,9 @@ final class JobRepairTest {
   private static final class LateRecordJob extends CheckedJob {
     private final SimulatedSource<Item> source;
     private final SimulatedSink sink;
+    private final SimulatedSink countSink;
+    private final SimulatedSink rejectSink;
+    private final ExpectedOutput expectedRejects;
 
     LateRecordJob(EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector faults) {
       var nextId = new AtomicLong();
@@ -56,6 +63,17 @@ final class JobRepairTest {
                       entry.offset()));
       outputs.add(expected);
       sink = new SimulatedSink(queue, commits, expected, faults);
+      var expectedCounts = new ExpectedOutput(queue, "counts");
+      source.listEntries().stream()
+          .map(entry -> entry.value())
+          .filter(item -> item.id() != LATE_ID)
+          .collect(Collectors.groupingBy(item -> getKey(item) + "/" + item.timestamp() / WINDOW_MILLIS, Collectors.counting()))
+          .forEach((window, count) -> expectedCounts.addLine(window + "/" + count, window, 0));
+      outputs.add(expectedCounts);
+      countSink = new SimulatedSink(queue, commits, expectedCounts, faults);
+      expectedRejects = new ExpectedOutput(queue, "rejects");
+      expectedRejects.addLine("late/", "late", 0);
+      rejectSink = new SimulatedSink(queue, commits, expectedRejects, faults);
     }
 
     @Override
@@ -65,9 +83,18 @@ final class JobRepairTest {
               "source0",
               source,
               EventTime.withinLogTime(Item::timestamp, Duration.ZERO, Duration.ZERO));
-      if (parameters.asMap().containsKey(DISCARD_PARAMETER)) {
-        items.getRejects().discard();
+      // The added sink precedes the other vertices and edges, and so changes their indexes.
+      switch (parameters.getString(REJECTS_PARAMETER, "")) {
+        case "discard" -> items.getRejects().discard();
+        case "sink" -> items.getRejects().map(String.class, _ -> "late/").writeTo("rejects", rejectSink);
+        default -> {}
       }
+      items
+          .keyBy(Long.class, LateRecordJob::getKey)
+          .window(Windows.tumbling(Duration.ofMillis(WINDOW_MILLIS)))
+          .aggregate(Aggregation.count())
+          .<String>process("count", String.class, (window, count, context) -> context.emit(context.getKey() + "/" + window.start() / WINDOW_MILLIS + "/" + count))
+          .writeTo("counts", countSink);
       items
           .keyBy(Long.class, LateRecordJob::getKey)
           .process("format", String.class, (item, context) -> context.emit(formatItem(item)))
@@ -89,6 +116,17 @@ final class JobRepairTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void acceptsAStatelessOperatorAndRefusesAnotherParallelism(long seed, @TempDir Path directory) {
+    repairJob(seed, directory, "discard");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void acceptsASinkAndRefusesAnotherParallelism(long seed, @TempDir Path directory) {
+    repairJob(seed, directory, "sink");
+    ((LateRecordJob) cluster.job).expectedRejects.checkCompleteness();
+  }
+
+  private void repairJob(long seed, Path directory, String rejects) {
     queue = new EventQueue(new Random(seed * 0x9E3779B97F4A7C15L));
     cluster = new SimulatedCluster(queue, directory, LateRecordJob::new);
     cluster.expectedErrors.add("input record is late");
@@ -100,13 +138,13 @@ final class JobRepairTest {
     assertThat(cluster.getLastRecord().errors().getLast().error().message())
         .contains("getRejects().discard()");
 
-    assertThat(addDiscard(4).exceptionNow()).hasMessageContaining("is failing");
-    assertThat(addDiscard(3)).isCompleted();
+    assertThat(updateJob(rejects, 4).exceptionNow()).hasMessageContaining("is failing");
+    assertThat(updateJob(rejects, 3)).isCompleted();
     waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.FINISHED);
     cluster.job.checkCompleteness();
   }
 
-  private CompletableFuture<?> addDiscard(int parallelism) {
+  private CompletableFuture<?> updateJob(String rejects, int parallelism) {
     CompletableFuture<?> update =
         cluster.callLeader(
             leader ->
@@ -118,7 +156,7 @@ final class JobRepairTest {
                             spec.sequence(),
                             spec.name(),
                             "",
-                            Map.of(DISCARD_PARAMETER, ""),
+                            Map.of(REJECTS_PARAMETER, rejects),
                             List.of(),
                             parallelism)));
     waitUntil(update::isDone);

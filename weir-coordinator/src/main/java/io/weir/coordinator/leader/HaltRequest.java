@@ -46,13 +46,16 @@ record HaltRequest(
       if (state != JobRecord.State.RUNNING) {
         return null;
       }
-      boolean channelsEmpty =
-          base == null || base.savepoint() || !base.plan().hasSameTasks(old.plan());
+      if (base == null) {
+        return this;
+      }
+      boolean channelsEmpty = base.savepoint() || !old.plan().keepsChannelsOf(base.plan());
       if (channelsEmpty && canRestore(base)) {
         return this;
       }
-      JobPlan repaired = plan.keepPartitionCounts(old.plan());
-      return repaired.hasSameTasks(old.plan())
+      JobPlan required = channelsEmpty ? old.plan() : base.plan();
+      JobPlan repaired = plan.keepPartitionCounts(required);
+      return repaired.keepsChannelsOf(required)
           ? new Change(state, spec, repaired, statePlan)
           : null;
     }

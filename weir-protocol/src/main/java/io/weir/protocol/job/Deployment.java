@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 public record Deployment(
     JobSpec job, int attempt, JobPlan plan, Placement placement, @Nullable Base base) {
   /**
-   * A checkpoint with the plan and placement that wrote it. If the plans' tasks differ, it is an
-   * aligned one.
+   * A checkpoint with the plan and placement that wrote it. It is an aligned one unless the attempt {@link #keepsChannelsOfBase}.
    *
    * @param savepoint true if another job wrote it and published its staged output
    */
@@ -21,6 +20,16 @@ public record Deployment(
   /** Returns true if there is a base whose tasks and channels are those of this attempt. */
   public boolean keepsTasksOfBase() {
     return base != null && base.plan().hasSameTasks(plan);
+  }
+
+  /** Returns true if there is a base whose channels all exist in this attempt. */
+  public boolean keepsChannelsOfBase() {
+    return base != null && plan.keepsChannelsOf(base.plan());
+  }
+
+  /** Returns the index that the base's plan has for this attempt's edge {@code edgeIndex}, or -1. */
+  public int findBaseEdge(int edgeIndex) {
+    return base == null ? -1 : base.plan().edges().stream().map(JobPlan.Edge::name).toList().indexOf(plan.edges().get(edgeIndex).name());
   }
 
   /** Returns a checkpoint of this attempt as a base. */

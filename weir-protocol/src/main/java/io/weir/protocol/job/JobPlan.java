@@ -32,6 +32,28 @@ public record JobPlan(List<Vertex> vertices, List<Edge> edges, long checkpointIn
   }
 
   /**
+   * Returns true if this plan has the tasks of {@code earlier} and at most further sinks, so that
+   * it can restore any checkpoint of {@code earlier}, with its channel state.
+   */
+  public boolean keepsChannelsOf(JobPlan earlier) {
+    List<Vertex> kept =
+        vertices.stream()
+            .filter(vertex -> vertex.kind != VertexKind.SINK || earlier.findVertex(vertex.id) >= 0)
+            .toList();
+    List<Edge> keptEdges =
+        edges.stream()
+            .map(edge -> new Edge(edge.name, kept.indexOf(vertices.get(edge.sourceVertex)), kept.indexOf(vertices.get(edge.targetVertex)), edge.routing, edge.transport, edge.scope))
+            .filter(edge -> edge.targetVertex >= 0)
+            .toList();
+    return new JobPlan(kept, keptEdges, checkpointIntervalMillis).hasSameTasks(earlier);
+  }
+
+  /** Returns the index of the vertex {@code id}, or -1. */
+  public int findVertex(String id) {
+    return vertices.stream().map(Vertex::id).toList().indexOf(id);
+  }
+
+  /**
    * Returns this plan as it would be if no source or sink had gained partitions since {@code
    * earlier} was planned. A source discovers them while it runs.
    */

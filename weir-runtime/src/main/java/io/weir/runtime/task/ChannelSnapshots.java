@@ -50,7 +50,7 @@ final class ChannelSnapshots {
       TaskSetup setup, String section, BiConsumer<Integer, ChannelState> target) {
     for (RestoredState.Section<State> stored :
         setup.context().restored().readSections(section, State.class)) {
-      if (!setup.samePlan()) {
+      if (!setup.context().deployment().keepsChannelsOfBase()) {
         throw new IllegalStateException(
             "the checkpoint has channel state, so it cannot be restored under another plan");
       }

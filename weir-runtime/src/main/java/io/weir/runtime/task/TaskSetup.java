@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  *     for its output batches
  * @param store null for a task without keyed state, and for one whose store is still loading
  * @param reserveBytes the heap for input beyond the credit windows while the store loads
- * @param samePlan true if the restored channel state applies
  */
 public record TaskSetup(
     TaskHost host,
@@ -26,8 +25,7 @@ public record TaskSetup(
     OperatorContext context,
     long channelMemoryBytes,
     @Nullable KeyedStore store,
-    long reserveBytes,
-    boolean samePlan) {
+    long reserveBytes) {
   /** Returns an encoder for the keyed outgoing edge {@code edgeIndex}. */
   RecordEncoder createEncoder(int edgeIndex) {
     PhysicalGraph.Edge edge = graph.getEdges().get(edgeIndex);

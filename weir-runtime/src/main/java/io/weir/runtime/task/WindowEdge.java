@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends accumulators to the windows of their keys, combining them where that pays. */
 final class WindowEdge extends OutputEdge {
   private static final long MAX_COMBINER_BYTES = 16 * 1024 * 1024;
+  private static final String SECTION_PREFIX = "combiner-";
 
   private final RecordEncoder encoder;
   private final CurrentRecord record;
@@ -79,9 +80,9 @@ final class WindowEdge extends OutputEdge {
             .graph()
             .getInputProperties(setup.graph().getEdges().get(edgeIndex).consumer(), 0)
             .latenessMillis();
-    section = "combiner-" + edgeIndex;
+    section = SECTION_PREFIX + edgeIndex;
     if (combiner != null) {
-      combiner.flushSnapshot(setup.context().restored(), section);
+      combiner.flushSnapshot(setup.context().restored(), SECTION_PREFIX + setup.context().deployment().findBaseEdge(edgeIndex));
     }
   }
 

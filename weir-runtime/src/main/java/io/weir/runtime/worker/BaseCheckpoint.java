@@ -45,7 +45,7 @@ final class BaseCheckpoint {
     int baseVertex =
         base == null
             ? -1
-            : base.plan().vertices().stream().map(JobPlan.Vertex::id).toList().indexOf(vertex.id());
+            : base.plan().findVertex(vertex.id());
     if (base == null || baseVertex < 0) {
       return new RestoredState(List.of(), false);
     }

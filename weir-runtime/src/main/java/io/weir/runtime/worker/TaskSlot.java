@@ -182,8 +182,7 @@ final class TaskSlot {
                 operatorContext,
                 channelMemoryBytes,
                 store == null || loading ? null : store.resultNow(),
-                loading ? reserveBytes : 0,
-                context.base().hasSamePlan()));
+                loading ? reserveBytes : 0));
     if (store != null && loading) {
       var _ =
           store.whenComplete((loaded, failure) -> finishLoading(loaded, failure, readyListener));

@@ -1,4 +1,6 @@
 package io.weir.network;
+import java.util.stream.IntStream;
+import java.util.function.IntConsumer;
 
 import static io.weir.network.TestNode.createMessage;
 import static io.weir.network.TestNode.takeElement;
@@ -66,12 +68,7 @@ class LinkDeliveryTest {
   void keepsTheOrderOfEachSendingThread(String transport) throws InterruptedException {
     int threadCount = 4;
     int messageCount = 20_000;
-    for (int index = 0; index < threadCount; index++) {
-      int threadIndex = index;
-      Thread.ofPlatform()
-          .daemon()
-          .start(
-              () -> {
+    startThreads(threadCount, threadIndex -> {
                 for (int sequence = 0; sequence < messageCount; sequence++) {
                   openLink(transport)
                       .sendMessage(
@@ -81,8 +78,7 @@ class LinkDeliveryTest {
                               .putInt(sequence)
                               .array());
                 }
-              });
-    }
+});
 
     var nextSequences = new int[threadCount];
     for (int index = 0; index < threadCount * messageCount; index++) {
@@ -101,12 +97,7 @@ class LinkDeliveryTest {
     Link link = openLink(transport);
     link.sendMessage(createMessage(0, 16));
     receiver.expectMessage(createMessage(0, 16));
-    for (int index = 0; index < threadCount; index++) {
-      int threadIndex = index;
-      Thread.ofPlatform()
-          .daemon()
-          .start(
-              () -> {
+    startThreads(threadCount, threadIndex -> {
                 for (int sequence = 0; sequence < messageCount; sequence++) {
                   if (sequence % 50 == threadIndex) {
                     link.sendMessage(createThreadMessage(threadIndex, sequence));
@@ -115,8 +106,7 @@ class LinkDeliveryTest {
                   }
                 }
                 link.flushMessages();
-              });
-    }
+});
 
     var nextSequences = new int[threadCount];
     for (int index = 0; index < threadCount * messageCount; index++) {
@@ -189,6 +179,10 @@ class LinkDeliveryTest {
     closeNodes();
 
     assertThat(listFilesWithPrefix(socketFile)).isEmpty();
+  }
+
+  private static void startThreads(int threadCount, IntConsumer action) {
+    IntStream.range(0, threadCount).forEach(index -> Thread.ofPlatform().daemon().start(() -> action.accept(index)));
   }
 
   private static byte[] createThreadMessage(int threadIndex, int sequence) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
+import io.weir.api.store.ScanningStore;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,11 +22,8 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
-import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
 
@@ -33,7 +31,7 @@ import java.util.function.Predicate;
  * Stores each object as a file. It is written under a temporary name, synced, and then linked into
  * a directory that is synced too.
  */
-public final class DirectoryStore implements ObjectStore {
+public final class DirectoryStore implements ScanningStore {
   private static final String TEMPORARY_PREFIX = ".writing-";
   private static final Duration ABANDONED_FILE_AGE = Duration.ofMinutes(10);
 
@@ -71,7 +69,7 @@ public final class DirectoryStore implements ObjectStore {
         // The files are on different devices, or the copy below fails too and reports the cause.
       }
     }
-    ObjectStore.super.copyObject(source, object, name);
+    ScanningStore.super.copyObject(source, object, name);
   }
 
   @Override
@@ -101,19 +99,7 @@ public final class DirectoryStore implements ObjectStore {
   }
 
   @Override
-  public List<ObjectInfo> listObjects(String prefix, String startAfter) throws IOException {
-    var objects = new ArrayList<ObjectInfo>();
-    scanObjects(prefix, startAfter, objects::add);
-    objects.sort(Comparator.comparing(ObjectInfo::name));
-    return objects;
-  }
-
-  @Override
-  public void scanObjects(String prefix, ObjectVisitor visitor) throws IOException {
-    scanObjects(prefix, "", visitor);
-  }
-
-  private void scanObjects(String prefix, String startAfter, ObjectVisitor visitor)
+  public void scanObjects(String prefix, String startAfter, ObjectVisitor visitor)
       throws IOException {
     checkRootExists();
     resolveName(prefix + "_");

@@ -3,6 +3,7 @@ package io.weir.store.s3;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
+import io.weir.api.store.ScanningStore;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
@@ -16,9 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import software.amazon.awssdk.core.exception.RetryableException;
@@ -33,7 +32,7 @@ import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Stores objects in an S3 bucket, each with one PUT. */
-final class S3Store implements ObjectStore {
+final class S3Store implements ScanningStore {
   private static final long MAX_OBJECT_BYTES = 5_000_000_000L;
   private static final int MAX_DELETE_COUNT = 1000;
   private static final long MIN_UPLOAD_BYTES_PER_SECOND = 1 << 20;
@@ -85,7 +84,7 @@ final class S3Store implements ObjectStore {
   public void copyObject(ObjectStore source, ObjectInfo object, String name) throws IOException {
     if (!(source instanceof S3Store other
         && Objects.equals(other.location.endpoint(), location.endpoint()))) {
-      ObjectStore.super.copyObject(source, object, name);
+      ScanningStore.super.copyObject(source, object, name);
       return;
     }
     translateErrors(
@@ -158,19 +157,7 @@ final class S3Store implements ObjectStore {
   }
 
   @Override
-  public List<ObjectInfo> listObjects(String prefix, String startAfter) throws IOException {
-    var objects = new ArrayList<ObjectInfo>();
-    scanObjects(prefix, startAfter, objects::add);
-    objects.sort(Comparator.comparing(ObjectInfo::name));
-    return objects;
-  }
-
-  @Override
-  public void scanObjects(String prefix, ObjectVisitor visitor) throws IOException {
-    scanObjects(prefix, "", visitor);
-  }
-
-  private void scanObjects(String prefix, String startAfter, ObjectVisitor visitor)
+  public void scanObjects(String prefix, String startAfter, ObjectVisitor visitor)
       throws IOException {
     boolean startsAtPrefix = startAfter.compareTo(prefix) < 0 || startAfter.isEmpty();
     if (!startsAtPrefix && !startAfter.startsWith(prefix)) {

@@ -1,14 +1,13 @@
 package io.weir.simulation;
-import io.weir.api.Aggregation;
-import io.weir.api.Windows;
-import java.util.stream.Collectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.Aggregation;
 import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
 import io.weir.api.SourceStream;
+import io.weir.api.Windows;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.JobSpec;
 import io.weir.store.MemoryStore;
@@ -20,6 +19,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,7 +67,10 @@ final class JobRepairTest {
       source.listEntries().stream()
           .map(entry -> entry.value())
           .filter(item -> item.id() != LATE_ID)
-          .collect(Collectors.groupingBy(item -> getKey(item) + "/" + item.timestamp() / WINDOW_MILLIS, Collectors.counting()))
+          .collect(
+              Collectors.groupingBy(
+                  item -> getKey(item) + "/" + item.timestamp() / WINDOW_MILLIS,
+                  Collectors.counting()))
           .forEach((window, count) -> expectedCounts.addLine(window + "/" + count, window, 0));
       outputs.add(expectedCounts);
       countSink = new SimulatedSink(queue, commits, expectedCounts, faults);
@@ -86,14 +89,20 @@ final class JobRepairTest {
       // The added sink precedes the other vertices and edges, and so changes their indexes.
       switch (parameters.getString(REJECTS_PARAMETER, "")) {
         case "discard" -> items.getRejects().discard();
-        case "sink" -> items.getRejects().map(String.class, _ -> "late/").writeTo("rejects", rejectSink);
+        case "sink" ->
+            items.getRejects().map(String.class, _ -> "late/").writeTo("rejects", rejectSink);
         default -> {}
       }
       items
           .keyBy(Long.class, LateRecordJob::getKey)
           .window(Windows.tumbling(Duration.ofMillis(WINDOW_MILLIS)))
           .aggregate(Aggregation.count())
-          .<String>process("count", String.class, (window, count, context) -> context.emit(context.getKey() + "/" + window.start() / WINDOW_MILLIS + "/" + count))
+          .<String>process(
+              "count",
+              String.class,
+              (window, count, context) ->
+                  context.emit(
+                      context.getKey() + "/" + window.start() / WINDOW_MILLIS + "/" + count))
           .writeTo("counts", countSink);
       items
           .keyBy(Long.class, LateRecordJob::getKey)

@@ -49,7 +49,8 @@ final class LogLossTest {
     cluster = new SimulatedCluster(queue, directory, RandomJob::new);
     queue.runUntil(600, () -> false);
     CompletableFuture<?> submission =
-        cluster.callLeader(leader -> leader.submitJob(new JobSpec("", 0, "job", "", Map.of(), List.of(), 2)));
+        cluster.callLeader(
+            leader -> leader.submitJob(new JobSpec("", 0, "job", "", Map.of(), List.of(), 2)));
     assertThat(queue.runUntil(TIMEOUT_MILLIS, submission::isDone)).isTrue();
     long firstId = waitForView(view -> view.committedCheckpointId() > 0).committedCheckpointId();
     waitForView(view -> view.committedCheckpointId() > firstId + 1);

@@ -8,6 +8,7 @@ import io.weir.protocol.job.JobHost;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
+import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
@@ -60,20 +61,23 @@ final class ScriptedWorker implements JobHost {
   }
 
   @Override
-  public CompletableFuture<JobPlan> planJob(JobSpec job, int threadCount, JobPlan previous) {
+  public CompletableFuture<PlannedJob> planJob(JobSpec job, int threadCount, JobPlan previous) {
     previousPlan = previous;
     return CompletableFuture.completedFuture(
-        new JobPlan(
-            List.of(
-                new JobPlan.Vertex(
-                    "vertex",
-                    JobPlan.VertexKind.KEYED,
-                    job.parallelism(),
-                    0,
-                    List.of(),
-                    List.of())),
-            List.of(),
-            50));
+        new PlannedJob(
+            job.id(),
+            new JobPlan(
+                List.of(
+                    new JobPlan.Vertex(
+                        "vertex",
+                        JobPlan.VertexKind.KEYED,
+                        job.parallelism(),
+                        0,
+                        List.of(),
+                        List.of())),
+                List.of(),
+                50),
+            List.of()));
   }
 
   @Override

@@ -2,27 +2,44 @@ package io.weir.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 
 /**
- * The {@code --param NAME=VALUE} arguments of a job. A bad value throws IllegalArgumentException.
+ * The {@code --param NAME=VALUE} arguments of a job. A bad value throws IllegalArgumentException. A
+ * submission warns of each parameter that {@link Job#buildGraph} has not read. Thread-safe.
  */
 public final class Parameters {
-  private final Map<String, String> values;
+  private final RecordingMap values;
 
   public Parameters(Map<String, String> values) {
-    this.values = Map.copyOf(values);
+    this.values = values instanceof RecordingMap shared ? shared : new RecordingMap(values);
   }
 
+  /** Returns an unmodifiable view. Any access to a value counts as reading its parameter. */
   public Map<String, String> asMap() {
     return values;
+  }
+
+  /** Returns the names that have been read so far, in order, whether or not they have a value. */
+  public List<String> listReadNames() {
+    return values.listReadNames();
   }
 
   /** Returns a required parameter. */
   public String getString(String name) {
     String value = values.get(name);
     if (value == null) {
+      var unreadNames = new TreeSet<>(values.keySet());
+      listReadNames().forEach(unreadNames::remove);
       throw new IllegalArgumentException(
-          "parameter " + name + " is required: pass --param " + name + "=VALUE");
+          "parameter "
+              + name
+              + " is required: pass --param "
+              + name
+              + "=VALUE"
+              + ParameterNames.findNearest(name, unreadNames)
+                  .map(nearest -> "; the nearest given name is " + nearest)
+                  .orElse(""));
     }
     return value;
   }

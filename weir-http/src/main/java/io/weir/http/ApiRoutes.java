@@ -9,6 +9,7 @@ import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.leader.RefusalException;
 import io.weir.http.status.ClusterMonitor;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.SecretMask;
 import java.io.ByteArrayInputStream;
 import java.io.CharConversionException;
@@ -75,8 +76,7 @@ final class ApiRoutes {
                   .map(view -> monitor.createSnapshot(view).status().omitDetails())
                   .toList());
       case "POST /api/jars" -> Response.createJson(Map.of("jar", storeJar(body)));
-      case "POST /api/jobs" ->
-          Response.createJson(Map.of("id", submitJob(parseRequest(body, JobRequest.class))));
+      case "POST /api/jobs" -> Response.createJson(submitJob(parseRequest(body, JobRequest.class)));
       default -> throw createNotFound(method, path);
     };
   }
@@ -99,12 +99,11 @@ final class ApiRoutes {
         if (request.savepoint() != null) {
           throw new RefusalException("only a submission takes a savepoint");
         }
-        yield callMasked(
-            request.applyTo(view.record().deployment().job()),
-            () -> {
-              control.updateJob(jobId, request::applyTo);
-              return DONE;
-            });
+        PlannedJob planned =
+            callMasked(
+                request.applyTo(view.record().deployment().job()),
+                () -> control.updateJob(jobId, request::applyTo));
+        yield Map.of("done", true, "warnings", request.listWarnings(planned));
       }
       case "POST/stop" -> {
         control.stopJob(jobId);
@@ -127,15 +126,18 @@ final class ApiRoutes {
     }
   }
 
-  private String submitJob(JobRequest request) {
+  private Map<String, ?> submitJob(JobRequest request) {
     JobSpec spec =
         request.applyTo(
             new JobSpec(
                 "", 0, Objects.requireNonNullElse(request.name(), ""), "", Map.of(), List.of(), 0));
     String savepoint = request.savepoint();
-    return callMasked(
-        spec,
-        () -> savepoint == null ? control.submitJob(spec) : control.restoreJob(spec, savepoint));
+    PlannedJob planned =
+        callMasked(
+            spec,
+            () ->
+                savepoint == null ? control.submitJob(spec) : control.restoreJob(spec, savepoint));
+    return Map.of("id", planned.jobId(), "warnings", request.listWarnings(planned));
   }
 
   private Response setDrained(byte[] body, boolean drained) throws IOException {

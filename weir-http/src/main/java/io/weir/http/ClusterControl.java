@@ -5,6 +5,7 @@ import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.session.Exclusion;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.net.NodeAddress;
 import java.util.List;
 import java.util.Map;
@@ -29,16 +30,16 @@ public interface ClusterControl {
 
   List<ReplicaStatus> listReplicas();
 
-  String submitJob(JobSpec spec);
+  PlannedJob submitJob(JobSpec spec);
 
-  String restoreJob(JobSpec spec, String savepointLocation);
+  PlannedJob restoreJob(JobSpec spec, String savepointLocation);
 
   /** A null {@code location} selects one in the cluster's store. */
   SavepointStatus createSavepoint(String jobId, @Nullable String location);
 
   boolean setDrained(Set<String> workerIds, boolean drained);
 
-  void updateJob(String jobId, UnaryOperator<JobSpec> update);
+  PlannedJob updateJob(String jobId, UnaryOperator<JobSpec> update);
 
   void stopJob(String jobId);
 

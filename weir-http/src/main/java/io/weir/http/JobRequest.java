@@ -2,9 +2,12 @@ package io.weir.http;
 
 import io.weir.coordinator.leader.RefusalException;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.RuntimeParameters;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +26,23 @@ public record JobRequest(
     @Nullable List<String> transports,
     @Nullable Integer parallelism,
     @Nullable String savepoint) {
+  /** Like the check of the names, it skips those of earlier requests, which cannot be removed. */
+  List<String> listWarnings(PlannedJob planned) {
+    return RuntimeParameters.listWarnings(listParameterNames(), planned.readParameterNames());
+  }
+
+  private Set<String> listParameterNames() {
+    return parameters == null ? Set.of() : parameters.keySet();
+  }
+
   JobSpec applyTo(JobSpec spec) {
+    try {
+      RuntimeParameters.checkNames(listParameterNames());
+    } catch (IllegalArgumentException exception) {
+      throw new RefusalException(String.valueOf(exception.getMessage()));
+    }
     var merged = new TreeMap<>(spec.parameters());
-    merged.remove(JobSpec.ALLOW_DROPPED_STATE_PARAMETER);
+    merged.remove(RuntimeParameters.ALLOW_DROPPED_STATE);
     merged.putAll(Objects.requireNonNullElse(parameters, Map.of()));
     var result =
         new JobSpec(

@@ -7,6 +7,7 @@ import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.session.Exclusion;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.net.NodeAddress;
 import java.io.IOException;
@@ -57,12 +58,12 @@ public final class LeaderControl implements ClusterControl {
   }
 
   @Override
-  public String submitJob(JobSpec spec) {
+  public PlannedJob submitJob(JobSpec spec) {
     return callLeader(leader -> leader.submitJob(spec));
   }
 
   @Override
-  public String restoreJob(JobSpec spec, String savepointLocation) {
+  public PlannedJob restoreJob(JobSpec spec, String savepointLocation) {
     return callWithStore(
         savepointLocation, false, (leader, store) -> leader.restoreJob(spec, store));
   }
@@ -97,8 +98,8 @@ public final class LeaderControl implements ClusterControl {
   }
 
   @Override
-  public void updateJob(String jobId, UnaryOperator<JobSpec> update) {
-    var _ = callLeader(leader -> leader.updateJob(jobId, update));
+  public PlannedJob updateJob(String jobId, UnaryOperator<JobSpec> update) {
+    return callLeader(leader -> leader.updateJob(jobId, update));
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.weir.coordinator.leader.RefusalException;
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.session.Exclusion;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.net.NodeAddress;
 import java.util.List;
 import java.util.Map;
@@ -51,12 +52,12 @@ final class FakeControl implements ClusterControl {
   }
 
   @Override
-  public String submitJob(JobSpec spec) {
+  public PlannedJob submitJob(JobSpec spec) {
     throw new RefusalException("cannot connect with " + spec.parameters().values());
   }
 
   @Override
-  public String restoreJob(JobSpec spec, String savepointLocation) {
+  public PlannedJob restoreJob(JobSpec spec, String savepointLocation) {
     return submitJob(spec);
   }
 
@@ -81,8 +82,8 @@ final class FakeControl implements ClusterControl {
   }
 
   @Override
-  public void updateJob(String jobId, UnaryOperator<JobSpec> update) {
-    submitJob(update.apply(getJob(jobId).record().deployment().job()));
+  public PlannedJob updateJob(String jobId, UnaryOperator<JobSpec> update) {
+    return submitJob(update.apply(getJob(jobId).record().deployment().job()));
   }
 
   @Override

@@ -1,6 +1,4 @@
 package io.weir.network;
-import java.util.stream.IntStream;
-import java.util.function.IntConsumer;
 
 import static io.weir.network.TestNode.createMessage;
 import static io.weir.network.TestNode.takeElement;
@@ -18,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,17 +68,19 @@ class LinkDeliveryTest {
   void keepsTheOrderOfEachSendingThread(String transport) throws InterruptedException {
     int threadCount = 4;
     int messageCount = 20_000;
-    startThreads(threadCount, threadIndex -> {
-                for (int sequence = 0; sequence < messageCount; sequence++) {
-                  openLink(transport)
-                      .sendMessage(
-                          ByteBuffer.allocate(9)
-                              .put(Network.JOB_PROTOCOL)
-                              .putInt(threadIndex)
-                              .putInt(sequence)
-                              .array());
-                }
-});
+    startThreads(
+        threadCount,
+        threadIndex -> {
+          for (int sequence = 0; sequence < messageCount; sequence++) {
+            openLink(transport)
+                .sendMessage(
+                    ByteBuffer.allocate(9)
+                        .put(Network.JOB_PROTOCOL)
+                        .putInt(threadIndex)
+                        .putInt(sequence)
+                        .array());
+          }
+        });
 
     var nextSequences = new int[threadCount];
     for (int index = 0; index < threadCount * messageCount; index++) {
@@ -97,16 +99,18 @@ class LinkDeliveryTest {
     Link link = openLink(transport);
     link.sendMessage(createMessage(0, 16));
     receiver.expectMessage(createMessage(0, 16));
-    startThreads(threadCount, threadIndex -> {
-                for (int sequence = 0; sequence < messageCount; sequence++) {
-                  if (sequence % 50 == threadIndex) {
-                    link.sendMessage(createThreadMessage(threadIndex, sequence));
-                  } else {
-                    link.bufferMessage(createThreadMessage(threadIndex, sequence));
-                  }
-                }
-                link.flushMessages();
-});
+    startThreads(
+        threadCount,
+        threadIndex -> {
+          for (int sequence = 0; sequence < messageCount; sequence++) {
+            if (sequence % 50 == threadIndex) {
+              link.sendMessage(createThreadMessage(threadIndex, sequence));
+            } else {
+              link.bufferMessage(createThreadMessage(threadIndex, sequence));
+            }
+          }
+          link.flushMessages();
+        });
 
     var nextSequences = new int[threadCount];
     for (int index = 0; index < threadCount * messageCount; index++) {
@@ -182,7 +186,8 @@ class LinkDeliveryTest {
   }
 
   private static void startThreads(int threadCount, IntConsumer action) {
-    IntStream.range(0, threadCount).forEach(index -> Thread.ofPlatform().daemon().start(() -> action.accept(index)));
+    IntStream.range(0, threadCount)
+        .forEach(index -> Thread.ofPlatform().daemon().start(() -> action.accept(index)));
   }
 
   private static byte[] createThreadMessage(int threadIndex, int sequence) {

@@ -7,7 +7,7 @@ import io.weir.http.JobRequest;
 import io.weir.http.JsonFormat;
 import io.weir.http.Polling;
 import io.weir.http.status.JobStatus;
-import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.RuntimeParameters;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -62,7 +62,7 @@ public final class JobCommand {
         ApiClient client, @Nullable String name, @Nullable Path jar, @Nullable String savepoint)
         throws IOException {
       if (allowDroppedState) {
-        parameters.put(JobSpec.ALLOW_DROPPED_STATE_PARAMETER, "true");
+        parameters.put(RuntimeParameters.ALLOW_DROPPED_STATE, "true");
       }
       return JsonFormat.MAPPER.writeValueAsBytes(
           new JobRequest(
@@ -98,15 +98,13 @@ public final class JobCommand {
           boolean allowRepeatedOutput)
       throws IOException {
     if (allowRepeatedOutput) {
-      options.parameters.put(JobSpec.ALLOW_REPEATED_OUTPUT_PARAMETER, "true");
+      options.parameters.put(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
     }
     ApiClient client = target.createClient();
-    waitUntilRunning(
-        client,
-        client
-            .postBody("/api/jobs", options.createRequest(client, name, jar, savepoint), false)
-            .path("id")
-            .asText());
+    JsonNode response =
+        client.postBody("/api/jobs", options.createRequest(client, name, jar, savepoint), false);
+    printWarnings(response);
+    waitUntilRunning(client, response.path("id").asText());
   }
 
   @Command(
@@ -121,8 +119,9 @@ public final class JobCommand {
       @Option(names = "--jar", paramLabel = "JAR", description = "The new JAR.") @Nullable Path jar)
       throws IOException {
     ApiClient client = target.createClient();
-    client.postBody(
-        getPath(job) + "/update", options.createRequest(client, null, jar, null), false);
+    printWarnings(
+        client.postBody(
+            getPath(job) + "/update", options.createRequest(client, null, jar, null), false));
     waitUntilRunning(client, job);
   }
 
@@ -186,6 +185,14 @@ public final class JobCommand {
   void printGraph(@Mixin ClusterTarget target, @Parameters(paramLabel = "JOB") String job)
       throws IOException {
     System.out.print(DotFormat.formatGraph(fetchStatus(target.createClient(), job)));
+  }
+
+  static void printWarning(String warning) {
+    System.err.println("weir: warning: " + warning);
+  }
+
+  private static void printWarnings(JsonNode response) {
+    response.path("warnings").forEach(warning -> printWarning(warning.asText()));
   }
 
   private static void waitUntilRunning(ApiClient client, String job) throws IOException {

@@ -5,6 +5,7 @@ import io.weir.api.Job;
 import io.weir.api.store.ObjectStore;
 import io.weir.http.ApiClient;
 import io.weir.http.JsonFormat;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.runtime.bootstrap.SavepointBuilder;
 import io.weir.runtime.worker.JarJobLoader;
 import io.weir.store.ObjectStores;
@@ -71,6 +72,8 @@ public final class SavepointCommand {
               description = "The memory for sorting. More writes fewer files. Default: 1.")
           int sortMemoryGib)
       throws IOException {
+    var values = new io.weir.api.Parameters(parameters == null ? Map.of() : parameters);
+    RuntimeParameters.checkNames(values.asMap().keySet());
     Job job = JarJobLoader.loadJob(jar);
     Optional<Path> targetDirectory = ObjectStores.findDirectory(location);
     if (targetDirectory.isPresent()) {
@@ -81,10 +84,12 @@ public final class SavepointCommand {
     try (ObjectStore store = ObjectStores.openStore(location)) {
       SavepointBuilder.buildSavepoint(
           job,
-          parameters == null ? Map.of() : parameters,
+          values.asMap(),
           store,
           new SavepointBuilder.Settings(parallelism, directory, Math.max(1L, sortMemoryGib) << 30));
     }
+    RuntimeParameters.listWarnings(values.asMap().keySet(), values.listReadNames())
+        .forEach(JobCommand::printWarning);
     System.out.println("built a savepoint in " + location);
   }
 

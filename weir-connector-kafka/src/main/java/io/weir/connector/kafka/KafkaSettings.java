@@ -51,12 +51,11 @@ public final class KafkaSettings {
     addresses = new BrokerAddresses(serversName, servers);
     properties.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, servers);
     for (String prefix : prefixes) {
-      values.forEach(
-          (name, value) -> {
-            if (name.startsWith(prefix) && !name.equals(serversName)) {
-              properties.put(parseSettingName(name, prefix), value);
-            }
-          });
+      for (String name : values.keySet()) {
+        if (name.startsWith(prefix) && !name.equals(serversName)) {
+          properties.put(parseSettingName(name, prefix), parameters.getString(name));
+        }
+      }
     }
     compression =
         Compression.of(

@@ -7,6 +7,8 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
+import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.WriteGroups;
 import io.weir.protocol.net.NodeAddress;
@@ -36,13 +38,13 @@ final class JobLauncher {
     this.jobs = jobs;
   }
 
-  CompletableFuture<String> submitJob(JobSpec request) {
+  CompletableFuture<PlannedJob> submitJob(JobSpec request) {
     return reserveName(
         request.name(),
         () -> startJob(request, null, _ -> CompletableFuture.completedFuture(null)));
   }
 
-  CompletableFuture<String> restoreJob(JobSpec request, ObjectStore source) {
+  CompletableFuture<PlannedJob> restoreJob(JobSpec request, ObjectStore source) {
     return reserveName(
         request.name(),
         () ->
@@ -51,10 +53,10 @@ final class JobLauncher {
                 .thenCompose(savepoint -> startFromSavepoint(request, source, savepoint)));
   }
 
-  private CompletableFuture<String> startFromSavepoint(
+  private CompletableFuture<PlannedJob> startFromSavepoint(
       JobSpec request, ObjectStore source, Savepoint savepoint) {
     boolean repetitionAllowed =
-        "true".equals(request.parameters().get(JobSpec.ALLOW_REPEATED_OUTPUT_PARAMETER));
+        "true".equals(request.parameters().get(RuntimeParameters.ALLOW_REPEATED_OUTPUT));
     if (!savepoint.jobStopped() && !repetitionAllowed) {
       throw new RefusalException(
           "job "
@@ -67,8 +69,8 @@ final class JobLauncher {
     return startJob(request, base, jobId -> savepoints.importCheckpoint(source, base, jobId));
   }
 
-  private CompletableFuture<String> reserveName(
-      String name, Supplier<CompletableFuture<String>> submission) {
+  private CompletableFuture<PlannedJob> reserveName(
+      String name, Supplier<CompletableFuture<PlannedJob>> submission) {
     if (!NAME_PATTERN.matcher(name).matches()) {
       throw new RefusalException("job name=\"" + name + "\" does not match " + NAME_PATTERN);
     }
@@ -83,7 +85,7 @@ final class JobLauncher {
    * The first attempt follows that of {@code base}, so that the job's checkpoint ids are above all
    * that the base refers to. {@code importState} takes the job's id.
    */
-  private CompletableFuture<String> startJob(
+  private CompletableFuture<PlannedJob> startJob(
       JobSpec request,
       Deployment.@Nullable Base base,
       Function<String, CompletableFuture<?>> importState) {
@@ -100,12 +102,13 @@ final class JobLauncher {
                 request.parallelism()));
     return planning
         .planJob(spec, base == null ? null : base.plan())
-        .thenCompose(plan -> importState.apply(spec.id()).thenApply(_ -> plan))
-        .thenCompose(plan -> addJob(spec, plan, base));
+        .thenCompose(planned -> importState.apply(spec.id()).thenApply(_ -> planned))
+        .thenCompose(planned -> addJob(spec, planned, base));
   }
 
-  private CompletableFuture<String> addJob(
-      JobSpec spec, JobPlan plan, Deployment.@Nullable Base base) {
+  private CompletableFuture<PlannedJob> addJob(
+      JobSpec spec, PlannedJob planned, Deployment.@Nullable Base base) {
+    JobPlan plan = planned.plan();
     List<NodeAddress> workers = Placer.selectWorkers(plan, context.listAvailableWorkers());
     if (workers.isEmpty()) {
       throw new RefusalException("no worker is available");
@@ -114,12 +117,12 @@ final class JobLauncher {
     Placement placement = WriteGroups.assignObjects(Placer.placeTasks(plan, workers, null), spec);
     var deployment = new Deployment(spec, attempt, plan, placement, base);
     var record = new JobRecord(1, JobRecord.State.RUNNING, deployment, List.of());
-    var result = new CompletableFuture<String>();
+    var result = new CompletableFuture<PlannedJob>();
     context.continueAfter(
         context.saveRecord(record),
         _ -> {
           jobs.addJob(record, 0);
-          result.complete(spec.id());
+          result.complete(planned);
         });
     return result;
   }

@@ -4,6 +4,7 @@ import io.weir.coordinator.session.ControlMessage;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.net.NodeAddress;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,7 +25,7 @@ final class JobPlanning {
   private static final long WARM_UP_TIMEOUT_SECONDS = 10;
 
   private final LeaderContext context;
-  private final Map<Long, CompletableFuture<JobPlan>> requests = new HashMap<>();
+  private final Map<Long, CompletableFuture<PlannedJob>> requests = new HashMap<>();
 
   /** By JAR, for the workers that have been asked to load it. */
   private final Map<String, Map<NodeAddress, CompletableFuture<?>>> warmUps = new HashMap<>();
@@ -42,7 +43,7 @@ final class JobPlanning {
     return spec.parallelism() > 0 ? spec : spec.withParallelism(countThreads());
   }
 
-  CompletableFuture<JobPlan> planJob(JobSpec spec, @Nullable JobPlan previousPlan) {
+  CompletableFuture<PlannedJob> planJob(JobSpec spec, @Nullable JobPlan previousPlan) {
     List<NodeAddress> workers = context.listAvailableWorkers();
     if (workers.isEmpty()) {
       return CompletableFuture.failedFuture(new RefusalException("no worker is available"));
@@ -53,9 +54,9 @@ final class JobPlanning {
                 new ControlMessage.PlanRequest(requestId, spec, countThreads(), previousPlan),
             PLAN_TIMEOUT_SECONDS)
         .thenApply(
-            plan -> {
-              Placer.checkTransports(plan, context.listAvailableWorkers());
-              return plan;
+            planned -> {
+              Placer.checkTransports(planned.plan(), context.listAvailableWorkers());
+              return planned;
             });
   }
 
@@ -78,12 +79,12 @@ final class JobPlanning {
   }
 
   void handleResponse(ControlMessage.PlanResponse response) {
-    CompletableFuture<JobPlan> request = requests.remove(response.requestId());
+    CompletableFuture<PlannedJob> request = requests.remove(response.requestId());
     if (request != null) {
       var _ =
-          response.plan() == null
+          response.job() == null
               ? request.completeExceptionally(new RefusalException(response.error()))
-              : request.complete(response.plan());
+              : request.complete(response.job());
     }
   }
 
@@ -104,10 +105,10 @@ final class JobPlanning {
         .handle((_, _) -> worker);
   }
 
-  private CompletableFuture<JobPlan> callWorker(
+  private CompletableFuture<PlannedJob> callWorker(
       NodeAddress worker, LongFunction<ControlMessage> createRequest, long timeoutSeconds) {
     long requestId = ++lastRequestId;
-    var result = new CompletableFuture<JobPlan>();
+    var result = new CompletableFuture<PlannedJob>();
     requests.put(requestId, result);
     context.sendMessage(worker, createRequest.apply(requestId).encodeMessage());
     var timeout =

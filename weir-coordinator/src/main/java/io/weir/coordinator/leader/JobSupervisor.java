@@ -61,7 +61,8 @@ final class JobSupervisor {
   /** Why the attempt must be replaced. */
   private JobRecord.@Nullable Failure failure;
 
-  JobSupervisor(LeaderContext context, JobPlanning planning, JobRecord record, long durableCheckpointId) {
+  JobSupervisor(
+      LeaderContext context, JobPlanning planning, JobRecord record, long durableCheckpointId) {
     this.durableCheckpointId = durableCheckpointId;
     this.planning = planning;
     this.context = context;
@@ -280,7 +281,9 @@ final class JobSupervisor {
   private void endJob(JobRecord.State state) {
     startTransition()
         .fenceAttempt(
-            () -> saveRecord(state, createFinalDeployment(), () -> halts.refuseRequest("is " + state)));
+            () ->
+                saveRecord(
+                    state, createFinalDeployment(), () -> halts.refuseRequest("is " + state)));
   }
 
   /** An ended job's checkpoints are deleted, so only its record can keep the id of the last one. */
@@ -288,7 +291,12 @@ final class JobSupervisor {
     Deployment last = record.deployment();
     long checkpointId = getReportedCheckpointId();
     return CheckpointIds.getAttempt(checkpointId) == last.attempt()
-        ? new Deployment(last.job(), last.attempt(), last.plan(), last.placement(), last.createBase(checkpointId))
+        ? new Deployment(
+            last.job(),
+            last.attempt(),
+            last.plan(),
+            last.placement(),
+            last.createBase(checkpointId))
         : last;
   }
 

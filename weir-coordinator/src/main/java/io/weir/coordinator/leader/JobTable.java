@@ -19,7 +19,8 @@ final class JobTable {
 
   void addJob(JobRecord record, long durableCheckpointId) {
     raiseSequence(record.deployment().job().sequence());
-    jobsById.put(record.getJobId(), new JobSupervisor(context, planning, record, durableCheckpointId));
+    jobsById.put(
+        record.getJobId(), new JobSupervisor(context, planning, record, durableCheckpointId));
   }
 
   Collection<JobSupervisor> listJobs() {

@@ -7,6 +7,7 @@ import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.net.NodeAddress;
 import java.util.List;
@@ -61,10 +62,9 @@ public final class Leader {
   }
 
   /**
-   * Plans and starts a job with empty state, and returns its id. The id and sequence of {@code
-   * request} are ignored.
+   * Plans and starts a job with empty state. The id and sequence of {@code request} are ignored.
    */
-  public CompletableFuture<String> submitJob(JobSpec request) {
+  public CompletableFuture<PlannedJob> submitJob(JobSpec request) {
     return launcher.submitJob(request);
   }
 
@@ -72,7 +72,7 @@ public final class Leader {
    * Like {@link #submitJob}, with the state of the savepoint in {@code source}. The job has an id
    * of its own, so its sinks start their own progress.
    */
-  public CompletableFuture<String> restoreJob(JobSpec request, ObjectStore source) {
+  public CompletableFuture<PlannedJob> restoreJob(JobSpec request, ObjectStore source) {
     return launcher.restoreJob(request, source);
   }
 
@@ -85,7 +85,7 @@ public final class Leader {
    * Continues a running or stopped job with its state under the spec that {@code update} returns.
    * An incompatible one leaves it untouched.
    */
-  public CompletableFuture<JobRecord> updateJob(String nameOrId, UnaryOperator<JobSpec> update) {
+  public CompletableFuture<PlannedJob> updateJob(String nameOrId, UnaryOperator<JobSpec> update) {
     JobSupervisor job = jobs.findJob(nameOrId);
     Deployment deployment = job.getRecord().deployment();
     JobSpec spec = planning.resolveParallelism(update.apply(deployment.job()));
@@ -94,9 +94,12 @@ public final class Leader {
         planning
             .planJob(spec, statePlan)
             .thenCompose(
-                plan -> planning.warmUpWorkers(spec, plan, deployment).thenApply(_ -> plan))
+                planned ->
+                    planning
+                        .warmUpWorkers(spec, planned.plan(), deployment)
+                        .thenApply(_ -> planned))
             .thenCompose(
-                plan -> {
+                planned -> {
                   Deployment current = job.getRecord().deployment();
                   if (!current.plan().equals(deployment.plan())
                       || !current.job().equals(deployment.job())) {
@@ -104,8 +107,9 @@ public final class Leader {
                         "job " + spec.name() + " was changed by another request");
                   }
                   return job.requestHalt(
-                          new HaltRequest.Change(JobRecord.State.RUNNING, spec, plan, statePlan))
-                      .thenApply(_ -> job.getRecord());
+                          new HaltRequest.Change(
+                              JobRecord.State.RUNNING, spec, planned.plan(), statePlan))
+                      .thenApply(_ -> planned);
                 }));
   }
 
@@ -163,7 +167,8 @@ public final class Leader {
 
   private void startLeading(List<RecordAdoption.Adopted> adopted) {
     adopted.forEach(job -> jobs.addJob(job.record(), job.durableCheckpointId()));
-    adopted.stream().map(RecordAdoption.Adopted::record)
+    adopted.stream()
+        .map(RecordAdoption.Adopted::record)
         .filter(JobRecord::isActive)
         .map(JobRecord::getJobId)
         .forEach(savepoints::releaseEarlierPins);

@@ -34,7 +34,12 @@ final class RecordAdoption {
               stored.stream()
                   .map(RecordAdoption::raiseActiveVersion)
                   .sorted(Comparator.comparingLong(record -> record.deployment().job().sequence()))
-                  .map(record -> adoptRecord(context, record).thenCombine(findDurableCheckpoint(context, record), (_, id) -> new Adopted(record, id)))
+                  .map(
+                      record ->
+                          adoptRecord(context, record)
+                              .thenCombine(
+                                  findDurableCheckpoint(context, record),
+                                  (_, id) -> new Adopted(record, id)))
                   .toList();
           context.continueAfter(
               CompletableFuture.allOf(adoptions.toArray(CompletableFuture<?>[]::new)),
@@ -42,13 +47,15 @@ final class RecordAdoption {
         });
   }
 
-  private static CompletableFuture<Long> findDurableCheckpoint(LeaderContext context, JobRecord record) {
+  private static CompletableFuture<Long> findDurableCheckpoint(
+      LeaderContext context, JobRecord record) {
     if (record.state() != JobRecord.State.RUNNING) {
       return CompletableFuture.completedFuture(0L);
     }
     ReplicatedState.Job known = context.services.state().getJob(record.getJobId());
     long committedId = known == null ? 0 : known.committedCheckpointId();
-    return context.callStore(() -> context.services.store().findDurableCheckpoint(record.deployment(), committedId));
+    return context.callStore(
+        () -> context.services.store().findDurableCheckpoint(record.deployment(), committedId));
   }
 
   private static JobRecord raiseActiveVersion(JobRecord record) {

@@ -10,6 +10,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
 import java.util.List;
@@ -31,7 +32,7 @@ public sealed interface ControlMessage {
       List<AttemptReport> reports)
       implements ControlMessage {}
 
-  record PlanResponse(long requestId, @Nullable JobPlan plan, String error)
+  record PlanResponse(long requestId, @Nullable PlannedJob job, String error)
       implements ControlMessage {}
 
   record PlanRequest(long requestId, JobSpec job, int threadCount, @Nullable JobPlan previousPlan)

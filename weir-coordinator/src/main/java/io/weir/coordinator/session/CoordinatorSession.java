@@ -12,7 +12,7 @@ import io.weir.protocol.job.CoordinatorClient;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobHost;
-import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RelayTable;
 import io.weir.protocol.net.Link;
 import io.weir.protocol.net.Network;
@@ -207,7 +207,12 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
               jobHost.planJob(request.job(), request.threadCount(), request.previousPlan()));
       case ControlMessage.WarmUpRequest(long requestId, Deployment deployment) ->
           sendPlan(
-              sender, requestId, jobHost.warmUpJob(deployment).thenApply(_ -> deployment.plan()));
+              sender,
+              requestId,
+              jobHost
+                  .warmUpJob(deployment)
+                  .thenApply(
+                      _ -> new PlannedJob(deployment.job().id(), deployment.plan(), List.of())));
       case ControlMessage.ProbeStore _ -> probeStore(sender);
       case ControlMessage.Heartbeat _,
           ControlMessage.PlanResponse _,
@@ -216,7 +221,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
     }
   }
 
-  private void sendPlan(NodeAddress leader, long requestId, CompletableFuture<JobPlan> result) {
+  private void sendPlan(NodeAddress leader, long requestId, CompletableFuture<PlannedJob> result) {
     var _ =
         result.whenComplete(
             (plan, failure) ->

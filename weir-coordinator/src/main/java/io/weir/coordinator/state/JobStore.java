@@ -103,8 +103,13 @@ public final class JobStore {
       }
     }
     return objectCounts.descendingMap().entrySet().stream()
-        .filter(count -> CheckpointIds.getAttempt(count.getKey()) == deployment.attempt() && count.getValue() == requiredCount)
-        .mapToLong(Map.Entry::getKey).findFirst().orElse(0);
+        .filter(
+            count ->
+                CheckpointIds.getAttempt(count.getKey()) == deployment.attempt()
+                    && count.getValue() == requiredCount)
+        .mapToLong(Map.Entry::getKey)
+        .findFirst()
+        .orElse(0);
   }
 
   public ObjectStore getObjectStore() {

@@ -15,7 +15,8 @@ public interface JobHost {
    *
    * @param threadCount the total of all workers' event-loop threads
    */
-  CompletableFuture<JobPlan> planJob(JobSpec job, int threadCount, @Nullable JobPlan previousPlan);
+  CompletableFuture<PlannedJob> planJob(
+      JobSpec job, int threadCount, @Nullable JobPlan previousPlan);
 
   /** Loads the classes that the tasks of {@code deployment} need, without running any. */
   CompletableFuture<?> warmUpJob(Deployment deployment);

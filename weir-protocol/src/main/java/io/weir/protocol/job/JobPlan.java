@@ -42,7 +42,15 @@ public record JobPlan(List<Vertex> vertices, List<Edge> edges, long checkpointIn
             .toList();
     List<Edge> keptEdges =
         edges.stream()
-            .map(edge -> new Edge(edge.name, kept.indexOf(vertices.get(edge.sourceVertex)), kept.indexOf(vertices.get(edge.targetVertex)), edge.routing, edge.transport, edge.scope))
+            .map(
+                edge ->
+                    new Edge(
+                        edge.name,
+                        kept.indexOf(vertices.get(edge.sourceVertex)),
+                        kept.indexOf(vertices.get(edge.targetVertex)),
+                        edge.routing,
+                        edge.transport,
+                        edge.scope))
             .filter(edge -> edge.targetVertex >= 0)
             .toList();
     return new JobPlan(kept, keptEdges, checkpointIntervalMillis).hasSameTasks(earlier);

@@ -21,14 +21,9 @@ public record JobSpec(
     Map<String, String> parameters,
     List<String> transportOverrides,
     int parallelism) {
-  /** Lets one submission or update discard state that the graph no longer has. */
-  public static final String ALLOW_DROPPED_STATE_PARAMETER = "weir.allow-dropped-state";
-
-  /**
-   * Lets a job start from the savepoint of one that continued, and so repeat that job's later
-   * output.
-   */
-  public static final String ALLOW_REPEATED_OUTPUT_PARAMETER = "weir.allow-repeated-output";
+  public JobSpec withParameters(Map<String, String> values) {
+    return new JobSpec(id, sequence, name, jarObject, values, transportOverrides, parallelism);
+  }
 
   public JobSpec withParallelism(int taskCount) {
     return new JobSpec(id, sequence, name, jarObject, parameters, transportOverrides, taskCount);

@@ -13,9 +13,6 @@ import java.util.Map;
  * so does the coordinator for a deployment. See journal/scale.md.
  */
 public final class RelayTable {
-  /** The job parameter with the number of workers from which a vertex counts as wide. */
-  private static final String MIN_WORKERS_PARAMETER = "weir.relay-min-workers";
-
   private static final int DEFAULT_MIN_WORKERS = 65;
   static final int MAX_GROUP_SIZE = 32;
 
@@ -42,7 +39,8 @@ public final class RelayTable {
   }
 
   public static int readMinWorkerCount(Map<String, String> jobParameters) {
-    return new Parameters(jobParameters).getInt(MIN_WORKERS_PARAMETER, DEFAULT_MIN_WORKERS, 1);
+    return new Parameters(jobParameters)
+        .getInt(RuntimeParameters.RELAY_MIN_WORKERS, DEFAULT_MIN_WORKERS, 1);
   }
 
   /** Returns the worker that passes the deployment on to {@code workerIndex}, or that index. */

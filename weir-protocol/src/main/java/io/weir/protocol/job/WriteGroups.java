@@ -11,9 +11,6 @@ import java.util.Map;
  * then needs fewer requests and waits for the slowest of fewer. See journal/write-path.md.
  */
 public final class WriteGroups {
-  /** The job parameter with the number of workers from which they form groups. */
-  private static final String MIN_WORKERS_PARAMETER = "weir.write-group-min-workers";
-
   private static final int DEFAULT_MIN_WORKERS = 16;
 
   /** Equals the size of a relay's group, so that a group needs no further links. */
@@ -22,7 +19,8 @@ public final class WriteGroups {
   private WriteGroups() {}
 
   public static int readMinWorkerCount(Map<String, String> jobParameters) {
-    return new Parameters(jobParameters).getInt(MIN_WORKERS_PARAMETER, DEFAULT_MIN_WORKERS, 1);
+    return new Parameters(jobParameters)
+        .getInt(RuntimeParameters.WRITE_GROUP_MIN_WORKERS, DEFAULT_MIN_WORKERS, 1);
   }
 
   /** Returns {@code placement} with the object indexes that the job's parameters select. */

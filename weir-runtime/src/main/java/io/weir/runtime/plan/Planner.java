@@ -5,6 +5,7 @@ import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.record.Origins;
 import java.io.IOException;
@@ -28,7 +29,6 @@ public final class Planner {
   private static final int EDGE_CHANNEL_BUDGET = 16_384;
 
   private static final int MIN_NARROW_PARALLELISM = 16;
-  private static final String NARROW_PARALLELISM_PARAMETER = "weir.narrow-parallelism";
   private static final int MAX_PARALLELISM = 16_384;
   private static final long DEFAULT_INTERVAL_MILLIS = 25;
 
@@ -128,7 +128,7 @@ public final class Planner {
     }
     return new Parameters(job.parameters())
         .getInt(
-            NARROW_PARALLELISM_PARAMETER,
+            RuntimeParameters.NARROW_PARALLELISM,
             Math.clamp(
                 EDGE_CHANNEL_BUDGET / targetParallelism,
                 MIN_NARROW_PARALLELISM,

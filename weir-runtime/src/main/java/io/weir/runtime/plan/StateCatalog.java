@@ -14,7 +14,7 @@ import io.weir.api.state.StateSpec;
 import io.weir.api.state.ValueSpec;
 import io.weir.codec.Codecs;
 import io.weir.protocol.job.JobPlan;
-import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.runtime.record.VersionedCodec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -135,7 +135,7 @@ public final class StateCatalog {
   static void checkNothingDropped(
       JobPlan previous, List<JobPlan.Vertex> vertices, Map<String, String> parameters) {
     if (new Parameters(parameters)
-        .getChoice(JobSpec.ALLOW_DROPPED_STATE_PARAMETER, "false", "true")
+        .getChoice(RuntimeParameters.ALLOW_DROPPED_STATE, "false", "true")
         .equals("true")) {
       return;
     }

@@ -4,6 +4,7 @@ import io.weir.api.Parameters;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.state.cache.ReadLimit;
 import java.util.HashSet;
@@ -15,8 +16,6 @@ import java.util.Set;
  * deployment, so the limit needs no messages and holds during a partition.
  */
 public final class StoreReadLimit {
-  private static final String MEGABYTES_PARAMETER = "weir.store-read-megabytes-per-second";
-  private static final String REQUESTS_PARAMETER = "weir.store-read-requests-per-second";
 
   private StoreReadLimit() {}
 
@@ -24,8 +23,8 @@ public final class StoreReadLimit {
   public static ReadLimit parseLimit(JobSpec job) {
     var parameters = new Parameters(job.parameters());
     return new ReadLimit(
-        1e6 * parameters.getInt(MEGABYTES_PARAMETER, 4000, 1),
-        parameters.getInt(REQUESTS_PARAMETER, 20_000, 1));
+        1e6 * parameters.getInt(RuntimeParameters.STORE_READ_MEGABYTES, 4000, 1),
+        parameters.getInt(RuntimeParameters.STORE_READ_REQUESTS, 20_000, 1));
   }
 
   /** Returns an equal share. */

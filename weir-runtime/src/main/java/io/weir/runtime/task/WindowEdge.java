@@ -82,7 +82,9 @@ final class WindowEdge extends OutputEdge {
             .latenessMillis();
     section = SECTION_PREFIX + edgeIndex;
     if (combiner != null) {
-      combiner.flushSnapshot(setup.context().restored(), SECTION_PREFIX + setup.context().deployment().findBaseEdge(edgeIndex));
+      combiner.flushSnapshot(
+          setup.context().restored(),
+          SECTION_PREFIX + setup.context().deployment().findBaseEdge(edgeIndex));
     }
   }
 

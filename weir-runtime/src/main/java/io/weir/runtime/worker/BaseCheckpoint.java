@@ -42,10 +42,7 @@ final class BaseCheckpoint {
   RestoredState readState(TaskId task) throws IOException {
     Deployment.Base base = deployment.base();
     JobPlan.Vertex vertex = deployment.plan().vertices().get(task.vertexIndex());
-    int baseVertex =
-        base == null
-            ? -1
-            : base.plan().findVertex(vertex.id());
+    int baseVertex = base == null ? -1 : base.plan().findVertex(vertex.id());
     if (base == null || baseVertex < 0) {
       return new RestoredState(List.of(), false);
     }

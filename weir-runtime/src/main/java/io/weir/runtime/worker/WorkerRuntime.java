@@ -1,5 +1,6 @@
 package io.weir.runtime.worker;
 
+import io.weir.api.Parameters;
 import io.weir.api.transport.LogEdge;
 import io.weir.api.transport.LogTransportProvider;
 import io.weir.protocol.concurrent.Scheduler;
@@ -10,6 +11,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobHost;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RelayTable;
 import io.weir.protocol.job.WriteGroups;
 import io.weir.protocol.net.Link;
@@ -91,9 +93,9 @@ public final class WorkerRuntime implements JobHost {
   }
 
   @Override
-  public CompletableFuture<JobPlan> planJob(
+  public CompletableFuture<PlannedJob> planJob(
       JobSpec job, int threadCount, @Nullable JobPlan previousPlan) {
-    var result = new CompletableFuture<JobPlan>();
+    var result = new CompletableFuture<PlannedJob>();
     services
         .scheduler()
         .executeBlocking(
@@ -102,11 +104,15 @@ public final class WorkerRuntime implements JobHost {
                 // Refuses an invalid value before a deployment reads it.
                 RelayTable.readMinWorkerCount(job.parameters());
                 WriteGroups.readMinWorkerCount(job.parameters());
-                result.complete(
-                    new Planner(services.buildGraph(job), job, previousPlan)
+                var parameters = new Parameters(job.parameters());
+                JobSpec observed = job.withParameters(parameters.asMap());
+                JobPlan plan =
+                    new Planner(services.buildGraph(observed), job, previousPlan)
                         .createPlan(
                             threadCount,
-                            (edgeName, transport) -> prepareTransport(job, edgeName, transport)));
+                            (edgeName, transport) ->
+                                prepareTransport(observed, edgeName, transport));
+                result.complete(new PlannedJob(job.id(), plan, parameters.listReadNames()));
               } catch (IOException | RuntimeException | LinkageError failure) {
                 result.completeExceptionally(failure);
               }

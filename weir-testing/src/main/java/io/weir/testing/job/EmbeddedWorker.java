@@ -12,6 +12,7 @@ import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
+import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.runtime.worker.WorkerRuntime;
@@ -140,12 +141,12 @@ final class EmbeddedWorker implements CoordinatorClient {
   }
 
   private JobPlan planJob(JobSpec spec, @Nullable JobPlan previousPlan) {
-    CompletableFuture<JobPlan> plan = runtime.planJob(spec, 1, previousPlan);
+    CompletableFuture<PlannedJob> plan = runtime.planJob(spec, 1, previousPlan);
     runUntil(plan::isDone);
     if (plan.isCompletedExceptionally()) {
       throw new IllegalArgumentException(plan.exceptionNow().getMessage(), plan.exceptionNow());
     }
-    return plan.resultNow();
+    return plan.resultNow().plan();
   }
 
   Deployment.Base stopAtCheckpoint() {

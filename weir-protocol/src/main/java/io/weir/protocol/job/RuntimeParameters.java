@@ -1,0 +1,76 @@
+package io.weir.protocol.job;
+
+import io.weir.api.ParameterNames;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+
+/** The job parameters that Weir itself reads, and the checks of the names that a user gives. */
+public final class RuntimeParameters {
+  /** Lets one submission or update discard state that the graph no longer has. */
+  public static final String ALLOW_DROPPED_STATE = "weir.allow-dropped-state";
+
+  /**
+   * Lets a job start from the savepoint of one that continued, and so repeat that job's later
+   * output.
+   */
+  public static final String ALLOW_REPEATED_OUTPUT = "weir.allow-repeated-output";
+
+  public static final String NARROW_PARALLELISM = "weir.narrow-parallelism";
+
+  /** The number of workers from which a vertex counts as wide. */
+  public static final String RELAY_MIN_WORKERS = "weir.relay-min-workers";
+
+  public static final String STORE_READ_MEGABYTES = "weir.store-read-megabytes-per-second";
+  public static final String STORE_READ_REQUESTS = "weir.store-read-requests-per-second";
+
+  /** The number of workers from which they form write groups. */
+  public static final String WRITE_GROUP_MIN_WORKERS = "weir.write-group-min-workers";
+
+  private static final List<String> NAMES =
+      List.of(
+          ALLOW_DROPPED_STATE,
+          ALLOW_REPEATED_OUTPUT,
+          NARROW_PARALLELISM,
+          RELAY_MIN_WORKERS,
+          STORE_READ_MEGABYTES,
+          STORE_READ_REQUESTS,
+          WRITE_GROUP_MIN_WORKERS);
+  private static final int MAX_WARNING_COUNT = 100;
+
+  private RuntimeParameters() {}
+
+  /** Throws IllegalArgumentException for an unknown name with the prefix {@code weir.}. */
+  public static void checkNames(Collection<String> givenNames) {
+    for (String name : givenNames) {
+      if (name.startsWith("weir.") && !NAMES.contains(name)) {
+        throw new IllegalArgumentException(
+            "parameter " + name + " is unknown" + suggestName(name, NAMES));
+      }
+    }
+  }
+
+  /**
+   * Returns a warning for each given name that neither Weir nor the job has read. It is no error,
+   * since the job may read it later.
+   */
+  public static List<String> listWarnings(Collection<String> givenNames, List<String> readNames) {
+    var knownNames = new LinkedHashSet<>(readNames);
+    knownNames.addAll(NAMES);
+    return givenNames.stream()
+        .filter(name -> !knownNames.contains(name))
+        .sorted()
+        .limit(MAX_WARNING_COUNT)
+        .map(
+            name ->
+                "the job built its graph without reading parameter "
+                    + name
+                    + suggestName(name, knownNames))
+        .toList();
+  }
+
+  private static String suggestName(String name, Collection<String> knownNames) {
+    return "; the nearest known name is "
+        + ParameterNames.findNearest(name, knownNames).orElseThrow();
+  }
+}

@@ -24,19 +24,22 @@ final class HistoryCommand implements Callable<Integer> {
   @Option(names = "--output", required = true, description = "A file or a pipe.")
   private Path outputFile;
 
+  @Option(names = "--slot", description = "Write only this slot.")
+  private Long onlySlot;
+
   @Mixin private JobOptions jobOptions;
 
   @Override
   public Integer call() throws IOException {
     JobParameters job = jobOptions.createParameters();
+    long firstSlot = onlySlot == null ? 0 : onlySlot;
+    long slotCount = onlySlot == null ? job.seasonWindows() : 1;
     try (OutputStream output = Files.newOutputStream(outputFile)) {
-      for (long slot = 0; slot < job.seasonWindows(); slot++) {
+      for (long slot = firstSlot; slot < firstSlot + slotCount; slot++) {
         writeSlot(job, slot, output);
       }
     }
-    return new Summary(true)
-        .addField("lines", job.seasonWindows() * job.preloadedMeterCount())
-        .printLine();
+    return new Summary(true).addField("lines", slotCount * job.preloadedMeterCount()).printLine();
   }
 
   private static void writeSlot(JobParameters job, long slot, OutputStream output)

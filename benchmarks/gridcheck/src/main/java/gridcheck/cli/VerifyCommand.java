@@ -32,6 +32,12 @@ final class VerifyCommand implements Callable<Integer> {
       description = "Do not wait, and allow missing records at the end of each key.")
   private boolean prefixOk;
 
+  @Option(
+      names = "--part",
+      description =
+          "Check only this partition of the output topics. Readings must be partitioned by key.")
+  private Integer partIndex;
+
   @Mixin private JobOptions jobOptions;
 
   @Override
@@ -39,6 +45,9 @@ final class VerifyCommand implements Callable<Integer> {
     JobParameters job = jobOptions.createParameters();
     long startMs = WallClock.getEpochMs();
     try (Cluster cluster = clusterOptions.connectCluster()) {
+      if (partIndex != null) {
+        cluster.selectPart(partIndex);
+      }
       VerifyReport report =
           prefixOk
               ? Verifier.verifyPrefix(cluster, job)

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntPredicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -24,6 +25,7 @@ public final class Cluster implements AutoCloseable {
   private final String bootstrapServers;
   private final String topicPrefix;
   private final Admin admin;
+  private IntPredicate partitionFilter = _ -> true;
 
   public Cluster(String bootstrapServers, String topicPrefix) {
     this.bootstrapServers = bootstrapServers;
@@ -63,6 +65,23 @@ public final class Cluster implements AutoCloseable {
   public void deleteTopics(List<Topic> topics) {
     getResult(
         admin.deleteTopics(getTopicNames(topics)).all(), "delete topics " + getTopicNames(topics));
+  }
+
+  /**
+   * Limits all later reads to the keys of partition {@code partIndex} of the output topics. Only
+   * {@code feeder-events} is still read whole.
+   */
+  public void selectPart(int partIndex) {
+    int partCount = getPartitionCount(Topic.WINDOWS);
+    if (partIndex < 0 || partIndex >= partCount) {
+      throw new IllegalArgumentException(
+          "part=" + partIndex + " is outside [0, " + partCount + ")");
+    }
+    partitionFilter = partition -> partition % partCount == partIndex;
+  }
+
+  public boolean includesPartition(Topic topic, int partition) {
+    return topic == Topic.FEEDER_EVENTS || partitionFilter.test(partition);
   }
 
   public int getPartitionCount(Topic topic) {

@@ -24,6 +24,11 @@ public final class KafkaInputLogs implements InputLogs {
   }
 
   @Override
+  public boolean includesPartition(Topic topic, int partition) {
+    return cluster.includesPartition(topic, partition);
+  }
+
+  @Override
   public void readTopic(Topic topic, List<? extends PartitionHandler> handlers) {
     TopicReader.readUpTo(
         cluster,

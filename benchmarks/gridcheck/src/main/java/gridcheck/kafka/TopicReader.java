@@ -43,12 +43,13 @@ public final class TopicReader implements AutoCloseable {
     this.limitOffsets = limitOffsets;
     this.handler = handler;
     this.positions = new AtomicLongArray(limitOffsets.length);
-    int threadCount = Math.min(maxThreadCount, limitOffsets.length);
+    int[] included = streamPartitions().toArray();
+    int threadCount = Math.min(maxThreadCount, included.length);
     for (int threadIndex = 0; threadIndex < threadCount; threadIndex++) {
       List<TopicPartition> partitions =
           IntStream.iterate(
-                  threadIndex, index -> index < limitOffsets.length, index -> index + threadCount)
-              .mapToObj(index -> new TopicPartition(cluster.getTopicName(topic), index))
+                  threadIndex, index -> index < included.length, index -> index + threadCount)
+              .mapToObj(index -> new TopicPartition(cluster.getTopicName(topic), included[index]))
               .toList();
       Thread.Builder builder = Thread.ofPlatform().daemon().name("read-" + partitions.getFirst());
       tasks.add(CompletableFuture.runAsync(() -> consumePartitions(partitions), builder::start));
@@ -102,9 +103,14 @@ public final class TopicReader implements AutoCloseable {
     }
   }
 
+  private IntStream streamPartitions() {
+    return IntStream.range(0, limitOffsets.length)
+        .filter(partition -> cluster.includesPartition(topic, partition));
+  }
+
   private long computeLag(long[] offsets) {
     rethrowFailure();
-    return IntStream.range(0, offsets.length)
+    return streamPartitions()
         .mapToLong(partition -> Math.max(0, offsets[partition] - positions.get(partition)))
         .sum();
   }

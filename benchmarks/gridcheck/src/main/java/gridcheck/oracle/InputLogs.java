@@ -12,6 +12,11 @@ public interface InputLogs {
 
   int getPartitionCount(Topic topic);
 
+  /** Returns false for a partition that {@link #readTopic} skips. */
+  default boolean includesPartition(Topic topic, int partition) {
+    return true;
+  }
+
   /**
    * Passes partition i to {@code handlers.get(i)}, possibly in parallel, and returns when all are
    * read.

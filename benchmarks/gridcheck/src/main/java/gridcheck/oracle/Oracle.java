@@ -57,7 +57,9 @@ public final class Oracle {
             .mapToObj(partition -> new InputPartition(topic, partition))
             .toList();
     input.readTopic(topic, partitions);
-    return partitions;
+    return partitions.stream()
+        .filter(handler -> input.includesPartition(topic, handler.partition))
+        .toList();
   }
 
   private static long getMinLogTime(List<InputPartition> partitions) {

@@ -79,11 +79,16 @@ final class TestCluster implements AutoCloseable {
 
   /** Runs weir with space-separated {@code arguments} and this cluster's directory. */
   Result runWeir(String arguments) throws IOException {
-    return startJava(
-            "weir-cli/target/weir-cli.jar",
-            "io.weir.cli.Main",
-            arguments + " --directory " + directory.resolve("cluster"))
-        .awaitResult();
+    return runWithoutCluster(arguments + " --directory " + directory.resolve("cluster"));
+  }
+
+  Result runWithoutCluster(String arguments) throws IOException {
+    return startJava("weir-cli/target/weir-cli.jar", "io.weir.cli.Main", arguments).awaitResult();
+  }
+
+  /** Converts gridcheck's {@code jobOptions} to those of weir. */
+  static String toParameters(String jobOptions) {
+    return jobOptions.replaceAll("--([a-z-]+) ", "--param $1=");
   }
 
   Command startGridcheck(String arguments) throws IOException {
@@ -91,7 +96,9 @@ final class TestCluster implements AutoCloseable {
         "benchmarks/gridcheck/target/gridcheck.jar",
         "gridcheck.cli.Main",
         arguments
-            + (arguments.startsWith("broker") ? "" : " --bootstrap-servers " + bootstrapServers));
+            + (arguments.matches("(broker|history) .*")
+                ? ""
+                : " --bootstrap-servers " + bootstrapServers));
   }
 
   Result runGridcheck(String arguments) throws IOException {
@@ -108,7 +115,7 @@ final class TestCluster implements AutoCloseable {
             + " --param bootstrap-servers="
             + bootstrapServers
             + " "
-            + jobOptions.replaceAll("--([a-z-]+) ", "--param $1=")
+            + toParameters(jobOptions)
             + " "
             + moreArguments);
   }

@@ -96,7 +96,7 @@ final class Simulation {
       requireOperation(leader -> leader.createSavepoint("job", savepoint));
       requireOperation(leader -> CompletableFuture.completedFuture(leader.cancelJob("job")));
       queue.runUntil(1000 + queue.random.nextInt(2000), () -> false);
-      requireOperation(leader -> leader.restoreJob(spec, savepoint));
+      requireOperation(leader -> leader.restoreJob(spec, savepoint, null));
     }
   }
 

@@ -8,6 +8,7 @@ import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.session.Exclusion;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.net.NodeAddress;
 import java.io.IOException;
@@ -64,8 +65,12 @@ public final class LeaderControl implements ClusterControl {
 
   @Override
   public PlannedJob restoreJob(JobSpec spec, String savepointLocation) {
+    String linkPrefix =
+        "true".equals(spec.parameters().get(RuntimeParameters.LINK_SAVEPOINT))
+            ? SavepointLocations.getPrefix(storeLocation, savepointLocation)
+            : null;
     return callWithStore(
-        savepointLocation, false, (leader, store) -> leader.restoreJob(spec, store));
+        savepointLocation, false, (leader, store) -> leader.restoreJob(spec, store, linkPrefix));
   }
 
   @Override

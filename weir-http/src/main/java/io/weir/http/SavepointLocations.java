@@ -20,6 +20,36 @@ final class SavepointLocations {
         .orElseGet(() -> storeLocation.replaceFirst("/*(\\?|$)", "/" + name + "$1"));
   }
 
+  /**
+   * Returns the prefix of the objects of {@code location} in the cluster's store, or throws a
+   * {@link RefusalException} if it is outside.
+   */
+  static String getPrefix(String storeLocation, String location) {
+    String storePath = normalizePath(storeLocation);
+    String path = normalizePath(location);
+    if (!path.startsWith(storePath) || !getQuery(location).equals(getQuery(storeLocation))) {
+      throw new RefusalException(
+          "--link-savepoint requires a location below the cluster's store "
+              + storePath
+              + ", with the same URI parameters");
+    }
+    return path.substring(storePath.length());
+  }
+
+  /** Returns {@code location} without its query, and with one trailing slash. */
+  private static String normalizePath(String location) {
+    return ObjectStores.findDirectory(location)
+        .map(directory -> directory.toAbsolutePath().normalize().toString())
+        .orElseGet(() -> location.replaceFirst("\\?.*", ""))
+        .replaceFirst("/*$", "/");
+  }
+
+  private static String getQuery(String location) {
+    return ObjectStores.findDirectory(location).isPresent()
+        ? ""
+        : location.replaceFirst("[^?]*", "");
+  }
+
   /** A location that cannot be opened causes a {@link RefusalException}. */
   static ObjectStore openLocation(String location, boolean create) {
     try {

@@ -22,6 +22,29 @@ final class SavepointLocationsTest {
     assertThat(SavepointLocations.createDefault(storeLocation, "grid", 5)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "/data/store/, /data/store/a/../savepoints/x",
+    "file:/data/store, /data/store/savepoints/x/",
+    "s3://bucket, s3://bucket/savepoints/x",
+    "s3://bucket/weir/?region=a, s3://bucket/weir/savepoints/x?region=a"
+  })
+  void findsPrefixWithinStore(String storeLocation, String location) {
+    assertThat(SavepointLocations.getPrefix(storeLocation, location)).isEqualTo("savepoints/x/");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/data/store, /data/store2/x",
+    "/data/store, /data/store/../x",
+    "s3://bucket, s3://bucket2/x",
+    "s3://bucket?region=a, s3://bucket/x?region=b"
+  })
+  void refusesPrefixOutsideStore(String storeLocation, String location) {
+    assertThatThrownBy(() -> SavepointLocations.getPrefix(storeLocation, location))
+        .isInstanceOf(RefusalException.class);
+  }
+
   @Test
   void refusesRelativeMissingAndUnknownLocations(@TempDir Path directory) {
     assertThatThrownBy(() -> SavepointLocations.openLocation("relative", true))

@@ -19,6 +19,9 @@ public interface StateTable {
    */
   boolean prefetchEntries(long namespace, long[] hashes, int count);
 
+  /** Starts to download the runs of {@code namespace} into the disk cache. Nothing waits for it. */
+  void prefetchNamespace(long namespace);
+
   /**
    * Declares that each value and each list element starts with a {@code long} expiry time. It may
    * be removed at any moment after {@link KeyedStore#advanceTime} has reached that time.

@@ -9,6 +9,7 @@ import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.protocol.job.StoreLayout;
+import io.weir.state.keyed.BulkLoader;
 import io.weir.state.keyed.Manifest;
 import io.weir.state.memory.Entry;
 import io.weir.store.MemoryStore;
@@ -114,13 +115,30 @@ final class TieredStateTest {
   }
 
   @Test
+  void prefetchesANamespaceForALaterScan() throws IOException {
+    startColdWorker(1 << 30);
+    requestCount = 0;
+    table.prefetchNamespace(0);
+    assertThat(requestCount).isZero();
+    assertThat(store.isPrefetching() || store.isReadingAhead()).isFalse();
+    scheduler.runActions(Integer.MAX_VALUE);
+    requestCount = 0;
+    listSortedKeys().forEach(key -> checkKey(key, 0));
+    assertThat(requestCount).isZero();
+  }
+
+  @Test
+  void prefetchesLittleIntoASmallCache() throws IOException {
+    startColdWorker(LIVE_BYTES);
+    table.prefetchNamespace(0);
+    scheduler.runActions(Integer.MAX_VALUE);
+    assertThat(storage.getReadBytes()).isLessThan(LIVE_BYTES / 3);
+  }
+
+  @Test
   void readsAheadOfLookupsInAscendingOrder() throws IOException {
     startColdWorker(AMPLE_CACHE_BYTES);
-    List<Integer> keys =
-        IntStream.range(0, KEY_COUNT)
-            .boxed()
-            .sorted(Comparator.comparingLong(key -> Entry.toOrder(createKey(key).hash)))
-            .toList();
+    List<Integer> keys = listSortedKeys();
     for (int index = 0; index < KEY_COUNT; index++) {
       requestCount = 0;
       checkKey(keys.get(index), 0);
@@ -249,7 +267,7 @@ final class TieredStateTest {
             createKey(key),
             createValue(key, 0));
       }
-      commitSnapshot(loader.finishSnapshot());
+      commitSnapshot(finishSnapshot(loader));
     }
     startWorker(0);
     table.removeNamespacesBelow(namespaceCount - 1);
@@ -309,6 +327,21 @@ final class TieredStateTest {
   }
 
   /** Starts a worker on keys that are all in one run of the store. */
+  private static List<Integer> listSortedKeys() {
+    return IntStream.range(0, KEY_COUNT)
+        .boxed()
+        .sorted(Comparator.comparingLong(key -> Entry.toOrder(createKey(key).hash)))
+        .toList();
+  }
+
+  private KeyedSnapshot finishSnapshot(BulkLoader loader) throws IOException {
+    return new KeyedSnapshot(
+        KeyGroupRange.ALL,
+        storage.createBlob(loader.finishManifest().toBytes()),
+        List.of(),
+        List.of());
+  }
+
   private void startColdWorker(long cacheBytes) throws IOException {
     startWorker(0);
     try (var loader = storage.createBulkLoader(++checkpointId, KeyGroupRange.ALL, "loader")) {
@@ -322,7 +355,7 @@ final class TieredStateTest {
           loader.flushTables();
         }
       }
-      commitSnapshot(loader.finishSnapshot());
+      commitSnapshot(finishSnapshot(loader));
     }
     startWorker(cacheBytes);
   }

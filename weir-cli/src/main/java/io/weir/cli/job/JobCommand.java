@@ -95,8 +95,16 @@ public final class JobCommand {
               names = "--allow-repeated-output",
               description =
                   "Accept the savepoint of a job that continued, whose later output the new job repeats.")
-          boolean allowRepeatedOutput)
+          boolean allowRepeatedOutput,
+      @Option(
+              names = "--link-savepoint",
+              description =
+                  "Read the savepoint's state files instead of copying them. It must be in the cluster's store, and stay there while the job exists.")
+          boolean linkSavepoint)
       throws IOException {
+    if (linkSavepoint) {
+      options.parameters.put(RuntimeParameters.LINK_SAVEPOINT, "true");
+    }
     if (allowRepeatedOutput) {
       options.parameters.put(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
     }

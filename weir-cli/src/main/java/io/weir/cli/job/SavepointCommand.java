@@ -7,6 +7,7 @@ import io.weir.http.ApiClient;
 import io.weir.http.JsonFormat;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.runtime.bootstrap.SavepointBuilder;
+import io.weir.runtime.bootstrap.SavepointMerger;
 import io.weir.runtime.worker.JarJobLoader;
 import io.weir.store.ObjectStores;
 import java.io.IOException;
@@ -70,7 +71,13 @@ public final class SavepointCommand {
               paramLabel = "N",
               defaultValue = "1",
               description = "The memory for sorting. More writes fewer files. Default: 1.")
-          int sortMemoryGib)
+          int sortMemoryGib,
+      @Option(
+              names = "--part",
+              paramLabel = "INDEX",
+              description =
+                  "Build only this part, from 0. Parts may run at the same time, and savepoint merge joins them.")
+          @Nullable Integer partIndex)
       throws IOException {
     var values = new io.weir.api.Parameters(parameters == null ? Map.of() : parameters);
     RuntimeParameters.checkNames(values.asMap().keySet());
@@ -79,18 +86,42 @@ public final class SavepointCommand {
     if (targetDirectory.isPresent()) {
       Files.createDirectories(targetDirectory.get());
     }
-    Path directory = Files.createTempDirectory("weir-savepoint-");
-    directory.toFile().deleteOnExit();
+    var settings =
+        new SavepointBuilder.Settings(
+            parallelism, createTemporaryDirectory(), Math.max(1L, sortMemoryGib) << 30);
     try (ObjectStore store = ObjectStores.openStore(location)) {
-      SavepointBuilder.buildSavepoint(
-          job,
-          values.asMap(),
-          store,
-          new SavepointBuilder.Settings(parallelism, directory, Math.max(1L, sortMemoryGib) << 30));
+      if (partIndex == null) {
+        SavepointBuilder.buildSavepoint(job, values.asMap(), store, settings);
+      } else {
+        SavepointBuilder.buildPart(job, values.asMap(), store, settings, partIndex);
+      }
     }
     RuntimeParameters.listWarnings(values.asMap().keySet(), values.listReadNames())
         .forEach(JobCommand::printWarning);
+    System.out.println(
+        "built " + (partIndex == null ? "a savepoint" : "part " + partIndex) + " in " + location);
+  }
+
+  @Command(name = "merge", description = "Complete a savepoint that was built in parts.")
+  void mergeParts(
+      @Parameters(paramLabel = "LOCATION") String location,
+      @Option(
+              names = "--part-count",
+              required = true,
+              paramLabel = "N",
+              description = "The parts from 0 to N - 1 must be finished.")
+          int partCount)
+      throws IOException {
+    try (ObjectStore store = ObjectStores.openStore(location)) {
+      SavepointMerger.mergeParts(store, partCount, createTemporaryDirectory());
+    }
     System.out.println("built a savepoint in " + location);
+  }
+
+  private static Path createTemporaryDirectory() throws IOException {
+    Path directory = Files.createTempDirectory("weir-savepoint-");
+    directory.toFile().deleteOnExit();
+    return directory;
   }
 
   static JsonNode requestSavepoint(ApiClient client, String job, @Nullable String location)

@@ -10,6 +10,7 @@ import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
+import io.weir.protocol.job.SavepointLink;
 import io.weir.protocol.job.WriteGroups;
 import io.weir.protocol.net.NodeAddress;
 import java.util.HashSet;
@@ -44,17 +45,19 @@ final class JobLauncher {
         () -> startJob(request, null, _ -> CompletableFuture.completedFuture(null)));
   }
 
-  CompletableFuture<PlannedJob> restoreJob(JobSpec request, ObjectStore source) {
+  CompletableFuture<PlannedJob> restoreJob(
+      JobSpec request, ObjectStore source, @Nullable String linkPrefix) {
     return reserveName(
         request.name(),
         () ->
             savepoints
                 .readSavepoint(source)
-                .thenCompose(savepoint -> startFromSavepoint(request, source, savepoint)));
+                .thenCompose(
+                    savepoint -> startFromSavepoint(request, source, savepoint, linkPrefix)));
   }
 
   private CompletableFuture<PlannedJob> startFromSavepoint(
-      JobSpec request, ObjectStore source, Savepoint savepoint) {
+      JobSpec request, ObjectStore source, Savepoint savepoint, @Nullable String linkPrefix) {
     boolean repetitionAllowed =
         "true".equals(request.parameters().get(RuntimeParameters.ALLOW_REPEATED_OUTPUT));
     if (!savepoint.jobStopped() && !repetitionAllowed) {
@@ -66,7 +69,9 @@ final class JobLauncher {
     // Sinks fence by sequence, and the other cluster's clock may be ahead.
     jobs.raiseSequence(savepoint.jobSequence());
     Deployment.Base base = savepoint.createBase();
-    return startJob(request, base, jobId -> savepoints.importCheckpoint(source, base, jobId));
+    SavepointLink link =
+        linkPrefix == null ? null : new SavepointLink(linkPrefix, base.checkpointId());
+    return startJob(request, base, jobId -> savepoints.importCheckpoint(source, base, jobId, link));
   }
 
   private CompletableFuture<PlannedJob> reserveName(

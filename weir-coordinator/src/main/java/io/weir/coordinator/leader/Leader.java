@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The jobs and the operations on them during one leadership period. All calls run in the
@@ -71,9 +72,13 @@ public final class Leader {
   /**
    * Like {@link #submitJob}, with the state of the savepoint in {@code source}. The job has an id
    * of its own, so its sinks start their own progress.
+   *
+   * @param linkPrefix that of {@code source} in the cluster's store, to leave the state files
+   *     there; null to copy them
    */
-  public CompletableFuture<PlannedJob> restoreJob(JobSpec request, ObjectStore source) {
-    return launcher.restoreJob(request, source);
+  public CompletableFuture<PlannedJob> restoreJob(
+      JobSpec request, ObjectStore source, @Nullable String linkPrefix) {
+    return launcher.restoreJob(request, source, linkPrefix);
   }
 
   /** Writes a savepoint of a running or stopped job to the empty store {@code target}. */

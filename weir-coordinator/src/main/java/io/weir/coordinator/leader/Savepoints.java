@@ -9,14 +9,19 @@ import io.weir.coordinator.state.JobStore;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Savepoint;
+import io.weir.protocol.job.SavepointLink;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.CheckpointReferences;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Copies checkpoints between jobs and savepoints. Results complete in the mailbox. */
 final class Savepoints {
@@ -24,6 +29,9 @@ final class Savepoints {
 
   /** The objects of one job in one store. */
   private record Location(ObjectStore store, String jobId) {}
+
+  /** An object to copy, whose new name is the target job's prefix and {@code relativeName}. */
+  private record Copy(ObjectInfo object, String relativeName) {}
 
   private final LeaderContext context;
   private final JobStore jobStore;
@@ -72,14 +80,19 @@ final class Savepoints {
   }
 
   /**
-   * Makes the savepoint's checkpoint one of the new job {@code jobId}, which is then independent of
-   * {@code source}.
+   * Makes the savepoint's checkpoint one of the new job {@code jobId}. Without a {@code link}, the
+   * job is then independent of {@code source}.
    */
-  CompletableFuture<?> importCheckpoint(ObjectStore source, Deployment.Base base, String jobId) {
-    return copyCheckpoint(
-            new Location(source, Savepoint.JOB_ID),
-            base,
-            new Location(jobStore.getObjectStore(), jobId))
+  CompletableFuture<?> importCheckpoint(
+      ObjectStore source, Deployment.Base base, String jobId, @Nullable SavepointLink link) {
+    var target = new Location(jobStore.getObjectStore(), jobId);
+    CompletableFuture<?> linked =
+        link == null
+            ? CompletableFuture.completedFuture(null)
+            : context.runInStore(() -> link.writeTo(target.store(), jobId));
+    return linked
+        .thenCompose(
+            _ -> copyCheckpoint(new Location(source, Savepoint.JOB_ID), base, target, link))
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null) {
@@ -104,7 +117,8 @@ final class Savepoints {
     return copyCheckpoint(
             new Location(jobStore.getObjectStore(), spec.id()),
             base,
-            new Location(target, Savepoint.JOB_ID))
+            new Location(target, Savepoint.JOB_ID),
+            null)
         .thenCompose(_ -> context.runInStore(() -> savepoint.writeTo(target)))
         .thenApply(_ -> savepoint)
         .whenCompleteAsync(
@@ -114,23 +128,23 @@ final class Savepoints {
             context);
   }
 
+  /** Skips the files that the target reads through {@code targetLink}. */
   private CompletableFuture<?> copyCheckpoint(
-      Location source, Deployment.Base base, Location target) {
+      Location source, Deployment.Base base, Location target, @Nullable SavepointLink targetLink) {
     return context
-        .callStore(() -> listObjects(source, base))
+        .callStore(() -> listCopies(source, base, targetLink))
         .thenCompose(
-            objects ->
+            copies ->
                 CompletableFuture.allOf(
                     IntStream.range(0, PARALLEL_COPY_COUNT)
                         .mapToObj(
-                            _ -> context.runInStore(() -> copyObjects(source, objects, target)))
+                            _ -> context.runInStore(() -> copyObjects(source, copies, target)))
                         .toArray(CompletableFuture<?>[]::new)));
   }
 
-  private void copyObjects(Location source, Queue<ObjectInfo> objects, Location target)
+  private void copyObjects(Location source, Queue<Copy> copies, Location target)
       throws IOException {
-    int prefixLength = StoreLayout.getJobPrefix(source.jobId()).length();
-    for (ObjectInfo object = objects.poll(); object != null; object = objects.poll()) {
+    for (Copy copy = copies.poll(); copy != null; copy = copies.poll()) {
       if (context.end.isDone()) {
         throw new IOException("this replica no longer leads");
       }
@@ -138,35 +152,52 @@ final class Savepoints {
           .store()
           .copyObject(
               source.store(),
-              object,
-              StoreLayout.getJobPrefix(target.jobId()) + object.name().substring(prefixLength));
+              copy.object(),
+              StoreLayout.getJobPrefix(target.jobId()) + copy.relativeName());
     }
   }
 
-  private static Queue<ObjectInfo> listObjects(Location source, Deployment.Base base)
+  private static Queue<Copy> listCopies(
+      Location source, Deployment.Base base, @Nullable SavepointLink targetLink)
       throws IOException {
     try {
+      String jobPrefix = StoreLayout.getJobPrefix(source.jobId());
       var missing =
           new CheckpointReferences(
                   source.store(),
                   source.jobId(),
                   base.checkpointId(),
                   base.placement().countObjects())
-              .listRequiredNames();
-      var objects = new ConcurrentLinkedQueue<ObjectInfo>();
-      for (ObjectInfo object :
-          source.store().listObjects(StoreLayout.getJobPrefix(source.jobId()), "")) {
-        if (missing.remove(object.name())) {
-          objects.add(object);
-        }
+              .listRequiredNames().stream()
+                  .map(name -> name.substring(jobPrefix.length()))
+                  .collect(Collectors.toCollection(TreeSet::new));
+      var copies = new ConcurrentLinkedQueue<Copy>();
+      addCopies(source.store(), jobPrefix, missing, copies);
+      SavepointLink sourceLink =
+          missing.isEmpty() ? null : SavepointLink.readFrom(source.store(), source.jobId());
+      if (sourceLink != null) {
+        addCopies(source.store(), sourceLink.getJobPrefix(), missing, copies);
       }
       if (!missing.isEmpty()) {
-        throw new NoSuchFileException(missing.getFirst());
+        throw new NoSuchFileException(jobPrefix + missing.getFirst());
       }
-      return objects;
+      copies.removeIf(copy -> targetLink != null && targetLink.containsFile(copy.relativeName()));
+      return copies;
     } catch (NoSuchFileException exception) {
       throw new RefusalException(
           "checkpoint=" + base.checkpointId() + " lacks the object " + exception.getFile());
+    }
+  }
+
+  /** Moves the {@code missing} names that exist under {@code prefix} to {@code copies}. */
+  private static void addCopies(
+      ObjectStore store, String prefix, Set<String> missing, Queue<Copy> copies)
+      throws IOException {
+    for (ObjectInfo object : store.listObjects(prefix, "")) {
+      String relativeName = object.name().substring(prefix.length());
+      if (missing.remove(relativeName)) {
+        copies.add(new Copy(object, relativeName));
+      }
     }
   }
 

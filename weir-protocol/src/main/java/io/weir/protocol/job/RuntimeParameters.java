@@ -16,6 +16,9 @@ public final class RuntimeParameters {
    */
   public static final String ALLOW_REPEATED_OUTPUT = "weir.allow-repeated-output";
 
+  /** Lets a new job read its savepoint's state files instead of copying them. */
+  public static final String LINK_SAVEPOINT = "weir.link-savepoint";
+
   public static final String NARROW_PARALLELISM = "weir.narrow-parallelism";
 
   /** The number of workers from which a vertex counts as wide. */
@@ -31,6 +34,7 @@ public final class RuntimeParameters {
       List.of(
           ALLOW_DROPPED_STATE,
           ALLOW_REPEATED_OUTPUT,
+          LINK_SAVEPOINT,
           NARROW_PARALLELISM,
           RELAY_MIN_WORKERS,
           STORE_READ_MEGABYTES,

@@ -7,6 +7,9 @@ import java.util.regex.Pattern;
  * Placement#countObjects} exist. An object with a higher index is the overflow of one worker.
  */
 public final class StoreLayout {
+  /** Follows the job's prefix in the name of a state file. */
+  static final String STATE_FILE_PREFIX = "files/";
+
   private static final int ID_DIGIT_COUNT = 19;
   private static final Pattern NAME_WITH_ID =
       Pattern.compile(".*/(checkpoints|files)/[0-9]{19}-[^/]*");
@@ -32,7 +35,11 @@ public final class StoreLayout {
    * begins to write.
    */
   public static String getStateFilePrefix(long checkpointId) {
-    return "files/" + formatId(checkpointId) + "-";
+    return STATE_FILE_PREFIX + formatId(checkpointId) + "-";
+  }
+
+  static String getSavepointLinkObject(String jobId) {
+    return getJobPrefix(jobId) + "savepoint-link";
   }
 
   /** Returns the prefix of the empty objects that keep the collector from deleting a checkpoint. */

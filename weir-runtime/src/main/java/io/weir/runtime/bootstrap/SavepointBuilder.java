@@ -6,32 +6,31 @@ import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.api.state.Bootstrap;
 import io.weir.api.state.StateWriter;
+import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.codec.Codecs;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.protocol.job.Savepoint;
+import io.weir.protocol.job.StoreLayout;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.StateCatalog;
-import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.JobStorage;
 import io.weir.state.StateBackend;
-import io.weir.state.TaskSnapshot;
 import io.weir.state.keyed.BulkLoader;
+import io.weir.state.keyed.Manifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Runs a job's {@link Bootstrap}, and writes the result as a savepoint. */
+/** Runs a job's {@link Bootstrap}, and writes the result as a savepoint or as a part of one. */
 public final class SavepointBuilder implements Bootstrap.Operators {
-  private static final long CHECKPOINT_ID = 1;
+  static final long CHECKPOINT_ID = 1;
 
   /**
    * How to build.
@@ -44,11 +43,14 @@ public final class SavepointBuilder implements Bootstrap.Operators {
 
   private final PhysicalGraph graph;
   private final Settings settings;
+  private final int partIndex;
   private final StateBackend backend;
   private final JobStorage storage;
   private final Map<String, OperatorWriter<?>> writers = new LinkedHashMap<>();
 
-  private SavepointBuilder(PhysicalGraph graph, Settings settings, StateBackend backend) {
+  private SavepointBuilder(
+      PhysicalGraph graph, Settings settings, int partIndex, StateBackend backend) {
+    this.partIndex = partIndex;
     this.graph = graph;
     this.settings = settings;
     this.backend = backend;
@@ -58,6 +60,20 @@ public final class SavepointBuilder implements Bootstrap.Operators {
   /** Writes the savepoint into the empty store {@code target}. */
   public static void buildSavepoint(
       Job job, Map<String, String> parameters, ObjectStore target, Settings settings)
+      throws IOException {
+    if (!target.listObjects("", "").isEmpty()) {
+      throw new IllegalArgumentException("the savepoint's location is not empty");
+    }
+    buildPart(job, parameters, target, settings, 0);
+    SavepointMerger.mergeParts(target, 1, settings.directory());
+  }
+
+  /**
+   * Writes one part for {@link SavepointMerger}. Different parts may be written concurrently, and a
+   * part that has failed may be repeated.
+   */
+  public static void buildPart(
+      Job job, Map<String, String> parameters, ObjectStore target, Settings settings, int partIndex)
       throws IOException {
     if (!(job instanceof Bootstrap bootstrap)) {
       throw new IllegalArgumentException(
@@ -71,23 +87,44 @@ public final class SavepointBuilder implements Bootstrap.Operators {
               + KeyGroupRange.ALL.end()
               + "]");
     }
-    if (!target.listObjects("", "").isEmpty()) {
-      throw new IllegalArgumentException("the savepoint's location is not empty");
-    }
+    preparePart(target, partIndex);
     var graph = new PhysicalGraph(job, parameters);
     try (var scheduler = new ThreadScheduler("bootstrap", 1)) {
       var backend =
           new StateBackend(target, settings.directory(), settings.memoryBytes(), 0, scheduler);
-      var builder = new SavepointBuilder(graph, settings, backend);
+      var builder = new SavepointBuilder(graph, settings, partIndex, backend);
       try {
         bootstrap.writeState(builder, new Parameters(parameters));
-        builder.finishSavepoint(job.getClass().getSimpleName()).writeTo(target);
+        builder.finishPart(job.getClass().getSimpleName()).writeTo(target, partIndex);
       } catch (UncheckedIOException exception) {
         throw exception.getCause();
       } finally {
         builder.listLoaders().forEach(BulkLoader::close);
       }
     }
+  }
+
+  static void checkUnfinished(ObjectStore target) throws IOException {
+    if (Savepoint.existsIn(target)) {
+      throw new IllegalArgumentException("the location holds a finished savepoint");
+    }
+  }
+
+  /** Deletes the files of a failed run of the part. */
+  private static void preparePart(ObjectStore target, int partIndex) throws IOException {
+    checkUnfinished(target);
+    if (partIndex < 0 || SavepointPart.readFrom(target, partIndex) != null) {
+      throw new IllegalArgumentException("part=" + partIndex + " is negative or exists");
+    }
+    String prefix =
+        StoreLayout.getJobPrefix(Savepoint.JOB_ID)
+            + StoreLayout.getStateFilePrefix(CHECKPOINT_ID)
+            + getPartPrefix(partIndex);
+    target.deleteObjects(target.listObjects(prefix, "").stream().map(ObjectInfo::name).toList());
+  }
+
+  private static String getPartPrefix(int partIndex) {
+    return "p" + partIndex + "-";
   }
 
   @Override
@@ -139,7 +176,7 @@ public final class SavepointBuilder implements Bootstrap.Operators {
                     storage.createBulkLoader(
                         CHECKPOINT_ID,
                         KeyGroupRange.getTaskRange(index, parallelism),
-                        writers.size() + "-" + index))
+                        getPartPrefix(partIndex) + writers.size() + "-" + index))
             .toList();
     return new OperatorWriter<>(planned, Codecs.forType(keyType), loaders, this::flushIfFull);
   }
@@ -162,27 +199,25 @@ public final class SavepointBuilder implements Bootstrap.Operators {
     return writers.values().stream().flatMap(writer -> writer.loaders.stream()).toList();
   }
 
-  private Savepoint finishSavepoint(String name) throws IOException {
-    var snapshots = new ArrayList<TaskSnapshot>();
-    var vertices = new ArrayList<JobPlan.Vertex>();
-    for (OperatorWriter<?> writer : writers.values()) {
-      for (int index = 0; index < writer.loaders.size(); index++) {
-        snapshots.add(
-            new SnapshotWriter(CHECKPOINT_ID, storage)
-                .finishSnapshot(
-                    vertices.size(), index, writer.loaders.get(index).finishSnapshot()));
-      }
-      vertices.add(writer.vertex);
+  private SavepointPart finishPart(String jobName) {
+    return new SavepointPart(
+        jobName,
+        writers.values().stream()
+            .map(
+                writer ->
+                    new SavepointPart.OperatorState(
+                        writer.vertex,
+                        writer.loaders.parallelStream()
+                            .map(SavepointBuilder::finishLoader)
+                            .toList()))
+            .toList());
+  }
+
+  private static Manifest finishLoader(BulkLoader loader) {
+    try {
+      return loader.finishManifest();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
-    storage.writeCheckpoint(CHECKPOINT_ID, 0, snapshots);
-    storage.collectGarbage(CHECKPOINT_ID, 1);
-    return new Savepoint(
-        name,
-        0,
-        System.currentTimeMillis(),
-        true,
-        CHECKPOINT_ID,
-        new JobPlan(vertices, List.of(), 0),
-        Collections.nCopies(vertices.size(), Collections.nCopies(settings.parallelism(), 0)));
   }
 }

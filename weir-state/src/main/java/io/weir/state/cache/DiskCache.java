@@ -63,6 +63,10 @@ public final class DiskCache {
     }
   }
 
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
   public Path getDirectory() {
     return directory;
   }

@@ -57,7 +57,7 @@ public final class CheckpointStorage implements JobStorage {
     this.taskStore = new ThrottledStore(store);
     this.resources =
         new StateResources(
-            new StateFiles(taskStore, StoreLayout.getJobPrefix(jobId), caches),
+            new StateFiles(taskStore, jobId, caches),
             memory,
             scheduler,
             new BoundedExecutor(scheduler, COMPACTION_THREAD_COUNT),

@@ -176,7 +176,7 @@ public final class RunReader implements EntryCursor {
     return download != null;
   }
 
-  private RunIndex getIndex() {
+  RunIndex getIndex() {
     RunIndex result = index == null ? files.caches.indexes.getValue(getId(run.index())) : index;
     if (result == null) {
       result = RunIndex.CODEC.fromBytes(readExtent(run.index()));

@@ -2,11 +2,14 @@ package io.weir.state.file;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.protocol.job.SavepointLink;
+import io.weir.protocol.job.StoreLayout;
 import io.weir.state.cache.ThrottledStore;
 import io.weir.state.file.FileCaches.ExtentId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
@@ -27,14 +30,19 @@ public final class StateFiles {
 
   final FileCaches caches;
   private final ThrottledStore store;
+  private final String jobId;
   private final String jobPrefix;
   private final Map<ExtentId, Download> downloads = new ConcurrentHashMap<>();
   private final Map<String, RunFileWriter> spillFiles = new ConcurrentHashMap<>();
   private final Map<String, Integer> userCounts = new HashMap<>();
 
-  public StateFiles(ThrottledStore store, String jobPrefix, FileCaches caches) {
+  /** Null until a file has been absent under {@code jobPrefix}. */
+  private volatile @Nullable SavepointLink savepointLink;
+
+  public StateFiles(ThrottledStore store, String jobId, FileCaches caches) {
     this.store = store;
-    this.jobPrefix = jobPrefix;
+    this.jobId = jobId;
+    this.jobPrefix = StoreLayout.getJobPrefix(jobId);
     this.caches = caches;
   }
 
@@ -176,11 +184,28 @@ public final class StateFiles {
   private byte[] readStored(String name, Extent extent, BooleanSupplier demanded) {
     var bytes = new byte[extent.length()];
     try {
-      store.readRange(name, extent.offset(), ByteBuffer.wrap(bytes), demanded);
+      readRange(name, extent.offset(), bytes, demanded);
       Checksums.verifyChecksum(bytes, 0, bytes.length, extent.checksum(), name);
       return bytes;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  private void readRange(String name, long offset, byte[] target, BooleanSupplier demanded)
+      throws IOException {
+    SavepointLink link = savepointLink;
+    String file = name.substring(jobPrefix.length());
+    String storedName = link != null && link.containsFile(file) ? link.getJobPrefix() + file : name;
+    try {
+      store.readRange(storedName, offset, ByteBuffer.wrap(target), demanded);
+    } catch (NoSuchFileException exception) {
+      SavepointLink found = link == null ? SavepointLink.readFrom(store, jobId) : null;
+      if (found == null) {
+        throw exception;
+      }
+      savepointLink = found;
+      readRange(name, offset, target, demanded);
     }
   }
 }

@@ -2,7 +2,6 @@ package io.weir.state.keyed;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.protocol.job.KeyGroupRange;
-import io.weir.state.KeyedSnapshot;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
 import io.weir.state.file.Run;
@@ -19,7 +18,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** Builds the snapshot of one keyed store by an external sort, without a log. */
+/** Builds the runs of one keyed store by an external sort, without a log. */
 public final class BulkLoader implements AutoCloseable {
   /** A namespace with more runs is merged at the end. */
   private static final int MAX_RUN_COUNT = 3;
@@ -75,7 +74,7 @@ public final class BulkLoader implements AutoCloseable {
   }
 
   /** Leaves the inputs of its merges to the garbage collector. */
-  public KeyedSnapshot finishSnapshot() throws IOException {
+  public Manifest finishManifest() throws IOException {
     flushTables();
     var sources = new ArrayList<RunBatch.Source>();
     runsById.forEach(
@@ -87,13 +86,7 @@ public final class BulkLoader implements AutoCloseable {
           }
         });
     writeRuns(sources).forEach((id, run) -> runsById.put(id, List.of(run)));
-    var manifest =
-        new Manifest(
-            runsById.entrySet().stream()
-                .map(runs -> new Manifest.NamespaceRuns(runs.getKey(), runs.getValue(), null))
-                .toList());
-    return new KeyedSnapshot(
-        range, resources.logBlobFactory().apply(manifest.toBytes()), List.of(), List.of());
+    return Manifest.fromRuns(runsById);
   }
 
   /** Frees the entries that are in memory. */

@@ -6,6 +6,7 @@ import io.weir.api.io.ByteWriter;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
 import io.weir.state.file.Run;
+import io.weir.state.file.RunPrefetch;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;
 import io.weir.state.memory.MemoryTable;
@@ -47,6 +48,12 @@ final class Layers {
   boolean prefetchEntries(long[] hashes, int count) {
     prefetchTables(hashes, count);
     return resident || !openLookup().requestEntries(hashes, count, reads.prefetches);
+  }
+
+  void prefetchRuns() {
+    if (!resident) {
+      runs.forEach(run -> RunPrefetch.startPrefetch(resources.files(), run));
+    }
   }
 
   boolean getValue(StateKey key, ByteWriter value) {

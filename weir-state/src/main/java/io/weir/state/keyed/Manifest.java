@@ -5,10 +5,14 @@ import io.weir.api.io.ByteWriter;
 import io.weir.codec.Codecs;
 import io.weir.state.file.Run;
 import io.weir.state.file.StoredKey;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +66,28 @@ public record Manifest(List<NamespaceRuns> namespaces) {
             .toList());
   }
 
-  byte[] toBytes() {
+  /**
+   * Returns a manifest with the runs of {@code newer} above those of this one. Neither may drain.
+   */
+  public Manifest addRuns(Manifest newer) {
+    var runsById = new LinkedHashMap<NamespaceId, List<Run>>();
+    Stream.concat(newer.namespaces.stream(), namespaces.stream())
+        .forEach(
+            stored ->
+                runsById
+                    .computeIfAbsent(stored.id(), _ -> new ArrayList<>())
+                    .addAll(stored.runs()));
+    return fromRuns(runsById);
+  }
+
+  static Manifest fromRuns(Map<NamespaceId, List<Run>> runsById) {
+    return new Manifest(
+        runsById.entrySet().stream()
+            .map(runs -> new NamespaceRuns(runs.getKey(), runs.getValue(), null))
+            .toList());
+  }
+
+  public byte[] toBytes() {
     var output = new ByteWriter();
     output.writeByte(FORMAT_VERSION);
     Codecs.forType(Manifest.class).writeValue(this, output);

@@ -36,6 +36,14 @@ final class NamespaceTable implements StateTable {
   }
 
   @Override
+  public void prefetchNamespace(long namespace) {
+    Namespace found = lookUpNamespace(namespace);
+    if (found != null) {
+      found.layers.prefetchRuns();
+    }
+  }
+
+  @Override
   public void enableExpiry() {
     directory.expiry.addTable(name);
   }

@@ -7,11 +7,13 @@ import io.weir.api.Job;
 import io.weir.api.Parameters;
 import io.weir.api.state.Bootstrap;
 import io.weir.api.state.ListSpec;
+import io.weir.api.state.StateWriter;
 import io.weir.api.state.ValueSpec;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.Savepoint;
 import io.weir.runtime.bootstrap.SavepointBuilder;
+import io.weir.runtime.bootstrap.SavepointMerger;
 import io.weir.store.MemoryStore;
 import io.weir.testing.job.StatefulJob.Event;
 import java.io.IOException;
@@ -56,6 +58,34 @@ final class BootstrapTest {
                               .formatted(index, index < 100 ? "-1" : "null"))
                   .toList());
     }
+  }
+
+  @Test
+  void mergesPartsInTheOrderOfTheirIndexes() throws IOException {
+    buildPart(2, 3, false);
+    buildPart(0, 3, false);
+    assertThatThrownBy(() -> buildPart(1, 3, true)).hasMessageContaining("injected failure");
+    assertThatThrownBy(() -> mergeParts(3)).hasMessageContaining("part=1 is absent");
+    buildPart(1, 3, false);
+    assertThatThrownBy(() -> buildPart(1, 3, false)).hasMessageContaining("exists");
+    assertThatThrownBy(() -> mergeParts(2)).hasMessageContaining("the 3 parts");
+    mergeParts(3);
+    assertThatThrownBy(() -> buildPart(3, 3, false)).hasMessageContaining("finished savepoint");
+    try (var driver = new JobTestDriver(new StatefulJob(), Map.of(), Map.of(), savepoint)) {
+      IntStream.range(0, StatefulJob.KEY_COUNT)
+          .forEach(index -> driver.pipeInputAt("left", 0, 5000, new Event("k" + index, 8)));
+      assertThat(driver.readOutput("profile-sink", String.class))
+          .hasSize(StatefulJob.KEY_COUNT)
+          .containsOnly("unknown 0 2 [0, 1, 2] {}");
+    }
+  }
+
+  @Test
+  void refusesPartsOfDifferentParallelism() throws IOException {
+    buildPart(0, 2, false);
+    buildPart(1, 3, false);
+    assertThatThrownBy(() -> mergeParts(2)).hasMessageContaining("another parallelism");
+    assertThat(Savepoint.existsIn(savepoint)).isFalse();
   }
 
   @Test
@@ -127,6 +157,35 @@ final class BootstrapTest {
         };
     assertThatThrownBy(() -> buildSavepoint(job)).hasMessageContaining(message);
     assertThat(Savepoint.existsIn(savepoint)).isFalse();
+  }
+
+  private void buildPart(int partIndex, int parallelism, boolean fails) throws IOException {
+    var job =
+        new StatefulJob() {
+          @Override
+          public void writeState(Operators operators, Parameters parameters) {
+            StateWriter<String> writer = operators.getOperator("profile", String.class);
+            writer.setTimestamp(5000);
+            long value = fails ? -1 : partIndex;
+            for (int index = 0; index < KEY_COUNT; index++) {
+              writer.setValue(LAST, 0, "k" + index, value);
+              writer.addElements(HISTORY, 7, "k" + index, List.of(value));
+            }
+            if (fails) {
+              throw new IllegalStateException("injected failure");
+            }
+          }
+        };
+    SavepointBuilder.buildPart(
+        job,
+        Map.of(),
+        savepoint,
+        new SavepointBuilder.Settings(parallelism, directory, 20_000),
+        partIndex);
+  }
+
+  private void mergeParts(int partCount) throws IOException {
+    SavepointMerger.mergeParts(savepoint, partCount, directory);
   }
 
   private void buildSavepoint(Job job) throws IOException {

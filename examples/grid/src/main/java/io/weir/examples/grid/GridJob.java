@@ -9,8 +9,10 @@ import io.weir.api.OutputTag;
 import io.weir.api.Parameters;
 import io.weir.api.RejectedRecord;
 import io.weir.api.SourceStream;
+import io.weir.api.Window;
 import io.weir.api.Windows;
 import io.weir.api.function.Collector;
+import io.weir.api.function.WindowFunction;
 import io.weir.api.io.Encoder;
 import io.weir.api.state.Bootstrap;
 import io.weir.api.state.ListSpec;
@@ -24,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Vuona Grid's meter pipeline: alerts per reading, and anomaly scores per meter and window. */
@@ -97,6 +100,7 @@ public final class GridJob implements Job, Bootstrap {
     long windowMs = parameters.getLong("window-ms", 300_000, 1);
     long seasonWindows = getSeasonWindows(parameters);
     ListSpec<Sample> historySpec = createHistorySpec(parameters);
+    ToLongFunction<Window> slotFunction = window -> window.start() / windowMs % seasonWindows;
     return joined
         .keyBy(String.class, JoinedReading::getMeter)
         .window(Windows.tumbling(Duration.ofMillis(windowMs)))
@@ -104,14 +108,16 @@ public final class GridJob implements Job, Bootstrap {
         .process(
             "score",
             ScoredWindow.class,
-            (window, summary, context) -> {
-              ListState<Sample> history =
-                  context.getState(historySpec, window.start() / windowMs % seasonWindows);
-              context.emit(
-                  ScoredWindow.scoreWindow(
-                      context.getKey(), window.start(), summary, history.get()));
-              history.add(summary.toSample());
-            },
+            WindowFunction.withPrefetch(
+                slotFunction,
+                (window, summary, context) -> {
+                  ListState<Sample> history =
+                      context.getState(historySpec, slotFunction.applyAsLong(window));
+                  context.emit(
+                      ScoredWindow.scoreWindow(
+                          context.getKey(), window.start(), summary, history.get()));
+                  history.add(summary.toSample());
+                }),
             historySpec);
   }
 

@@ -62,6 +62,11 @@ public class KeyedEmitter extends Emitter implements KeyedContext<Object, Object
     return ready;
   }
 
+  /** Calls {@link StateTable#prefetchNamespace} for each state. */
+  public final void prefetchNamespace(long namespace) {
+    accesses.forEach(access -> access.table.prefetchNamespace(namespace));
+  }
+
   @Override
   public final Object getKey() {
     return keyCodec.readValue(keyReader.wrapRange(key.array, key.offset, key.length));

@@ -39,6 +39,7 @@ public final class TumblingWindowOperator implements Operator {
   private final Codec<Object> codec;
   private final StateTable table;
   private final KeyedEmitter functionContext;
+  private final StatePrefetcher prefetcher;
   private final long[] hashes = new long[RECORDS_PER_CALL];
   private final StateKey polledKey = new StateKey();
   private final ByteWriter buffer = new ByteWriter();
@@ -68,6 +69,7 @@ public final class TumblingWindowOperator implements Operator {
     this.codec = RecordEncoder.createValueCodec(context.vertex(), node, 0);
     this.table = store.getTable("windows", KeyedStore.NO_LIST);
     this.functionContext = new KeyedEmitter(context, node, operation.states(), store, targets);
+    this.prefetcher = new StatePrefetcher(context, sizeMillis, function, functionContext);
     this.firstStart = table.findNamespace(Long.MIN_VALUE);
   }
 
@@ -90,6 +92,7 @@ public final class TumblingWindowOperator implements Operator {
   @Override
   public void advanceTime(int port, long time) {
     watermark = Times.subtractMillis(time, latenessMillis);
+    prefetcher.advanceWatermark(watermark, firstStart, getEnd(firstStart));
   }
 
   @Override

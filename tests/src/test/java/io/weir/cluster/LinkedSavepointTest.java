@@ -1,0 +1,98 @@
+package io.weir.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.store.ObjectInfo;
+import io.weir.store.DirectoryStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the grid job on a history that is built in parts and never copied. */
+final class LinkedSavepointTest {
+  private static final int SLOT_COUNT = 3;
+  private static final String JOB_OPTIONS =
+      "--window-ms 10000 --lateness-ms 1000 --season-windows " + SLOT_COUNT;
+  private static final String CHECK_OPTIONS = JOB_OPTIONS + " --preloaded-meters 2000";
+
+  @TempDir Path directory;
+
+  @Test
+  void readsLinkedFilesAndIncludesThemInTheNextSavepoint() throws IOException {
+    try (var cluster = new TestCluster(directory)) {
+      cluster.startCluster(2, 1, "--coordinators 1");
+      cluster.runGridcheck("topics").requireSuccess();
+      Path history = directory.resolve("cluster/store/history");
+      buildHistory(cluster, history);
+      List<ObjectInfo> historyObjects = listObjects(history);
+      cluster
+          .submitGridJob("linked", JOB_OPTIONS, "--link-savepoint --savepoint " + history)
+          .requireSuccess();
+      assertThat(listObjects(directory.resolve("cluster/store/jobs")))
+          .noneMatch(object -> object.name().contains("-p0-"));
+      writeAndVerify(cluster, "--readings 15000 --start-ms 1767225600000 --no-close");
+
+      Path exported = directory.resolve("exported");
+      cluster.runWeir("job stop linked --savepoint " + exported).requireSuccess();
+      cluster.runWeir("job cancel linked").requireSuccess();
+      assertThat(listObjects(history)).isEqualTo(historyObjects);
+      Files.move(history, directory.resolve("removed"));
+
+      assertThat(
+              cluster
+                  .submitGridJob("copy", JOB_OPTIONS, "--link-savepoint --savepoint " + exported)
+                  .output())
+          .contains("below the cluster's store");
+      cluster.submitGridJob("copy", JOB_OPTIONS, "--savepoint " + exported).requireSuccess();
+      writeAndVerify(cluster, "--readings 30000 --start-ms 1767225616000");
+      cluster.runGridcheck("verify --part 3 " + CHECK_OPTIONS).requireSuccess();
+    }
+  }
+
+  private void buildHistory(TestCluster cluster, Path location) throws IOException {
+    Path file = directory.resolve("slot.csv");
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      cluster
+          .runGridcheck("history --slot %d --output %s %s".formatted(slot, file, CHECK_OPTIONS))
+          .requireSuccess();
+      cluster
+          .runWithoutCluster(
+              "savepoint build %s --to %s --part %d --param bootstrap-servers=%s --param history-file=%s %s"
+                  .formatted(
+                      TestCluster.GRID_JAR,
+                      location,
+                      slot,
+                      cluster.bootstrapServers,
+                      file,
+                      TestCluster.toParameters(JOB_OPTIONS)))
+          .requireSuccess();
+    }
+    cluster
+        .runWithoutCluster("savepoint merge " + location + " --part-count " + SLOT_COUNT)
+        .requireSuccess();
+  }
+
+  private static void writeAndVerify(TestCluster cluster, String loadOptions) throws IOException {
+    cluster
+        .runGridcheck(
+            "backlog --no-count --rate 1000 --meters 2000 " + loadOptions + " " + JOB_OPTIONS)
+        .requireSuccess();
+    assertThat(
+            cluster
+                .runGridcheck("verify " + CHECK_OPTIONS)
+                .requireSuccess()
+                .parseLastLine()
+                .at("/windows/received")
+                .asInt())
+        .isGreaterThan(1000);
+  }
+
+  private static List<ObjectInfo> listObjects(Path location) throws IOException {
+    try (var store = new DirectoryStore(location)) {
+      return store.listObjects("", "");
+    }
+  }
+}

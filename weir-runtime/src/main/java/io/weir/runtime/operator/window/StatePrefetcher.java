@@ -1,0 +1,51 @@
+package io.weir.runtime.operator.window;
+
+import io.weir.api.Window;
+import io.weir.api.function.WindowFunction;
+import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.keyed.KeyedEmitter;
+import io.weir.runtime.record.Times;
+import io.weir.state.StateTable;
+
+/**
+ * Downloads the state that a window function will read, once for each window. The tasks of an
+ * operator start at different times, so that their reads do not delay checkpoint writes.
+ */
+final class StatePrefetcher {
+  private static final long MAX_LEAD_MILLIS = 120_000;
+
+  private final WindowFunction<?, ?, ?> function;
+  private final KeyedEmitter functionContext;
+
+  /** The event time between the start of this task's download and the end of the window. */
+  private final long leadMillis;
+
+  private long prefetchedStart = StateTable.NO_NAMESPACE;
+
+  StatePrefetcher(
+      OperatorContext context,
+      long sizeMillis,
+      WindowFunction<?, ?, ?> function,
+      KeyedEmitter functionContext) {
+    this.function = function;
+    this.functionContext = functionContext;
+    long maxLeadMillis = Math.min(MAX_LEAD_MILLIS, sizeMillis / 2);
+    this.leadMillis =
+        maxLeadMillis
+            - maxLeadMillis * 7 / 8 * context.getTaskIndex() / context.vertex().parallelism();
+  }
+
+  /**
+   * {@code start} and {@code end} are those of the earliest window with records, if there is one.
+   */
+  void advanceWatermark(long watermark, long start, long end) {
+    if (start != prefetchedStart
+        && start != StateTable.NO_NAMESPACE
+        && watermark >= Times.subtractMillis(end, leadMillis)) {
+      prefetchedStart = start;
+      function
+          .getPrefetchNamespace(new Window(start, end))
+          .ifPresent(functionContext::prefetchNamespace);
+    }
+  }
+}

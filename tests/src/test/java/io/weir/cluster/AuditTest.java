@@ -141,6 +141,11 @@ final class AuditTest {
       audit.killNode(WORKERS.getFirst(), disk);
       audit.repairFaults();
     }
+    audit.killAllNodes();
+    for (String id : COORDINATORS) {
+      audit.killNode(id, LocalAudit.Disk.EMPTY);
+    }
+    audit.repairFaults();
     checkPromises();
   }
 

@@ -1,21 +1,25 @@
 package io.weir.audit;
 
 import io.weir.api.DataStream;
+import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.Job;
+import io.weir.api.KeyedStream;
 import io.weir.api.Parameters;
 import io.weir.api.Windows;
 import io.weir.api.state.ListSpec;
 import io.weir.api.state.ListState;
 import io.weir.api.state.ValueSpec;
 import io.weir.api.state.ValueState;
+import io.weir.codec.json.Json;
+import io.weir.codec.json.JsonNaming;
 import io.weir.connector.kafka.KafkaSettings;
 import io.weir.connector.kafka.KafkaSink;
 import io.weir.connector.kafka.KafkaSource;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A job whose output reveals any lost, repeated or reordered record or state change, and when each
@@ -24,7 +28,13 @@ import java.util.function.Function;
 public final class AuditJob implements Job {
   static final String NAME = "audit";
   static final String INPUT_TOPIC = "input";
+  static final String VERSION_TOPIC = "versions";
   static final int PARTITION_COUNT = 8;
+  static final int VERSION_PARTITION_COUNT = 2;
+  static final int ROUTE_COUNT = 1024;
+  static final int GROUP_COUNT = 4096;
+  static final int LATENESS_MILLIS = 1000;
+  static final long NO_VERSION = -1;
   static final int KEY_COUNT = 1_000_000;
   static final int WINDOW_KEY_COUNT = 16_000;
   static final long WINDOW_MILLIS = 5000;
@@ -32,6 +42,14 @@ public final class AuditJob implements Job {
   private static final ValueSpec<Long> CHECKSUM = new ValueSpec<>("checksum", Long.class);
   private static final ListSpec<Long> HISTORY =
       new ListSpec<>("history", Long.class, HISTORY_LENGTH);
+
+  /** All records of one key are in one partition. {@code group} is a number as text. */
+  record Input(long key, long route, String group, long amount, long time) {}
+
+  /** All versions of one route are in one partition. */
+  record Version(long route, long number) {}
+
+  record Totals(long total, long count) {}
 
   record Stamped(long key, long route, long amount, long readMillis) {}
 
@@ -46,16 +64,14 @@ public final class AuditJob implements Job {
   @Override
   public void buildGraph(Graph graph, Parameters parameters) {
     KafkaSettings kafka = KafkaSettings.fromParameters(parameters.asMap());
-    var source =
-        new KafkaSource<>(
-            kafka,
-            INPUT_TOPIC,
-            Rows.Input.class,
-            (array, offset, length) ->
-                Rows.decodeRow(Rows.Input.class, ByteBuffer.wrap(array, offset, length)));
+    DataStream<Input> inputs =
+        graph.readFrom(
+            "input",
+            createSource(kafka, INPUT_TOPIC, Input.class),
+            EventTime.withinLogTime(
+                Input::time, Duration.ofMillis(LATENESS_MILLIS), Duration.ZERO));
     DataStream<Stamped> routed =
-        graph
-            .readFrom("input", source)
+        inputs
             .map(
                 Stamped.class,
                 input ->
@@ -78,6 +94,83 @@ public final class AuditJob implements Job {
         .writeTo("chained", createSink(kafka, Rows.Chained.class, Rows.Chained::key));
     sumWindows(routed)
         .writeTo("windowed", createSink(kafka, Rows.Windowed.class, Rows.Windowed::key));
+    routed
+        .<Rows.Unkeyed>flatMap(
+            Rows.Unkeyed.class,
+            (record, output) ->
+                output.emit(
+                    new Rows.Unkeyed(record.key(), output.getPartition(), output.getOffset())))
+        .writeTo(
+            "unkeyed",
+            new UnkeyedSink<>(
+                createSink(kafka, Rows.Unkeyed.class, Rows.Unkeyed::key).withShardCount(2)));
+    combineWindows(inputs)
+        .writeTo(
+            "combined",
+            createSink(kafka, Rows.Combined.class, Rows.Combined::group).withShardCount(1));
+    joinVersions(
+        kafka,
+        inputs.keyBy(Long.class, Input::route),
+        graph
+            .readFrom("versions", createSource(kafka, VERSION_TOPIC, Version.class))
+            .keyBy(Long.class, Version::route));
+  }
+
+  private static void joinVersions(
+      KafkaSettings kafka, KeyedStream<Long, Input> inputs, KeyedStream<Long, Version> versions) {
+    inputs
+        .<Version, Rows.Joined>joinTemporal(
+            "keyed-join",
+            versions,
+            Rows.Joined.class,
+            (input, version, output) ->
+                output.emit(
+                    new Rows.Joined(
+                        input.key(),
+                        output.getPartition(),
+                        output.getOffset(),
+                        getNumber(version))))
+        .writeTo(
+            "joined", createSink(kafka, Rows.Joined.class, Rows.Joined::key).withShardCount(2));
+    inputs
+        .<Version, Rows.Broadcast>joinBroadcast(
+            "broadcast-join",
+            versions,
+            Rows.Broadcast.class,
+            (input, version, output) ->
+                output.emit(
+                    new Rows.Broadcast(
+                        input.key(),
+                        output.getPartition(),
+                        output.getOffset(),
+                        getNumber(version))))
+        .writeTo(
+            "broadcast",
+            createSink(kafka, Rows.Broadcast.class, Rows.Broadcast::key).withShardCount(1));
+  }
+
+  private static long getNumber(@Nullable Version version) {
+    return version == null ? NO_VERSION : version.number();
+  }
+
+  private static DataStream<Rows.Combined> combineWindows(DataStream<Input> inputs) {
+    return inputs
+        .keyBy(String.class, Input::group)
+        .window(Windows.tumbling(Duration.ofMillis(WINDOW_MILLIS)))
+        .aggregate(
+            Totals.class,
+            (input, _) -> new Totals(input.amount(), 1),
+            (left, right) -> new Totals(left.total() + right.total(), left.count() + right.count()))
+        .process(
+            "combine",
+            Rows.Combined.class,
+            (window, totals, context) ->
+                context.emit(
+                    new Rows.Combined(
+                        Long.parseLong(context.getKey()),
+                        window.start(),
+                        totals.total(),
+                        totals.count())));
   }
 
   private static DataStream<Rows.Chained> chainRecords(DataStream<Stamped> routed) {
@@ -122,6 +215,11 @@ public final class AuditJob implements Job {
               history.add(total);
             },
             HISTORY);
+  }
+
+  private static <R extends Record> KafkaSource<R> createSource(
+      KafkaSettings kafka, String topic, Class<R> type) {
+    return new KafkaSource<>(kafka, topic, type, Json.createDecoder(type, JsonNaming.SNAKE_CASE));
   }
 
   private static <R extends Record> KafkaSink<R> createSink(

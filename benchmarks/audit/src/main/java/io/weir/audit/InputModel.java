@@ -2,38 +2,45 @@ package io.weir.audit;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
 
 /** The traced input, and the results of one failure-free run over it. */
 final class InputModel {
   /** Columns by offset. */
-  record Partition(LongArrayList keys, LongArrayList timestamps, LongArrayList checksums) {}
-
-  /** Columns of one key's windows, in time order. */
-  record KeyWindows(LongArrayList starts, LongArrayList totals) {
-    Rows.Windowed createRow(long key, int index) {
-      return new Rows.Windowed(
-          key,
-          starts.getLong(index),
-          totals.getLong(index),
-          List.copyOf(totals.subList(Math.max(0, index - AuditJob.HISTORY_LENGTH), index))
-              .hashCode());
-    }
-  }
+  record Partition(
+      LongArrayList keys,
+      LongArrayList timestamps,
+      LongArrayList checksums,
+      LongArrayList versionNumbers) {}
 
   final List<Partition> partitions =
       IntStream.range(0, AuditJob.PARTITION_COUNT)
           .mapToObj(
-              _ -> new Partition(new LongArrayList(), new LongArrayList(), new LongArrayList()))
+              _ ->
+                  new Partition(
+                      new LongArrayList(),
+                      new LongArrayList(),
+                      new LongArrayList(),
+                      new LongArrayList()))
           .toList();
-  final List<KeyWindows> windows =
-      IntStream.range(0, AuditJob.WINDOW_KEY_COUNT)
-          .mapToObj(_ -> new KeyWindows(new LongArrayList(), new LongArrayList()))
+  final WindowModel keyWindows = new WindowModel(AuditJob.WINDOW_KEY_COUNT);
+  final WindowModel groupWindows = new WindowModel(AuditJob.GROUP_COUNT);
+
+  /** By route, the number of the last version with each timestamp. */
+  private final List<TreeMap<Long, Long>> versions =
+      IntStream.range(0, AuditJob.ROUTE_COUNT)
+          .mapToObj(_ -> new TreeMap<>(Map.of(Long.MIN_VALUE, AuditJob.NO_VERSION)))
           .toList();
+
   private final long[] checksumsByKey = new long[AuditJob.KEY_COUNT];
 
   InputModel(Trace trace) throws IOException {
+    trace.readRows(
+        Rows.WrittenVersion.class,
+        (row, _) -> versions.get((int) row.route()).put(row.timestamp(), row.number()));
     trace.readRows(Rows.Written.class, (row, _) -> addRecord(row));
   }
 
@@ -63,14 +70,10 @@ final class InputModel {
     partition.keys().addLong(key);
     partition.timestamps().addLong(row.timestamp());
     partition.checksums().addLong(checksumsByKey[key]);
-    KeyWindows keyWindows = windows.get(key % AuditJob.WINDOW_KEY_COUNT);
-    long start = row.timestamp() / AuditJob.WINDOW_MILLIS * AuditJob.WINDOW_MILLIS;
-    int lastIndex = keyWindows.starts().size() - 1;
-    if (lastIndex >= 0 && keyWindows.starts().getLong(lastIndex) == start) {
-      keyWindows.totals().setLong(lastIndex, keyWindows.totals().getLong(lastIndex) + row.amount());
-    } else {
-      keyWindows.starts().addLong(start);
-      keyWindows.totals().addLong(row.amount());
-    }
+    partition
+        .versionNumbers()
+        .addLong(versions.get((int) row.route()).floorEntry(row.time()).getValue());
+    keyWindows.addRecord(key % AuditJob.WINDOW_KEY_COUNT, row.time(), row.amount());
+    groupWindows.addRecord((int) row.group(), row.time(), row.amount());
   }
 }

@@ -1,27 +1,53 @@
 package io.weir.audit;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Writes skewed input at a fixed rate, and traces what the broker confirms. Not thread-safe. */
 final class LoadGenerator {
+  /** Phases with few and with many groups alternate, so that combining starts and stops. */
+  private static final long PHASE_MILLIS = 15_000;
+
+  private static final int HOT_GROUP_COUNT = 8;
+
+  /** Counts distinct pairs of key and window, given that only two windows are open at a time. */
+  private static final class WindowCounter {
+    private final long[] lastWindows;
+    long windowCount;
+
+    WindowCounter(int keyCount) {
+      lastWindows = new long[2 * keyCount];
+    }
+
+    void addRecord(int key, long time) {
+      long window = time / AuditJob.WINDOW_MILLIS;
+      int index = 2 * key + (int) (window % 2);
+      windowCount += lastWindows[index] == window ? 0 : 1;
+      lastWindows[index] = window;
+    }
+  }
+
   private final Trace trace;
   private final int recordsPerSecond;
   private final KafkaProducer<byte[], byte[]> producer;
   private final SplittableRandom random = new SplittableRandom();
   private final long startMillis = System.currentTimeMillis();
-  private final long[] lastWindows = new long[AuditJob.WINDOW_KEY_COUNT];
+  private final WindowCounter keyWindows = new WindowCounter(AuditJob.WINDOW_KEY_COUNT);
+  private final WindowCounter groupWindows = new WindowCounter(AuditJob.GROUP_COUNT);
   private final AtomicReference<Exception> failure = new AtomicReference<>();
   private long timestamp;
   private long recordCount;
-  private long windowCount;
+  private long versionCount;
 
   LoadGenerator(Map<String, Object> kafkaSettings, Trace trace, int recordsPerSecond) {
     this.trace = trace;
@@ -44,48 +70,18 @@ final class LoadGenerator {
   void sendDueRecords() {
     timestamp = Math.max(timestamp, System.currentTimeMillis());
     for (; recordCount < countDueRecords(timestamp); recordCount++) {
-      int key = (int) (AuditJob.KEY_COUNT * Math.pow(random.nextDouble(), 4));
-      var input = new Rows.Input(key, random.nextInt(1024), random.nextInt(1000));
-      if (lastWindows[key % AuditJob.WINDOW_KEY_COUNT] != timestamp / AuditJob.WINDOW_MILLIS) {
-        lastWindows[key % AuditJob.WINDOW_KEY_COUNT] = timestamp / AuditJob.WINDOW_MILLIS;
-        windowCount++;
-      }
-      var _ =
-          producer.send(
-              new ProducerRecord<>(
-                  AuditJob.INPUT_TOPIC,
-                  key % AuditJob.PARTITION_COUNT,
-                  timestamp,
-                  null,
-                  Rows.encodeRow(input)),
-              (metadata, exception) -> {
-                if (exception == null) {
-                  trace.appendRow(
-                      new Rows.Written(
-                          metadata.partition(),
-                          metadata.offset(),
-                          metadata.timestamp(),
-                          input.key(),
-                          input.amount()));
-                } else {
-                  failure.set(exception);
-                }
-              });
+      sendInput();
+    }
+    for (int partition = 0; partition < AuditJob.VERSION_PARTITION_COUNT; partition++) {
+      sendVersion(partition);
     }
   }
 
   /** Ends each partition with a heartbeat that closes all windows, and waits for the broker. */
   void finishInput() {
-    for (int partition = 0; partition < AuditJob.PARTITION_COUNT; partition++) {
-      var _ =
-          producer.send(
-              new ProducerRecord<>(
-                  AuditJob.INPUT_TOPIC,
-                  partition,
-                  timestamp + TimeUnit.MINUTES.toMillis(1),
-                  null,
-                  new byte[0]));
-    }
+    timestamp += TimeUnit.MINUTES.toMillis(1);
+    sendHeartbeats(AuditJob.INPUT_TOPIC, AuditJob.PARTITION_COUNT);
+    sendHeartbeats(AuditJob.VERSION_TOPIC, AuditJob.VERSION_PARTITION_COUNT);
     producer.close();
     if (failure.get() != null) {
       throw new IllegalStateException("the broker refused an input record", failure.get());
@@ -102,6 +98,67 @@ final class LoadGenerator {
   }
 
   long getExpectedOutputCount() {
-    return 2 * recordCount + windowCount;
+    return 5 * recordCount + keyWindows.windowCount + groupWindows.windowCount;
+  }
+
+  private void sendInput() {
+    int key = (int) (AuditJob.KEY_COUNT * Math.pow(random.nextDouble(), 4));
+    int route = random.nextInt(AuditJob.ROUTE_COUNT);
+    int group =
+        random.nextInt(timestamp / PHASE_MILLIS % 2 == 0 ? HOT_GROUP_COUNT : AuditJob.GROUP_COUNT);
+    int amount = random.nextInt(1000);
+    long time =
+        timestamp - (random.nextBoolean() ? 0 : random.nextInt(AuditJob.LATENESS_MILLIS + 1));
+    keyWindows.addRecord(key % AuditJob.WINDOW_KEY_COUNT, time);
+    groupWindows.addRecord(group, time);
+    sendJson(
+        AuditJob.INPUT_TOPIC,
+        key % AuditJob.PARTITION_COUNT,
+        "{\"key\":%s,\"route\":%s,\"group\":\"%s\",\"amount\":%s,\"time\":%s}"
+            .formatted(key, route, group, amount, time),
+        metadata ->
+            new Rows.Written(
+                metadata.partition(),
+                metadata.offset(),
+                metadata.timestamp(),
+                key,
+                amount,
+                route,
+                group,
+                time));
+  }
+
+  private void sendVersion(int partition) {
+    int routesPerPartition = AuditJob.ROUTE_COUNT / AuditJob.VERSION_PARTITION_COUNT;
+    int route =
+        partition * routesPerPartition
+            + (int) (routesPerPartition * Math.pow(random.nextDouble(), 4));
+    long number = versionCount++;
+    sendJson(
+        AuditJob.VERSION_TOPIC,
+        partition,
+        "{\"route\":%s,\"number\":%s}".formatted(route, number),
+        metadata -> new Rows.WrittenVersion(route, metadata.timestamp(), number));
+  }
+
+  private void sendJson(
+      String topic, int partition, String json, Function<RecordMetadata, Record> createRow) {
+    var _ =
+        producer.send(
+            new ProducerRecord<>(
+                topic, partition, timestamp, null, json.getBytes(StandardCharsets.UTF_8)),
+            (metadata, exception) -> {
+              if (exception == null) {
+                trace.appendRow(createRow.apply(metadata));
+              } else {
+                failure.set(exception);
+              }
+            });
+  }
+
+  private void sendHeartbeats(String topic, int partitionCount) {
+    for (int partition = 0; partition < partitionCount; partition++) {
+      var _ = producer.send(new ProducerRecord<>(topic, partition, timestamp, null, new byte[0]));
+    }
   }
 }

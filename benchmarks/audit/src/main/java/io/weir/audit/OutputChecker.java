@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.ToLongFunction;
 
 /** Checks that the visible output is that of one failure-free run (P2), in order (P3). */
 final class OutputChecker {
@@ -19,12 +21,12 @@ final class OutputChecker {
   }
 
   void checkOutput(Trace trace) throws IOException {
-    var routed = new Coverage();
+    var routed = new Coverage(true);
     trace.readRows(
         Rows.Routed.class,
         (row, _) -> routed.addRecord(row, row.key(), row.partition(), row.offset()));
     routed.checkCompleteness(Rows.Routed.class);
-    var chained = new Coverage();
+    var chained = new Coverage(true);
     trace.readRows(
         Rows.Chained.class,
         (row, _) -> {
@@ -37,28 +39,75 @@ final class OutputChecker {
           }
         });
     chained.checkCompleteness(Rows.Chained.class);
-    checkWindows(trace);
+    checkWindows(
+        trace,
+        Rows.Windowed.class,
+        Rows.Windowed::key,
+        input.keyWindows,
+        input.keyWindows::createWindowedRow);
+    checkWindows(
+        trace,
+        Rows.Combined.class,
+        Rows.Combined::group,
+        input.groupWindows,
+        input.groupWindows::createCombinedRow);
+    checkJoins(trace);
+    var unkeyed = new Coverage(false);
+    trace.readRows(
+        Rows.Unkeyed.class,
+        (row, _) -> unkeyed.addRecord(row, row.key(), row.partition(), row.offset()));
+    unkeyed.checkCompleteness(Rows.Unkeyed.class);
   }
 
-  private void checkWindows(Trace trace) throws IOException {
-    var visibleCounts = new int[AuditJob.WINDOW_KEY_COUNT];
+  private void checkJoins(Trace trace) throws IOException {
+    var joined = new Coverage(true);
     trace.readRows(
-        Rows.Windowed.class,
+        Rows.Joined.class,
+        (row, _) ->
+            joined.addJoinedRecord(
+                row, row.key(), row.partition(), row.offset(), row.versionNumber()));
+    joined.checkCompleteness(Rows.Joined.class);
+    var broadcast = new Coverage(true);
+    trace.readRows(
+        Rows.Broadcast.class,
+        (row, _) ->
+            broadcast.addJoinedRecord(
+                row, row.key(), row.partition(), row.offset(), row.versionNumber()));
+    broadcast.checkCompleteness(Rows.Broadcast.class);
+  }
+
+  /** {@code createExpectedRow} takes a key and the index of one of its windows. */
+  private <R extends Record> void checkWindows(
+      Trace trace,
+      Class<R> type,
+      ToLongFunction<R> keyFunction,
+      WindowModel windows,
+      BiFunction<Integer, Integer, R> createExpectedRow)
+      throws IOException {
+    var visibleCounts = new int[windows.getKeyCount()];
+    trace.readRows(
+        type,
         (row, _) -> {
-          int key = Math.floorMod(row.key(), visibleCounts.length);
-          InputModel.KeyWindows windows = input.windows.get(key);
+          int key = Math.floorMod(keyFunction.applyAsLong(row), visibleCounts.length);
           int index = visibleCounts[key]++;
           report.checkRule(
               "P2 a window is its key's next one, and correct",
-              index < windows.starts().size() && windows.createRow(key, index).equals(row),
+              index < windows.getWindowCount(key)
+                  && createExpectedRow.apply(key, index).equals(row),
               row::toString);
         });
     for (int index = 0; index < visibleCounts.length; index++) {
       int key = index;
       report.checkRule(
           COMPLETE,
-          visibleCounts[key] >= input.windows.get(key).starts().size(),
-          () -> "key=" + key + " has only windowCount=" + visibleCounts[key]);
+          visibleCounts[key] >= windows.getWindowCount(key),
+          () ->
+              "key="
+                  + key
+                  + " of topic="
+                  + AuditJob.getTopic(type)
+                  + " has only windowCount="
+                  + visibleCounts[key]);
     }
   }
 
@@ -66,8 +115,10 @@ final class OutputChecker {
   private final class Coverage {
     private final List<BitSet> offsets = input.partitions.stream().map(_ -> new BitSet()).toList();
     private final long[] lastOffsetsByKey = new long[AuditJob.KEY_COUNT];
+    private final boolean ordered;
 
-    Coverage() {
+    Coverage(boolean ordered) {
+      this.ordered = ordered;
       Arrays.fill(lastOffsetsByKey, -1);
     }
 
@@ -78,14 +129,26 @@ final class OutputChecker {
       if (exists) {
         BitSet visible = offsets.get((int) partition);
         report.checkRule("P2 a record is no duplicate", !visible.get((int) offset), row::toString);
-        report.checkRule(
-            "P3 a key's records are in offset order",
-            offset >= lastOffsetsByKey[(int) key],
-            row::toString);
+        if (ordered) {
+          report.checkRule(
+              "P3 a key's records are in offset order",
+              offset >= lastOffsetsByKey[(int) key],
+              row::toString);
+        }
         visible.set((int) offset);
         lastOffsetsByKey[(int) key] = offset;
       }
       return exists;
+    }
+
+    void addJoinedRecord(Record row, long key, long partition, long offset, long versionNumber) {
+      if (addRecord(row, key, partition, offset)) {
+        long expected = input.getPartition(partition).versionNumbers().getLong((int) offset);
+        report.checkRule(
+            "P2 a record is joined with the version in effect",
+            versionNumber == expected,
+            () -> row + " has expectedNumber=" + expected);
+      }
     }
 
     void checkCompleteness(Class<?> type) {

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -32,10 +33,15 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  */
 final class Recorder implements Closeable {
   private static final Map<String, Class<? extends Record>> OUTPUT_TYPES =
-      Map.of(
-          AuditJob.getTopic(Rows.Routed.class), Rows.Routed.class,
-          AuditJob.getTopic(Rows.Chained.class), Rows.Chained.class,
-          AuditJob.getTopic(Rows.Windowed.class), Rows.Windowed.class);
+      Stream.<Class<? extends Record>>of(
+              Rows.Routed.class,
+              Rows.Chained.class,
+              Rows.Windowed.class,
+              Rows.Joined.class,
+              Rows.Broadcast.class,
+              Rows.Unkeyed.class,
+              Rows.Combined.class)
+          .collect(Collectors.toMap(AuditJob::getTopic, type -> type));
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
 
   private final Trace trace;
@@ -67,8 +73,17 @@ final class Recorder implements Closeable {
     admin = Admin.create(adminSettings);
     admin
         .createTopics(
-            Stream.concat(Stream.of(AuditJob.INPUT_TOPIC), OUTPUT_TYPES.keySet().stream())
-                .map(topic -> new NewTopic(topic, AuditJob.PARTITION_COUNT, (short) 1))
+            Stream.concat(
+                    Stream.of(AuditJob.INPUT_TOPIC, AuditJob.VERSION_TOPIC),
+                    OUTPUT_TYPES.keySet().stream())
+                .map(
+                    topic ->
+                        new NewTopic(
+                            topic,
+                            topic.equals(AuditJob.VERSION_TOPIC)
+                                ? AuditJob.VERSION_PARTITION_COUNT
+                                : AuditJob.PARTITION_COUNT,
+                            (short) 1))
                 .toList())
         .all()
         .toCompletionStage()
@@ -152,9 +167,11 @@ final class Recorder implements Closeable {
               .partitionsToOffsetAndMetadata()
               .get()
               .entrySet()) {
-        trace.appendRow(
-            new Rows.Acknowledged(entry.getKey().partition(), entry.getValue().offset()));
-        count += entry.getValue().offset();
+        if (entry.getKey().topic().equals(AuditJob.INPUT_TOPIC)) {
+          trace.appendRow(
+              new Rows.Acknowledged(entry.getKey().partition(), entry.getValue().offset()));
+          count += entry.getValue().offset();
+        }
       }
       acknowledgedCount = count;
     } catch (ExecutionException | InterruptedException _) {

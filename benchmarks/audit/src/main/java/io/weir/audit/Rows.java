@@ -8,15 +8,23 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The records of the topics and of the trace. Each is stored as its {@code long} components, so the
- * checker shares no codec with the system that it checks.
+ * The records of the output topics and of the trace. Each is stored as its {@code long} components,
+ * so the checker shares no codec with the system that it checks.
  */
 final class Rows {
-  /** An input record. All records of one key are in one partition. */
-  record Input(long key, long route, long amount) {}
+  /** An {@link AuditJob.Input} that the broker has confirmed, with the log's {@code timestamp}. */
+  record Written(
+      long partition,
+      long offset,
+      long timestamp,
+      long key,
+      long amount,
+      long route,
+      long group,
+      long time) {}
 
-  /** An input record that the broker has confirmed. */
-  record Written(long partition, long offset, long timestamp, long key, long amount) {}
+  /** An {@link AuditJob.Version} that the broker has confirmed. */
+  record WrittenVersion(long route, long timestamp, long number) {}
 
   /** Output for each input record, with the time of the read that no rollback has undone. */
   record Routed(long key, long partition, long offset, long readMillis) {}
@@ -26,6 +34,18 @@ final class Rows {
 
   /** Output for each window, with a hash of its key's preceding totals. */
   record Windowed(long key, long start, long total, long historyHash) {}
+
+  /** The keyed temporal join's output for each input record. */
+  record Joined(long key, long partition, long offset, long versionNumber) {}
+
+  /** The broadcast join's output for each input record. */
+  record Broadcast(long key, long partition, long offset, long versionNumber) {}
+
+  /** The unkeyed sink's output for each input record. */
+  record Unkeyed(long key, long partition, long offset) {}
+
+  /** Output for each window of a group, whose accumulators the source's tasks combine. */
+  record Combined(long group, long start, long total, long count) {}
 
   /** An offset of the job's consumer group. */
   record Acknowledged(long partition, long nextOffset) {}

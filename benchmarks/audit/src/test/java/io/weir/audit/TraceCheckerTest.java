@@ -38,8 +38,18 @@ final class TraceCheckerTest {
           new Observation(new Rows.Status(4400, 1, 1, 3, 0), 4410),
           new Observation(new Rows.Memory(100, 200), 6000),
           new Observation(new Rows.Outage(1000, 4000, 1), 4000),
-          new Observation(new Rows.Written(0, 0, 100, 8, 5), 105),
-          new Observation(new Rows.Written(0, 1, 2500, 8, 7), 2505));
+          new Observation(new Rows.Written(0, 0, 100, 8, 5, 3, 4, 100), 105),
+          new Observation(new Rows.Written(0, 1, 2500, 8, 7, 3, 4, 2000), 2505),
+          new Observation(new Rows.WrittenVersion(3, 2000, 0), 2005),
+          new Observation(new Rows.WrittenVersion(3, 2000, 1), 2005),
+          new Observation(new Rows.WrittenVersion(3, 2001, 2), 2005),
+          new Observation(new Rows.Joined(8, 0, 0, AuditJob.NO_VERSION), 500),
+          new Observation(new Rows.Joined(8, 0, 1, 1), 4500),
+          new Observation(new Rows.Broadcast(8, 0, 0, AuditJob.NO_VERSION), 500),
+          new Observation(new Rows.Broadcast(8, 0, 1, 1), 4500),
+          new Observation(new Rows.Unkeyed(8, 0, 1), 4500),
+          new Observation(new Rows.Unkeyed(8, 0, 0), 4500),
+          new Observation(new Rows.Combined(4, 0, 12, 2), 6000));
 
   @TempDir Path directory;
 
@@ -76,6 +86,30 @@ final class TraceCheckerTest {
             6000),
         changeTrace(
             "P3 a key's records are in offset order", trace -> Collections.swap(trace, 0, 1)),
+        replaceRow(
+            "P2 a record is joined with the version in effect",
+            19,
+            new Rows.Joined(8, 0, 1, 2),
+            4500),
+        replaceRow(
+            "P2 a record is joined with the version in effect",
+            21,
+            new Rows.Broadcast(8, 0, 1, 0),
+            4500),
+        changeTrace(
+            "P3 a key's records are in offset order", trace -> Collections.swap(trace, 18, 19)),
+        changeTrace(
+            "P3 a key's records are in offset order", trace -> Collections.swap(trace, 20, 21)),
+        changeTrace("P2 no record is missing", trace -> trace.remove(18)),
+        changeTrace("P2 no record is missing", trace -> trace.remove(21)),
+        changeTrace("P2 no record is missing", trace -> trace.remove(22)),
+        changeTrace("P2 no record is missing", trace -> trace.remove(24)),
+        changeTrace("P2 a record is no duplicate", trace -> trace.add(trace.get(23))),
+        replaceRow(
+            "P2 a window is its key's next one, and correct",
+            24,
+            new Rows.Combined(4, 0, 12, 3),
+            6000),
         replaceRow("P4 an edge is within its credit", 7, new Rows.Status(40, 0, 1, 1, 1), 50),
         replaceRow("P4 a worker is within its memory", 11, new Rows.Memory(201, 200), 6000),
         replaceRow(

@@ -8,6 +8,8 @@ import java.lang.constant.ConstantDescs;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -19,11 +21,7 @@ public final class Handles {
   /** Returns the method {@code name} of {@code owner}, which must have no overloads. */
   public static MethodHandle findMethod(MethodHandles.Lookup lookup, Class<?> owner, String name) {
     try {
-      return lookup.unreflect(
-          Arrays.stream(owner.getDeclaredMethods())
-              .filter(method -> method.getName().equals(name))
-              .findFirst()
-              .orElseThrow());
+      return lookup.unreflect(getMethod(owner, name));
     } catch (IllegalAccessException exception) {
       throw new LinkageError("cannot access " + owner.getName() + "." + name, exception);
     }
@@ -48,13 +46,17 @@ public final class Handles {
   /** Returns an instance of a new copy of {@code template}. See {@link #copyClass}. */
   public static <T> T createInstance(
       MethodHandles.Lookup lookup, Class<? extends T> template, Class<T> type, Object classData) {
+    return type.cast(callConstructor(copyClass(lookup, template, classData)));
+  }
+
+  /** Calls the only constructor of a result of {@link #copyClass}. */
+  public static Object callConstructor(Class<?> copy, Object... arguments) {
     try {
-      return type.cast(
-          lookup
-              .unreflectConstructor(copyClass(lookup, template, classData).getDeclaredConstructor())
-              .invoke());
-    } catch (Throwable failure) {
-      throw new LinkageError("cannot instantiate a copy of " + template.getName(), failure);
+      Constructor<?> constructor = copy.getDeclaredConstructors()[0];
+      constructor.setAccessible(true);
+      return constructor.newInstance(arguments);
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("cannot instantiate " + copy.getName(), exception);
     }
   }
 
@@ -74,11 +76,25 @@ public final class Handles {
       MethodHandles.Lookup lookup, Class<?> template, Object classData) {
     try (InputStream bytes =
         requireNonNull(template.getResourceAsStream(template.getSimpleName() + ".class"))) {
-      return lookup
-          .defineHiddenClassWithClassData(bytes.readAllBytes(), classData, true)
-          .lookupClass();
-    } catch (IOException | IllegalAccessException exception) {
+      return defineClass(lookup, bytes.readAllBytes(), classData);
+    } catch (IOException exception) {
       throw new LinkageError("cannot copy " + template.getName(), exception);
     }
+  }
+
+  static Class<?> defineClass(MethodHandles.Lookup lookup, byte[] bytes, Object classData) {
+    try {
+      return lookup.defineHiddenClassWithClassData(bytes, classData, true).lookupClass();
+    } catch (IllegalAccessException exception) {
+      throw new LinkageError(
+          "cannot define a class beside " + lookup.lookupClass().getName(), exception);
+    }
+  }
+
+  static Method getMethod(Class<?> owner, String name) {
+    return Arrays.stream(owner.getDeclaredMethods())
+        .filter(method -> method.getName().equals(name))
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -8,7 +8,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -69,7 +68,7 @@ final class Scalars {
   static MethodHandle findMethod(String verb, String kind) {
     return Handles.findMethod(
         MethodHandles.lookup(),
-        Scalars.class,
+        kind.equals("string") ? StringForm.class : Scalars.class,
         verb + Character.toUpperCase(kind.charAt(0)) + kind.substring(1));
   }
 
@@ -220,39 +219,5 @@ final class Scalars {
 
   private static byte[] readBytes(ByteReader input) {
     return input.readBytes(input.readVarInt());
-  }
-
-  /**
-   * Writes the header 0 for null, {@code 2 * length + 1} for Latin-1, and {@code 2 * length + 2}
-   * for UTF-16.
-   */
-  private static void writeString(@Nullable String value, ByteWriter output) {
-    if (value == null) {
-      output.writeByte(0);
-      return;
-    }
-    int start = output.getPosition();
-    output.writeVarInt(2 * value.length() + 1);
-    if (Utf8.writeLowBytes(value, output) > 0xFF) {
-      output.setPosition(start);
-      output.writeVarInt(2 * value.length() + 2);
-      int byteCount = 2 * value.length();
-      ByteBuffer.wrap(output.reserveBytes(byteCount), output.getPosition(), byteCount)
-          .asCharBuffer()
-          .put(value);
-      output.setPosition(output.getPosition() + byteCount);
-    }
-  }
-
-  private static @Nullable String readString(ByteReader input) {
-    int header = input.readVarInt();
-    if ((header & 1) == 1) {
-      return Utf8.createLatin1String(input.getArray(), input.skipBytes(header >>> 1), header >>> 1);
-    }
-    return header == 0
-        ? null
-        : ByteBuffer.wrap(input.getArray(), input.skipBytes(header - 2), header - 2)
-            .asCharBuffer()
-            .toString();
   }
 }

@@ -43,12 +43,9 @@ public final class Utf8 {
     byte[] array = output.reserveBytes(length);
     int position = output.getPosition();
     output.setPosition(position + length);
-    if (STRING_BYTES != null) {
-      // A string with characters beyond Latin-1 has two bytes for each.
-      byte[] bytes = (byte[]) STRING_BYTES.get(text);
-      if (bytes.length == length) {
-        return (copyBytes(bytes, array, position) & HIGH_BITS) == 0 ? 0x7F : 0xFF;
-      }
+    byte[] latin1 = getLatin1Bytes(text);
+    if (latin1 != null) {
+      return (copyBytes(latin1, array, position) & HIGH_BITS) == 0 ? 0x7F : 0xFF;
     }
     int union = 0;
     for (int index = 0; index < length; index++) {
@@ -59,8 +56,17 @@ public final class Utf8 {
     return union;
   }
 
+  /** Returns the string's own array if it is accessible and has one byte for each character. */
+  static byte @Nullable [] getLatin1Bytes(String text) {
+    if (STRING_BYTES == null) {
+      return null;
+    }
+    byte[] bytes = (byte[]) STRING_BYTES.get(text);
+    return bytes.length == text.length() ? bytes : null;
+  }
+
   /** Copies by overlapping words, and returns their bitwise or. */
-  private static long copyBytes(byte[] source, byte[] target, int position) {
+  static long copyBytes(byte[] source, byte[] target, int position) {
     int length = source.length;
     long union = 0;
     if (length >= Long.BYTES) {

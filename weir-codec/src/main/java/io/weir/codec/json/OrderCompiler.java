@@ -12,38 +12,6 @@ import java.util.function.BiFunction;
 final class OrderCompiler {
   private OrderCompiler() {}
 
-  /** Returns a decoder of compact documents with exactly the fields {@code order}. */
-  static CompactDecoder compileCompactOrder(RecordDecoder general, List<Integer> order) {
-    List<FieldDecoder> fields = order.stream().map(general.getFields()::get).toList();
-    if (fields.isEmpty()
-        || !fields.stream().allMatch(field -> field.isPrimitiveInteger() || isString(field))) {
-      return (_, _, _) -> null;
-    }
-    MethodHandle handle =
-        guardHandle(
-            bindCompactMethod(
-                "consumeLastLiteral", Literal.encodeText(getQuote(fields.getLast()) + "}")),
-            createConstructor(general, order, CompactReader.class));
-    for (int position = fields.size() - 1; position >= 0; position--) {
-      FieldDecoder field = fields.get(position);
-      MethodHandle read =
-          MethodHandles.explicitCastArguments(
-              bindCompactMethod(isString(field) ? "readString" : "readInteger", field.bounds()),
-              MethodType.methodType(field.type(), CompactReader.class));
-      String prefix =
-          (position == 0 ? "{" : getQuote(fields.get(position - 1)) + ",")
-              + JsonWriters.quoteText(field.name())
-              + ":"
-              + getQuote(field);
-      handle =
-          guardHandle(
-              bindCompactMethod("consumeLiteral", Literal.encodeText(prefix)),
-              foldValue(handle, read));
-    }
-    return Handles.createInstance(
-        MethodHandles.lookup(), InlinedCompactDecoder.class, CompactDecoder.class, handle);
-  }
-
   /**
    * Returns a decoder of documents whose known fields have the indexes {@code order}. It ignores
    * its second argument.
@@ -55,9 +23,7 @@ final class OrderCompiler {
       return (_, _) -> null;
     }
     MethodHandle handle =
-        guardHandle(
-            findMethod("finishObject").bindTo(general),
-            createConstructor(general, order, JsonReader.class));
+        guardHandle(findMethod("finishObject").bindTo(general), createConstructor(general, order));
     for (int position = order.size() - 1; position >= 0; position--) {
       int index = order.get(position);
       FieldDecoder field = general.getFields().get(index);
@@ -104,33 +70,19 @@ final class OrderCompiler {
         target, MethodHandles.dropArguments(read, 0, previousValues));
   }
 
-  private static boolean isString(FieldDecoder field) {
-    return field.type() == String.class;
-  }
-
-  private static String getQuote(FieldDecoder field) {
-    return isString(field) ? "\"" : "";
-  }
-
-  private static MethodHandle bindCompactMethod(String name, Object argument) {
-    return MethodHandles.insertArguments(
-        Handles.findMethod(MethodHandles.lookup(), CompactReader.class, name), 1, argument);
-  }
-
   private static MethodHandle findReaderMethod(String name) {
     return Handles.findMethod(MethodHandles.lookup(), JsonReader.class, name);
   }
 
   /** Returns a handle of (values in reverse {@code order}, reader). Absent fields are null. */
-  private static MethodHandle createConstructor(
-      RecordDecoder general, List<Integer> order, Class<?> readerType) {
+  private static MethodHandle createConstructor(RecordDecoder general, List<Integer> order) {
     MethodHandle constructor = general.getConstructor();
     List<Integer> reversed = order.reversed();
     var type =
         MethodType.methodType(
                 Object.class,
                 reversed.stream().<Class<?>>map(constructor.type()::parameterType).toList())
-            .appendParameterTypes(readerType);
+            .appendParameterTypes(JsonReader.class);
     for (int index = general.getFields().size() - 1; index >= 0; index--) {
       if (!order.contains(index)) {
         constructor =

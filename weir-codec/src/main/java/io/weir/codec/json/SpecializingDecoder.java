@@ -37,7 +37,13 @@ final class SpecializingDecoder implements Decoder<Object> {
 
   @Override
   public Object decodeValue(byte[] array, int offset, int length) throws MalformedRecordException {
-    Object value = specialized.compact().decodeDocument(array, offset, length);
+    Object value;
+    try {
+      value = specialized.compact().decodeDocument(array, offset, offset + length);
+    } catch (RuntimeException _) {
+      // The general decoder reports the exception of the record's constructor.
+      value = null;
+    }
     return value != null ? value : decodeAnyForm(array, offset, length);
   }
 
@@ -86,7 +92,6 @@ final class SpecializingDecoder implements Decoder<Object> {
 
   private Specialization compileOrder(List<Integer> order) {
     return new Specialization(
-        OrderCompiler.compileCompactOrder(general, order),
-        OrderCompiler.compileOrder(general, order));
+        CompactCompiler.compileOrder(general, order), OrderCompiler.compileOrder(general, order));
   }
 }

@@ -38,11 +38,9 @@ final class Words {
   }
 
   private static int countPlainBytes(long word) {
+    // The first term maps a quote to the value just above the control characters.
     long special =
-        ((word ^ ('"' * ONES)) - ONES)
-            | ((word ^ ('\\' * ONES)) - ONES)
-            | (word - ' ' * ONES)
-            | word;
+        ((word ^ (('"' ^ ' ') * ONES)) - '!' * ONES) | ((word ^ ('\\' * ONES)) - ONES) | word;
     return Long.numberOfTrailingZeros(special & HIGH_BITS) >>> 3;
   }
 

@@ -89,7 +89,7 @@ class JsonDecoderFuzzTest {
 
   @Test
   void acceptsACompactDocumentOnlyWithTheValueOfTheGeneralDecoder() {
-    CompactDecoder compact = OrderCompiler.compileCompactOrder(general, List.of(0, 1, 2, 3, 4));
+    CompactDecoder compact = CompactCompiler.compileOrder(general, List.of(0, 1, 2, 3, 4));
     int acceptedCount = 0;
     for (int iteration = 0; iteration < 100_000; iteration++) {
       byte[] valid =

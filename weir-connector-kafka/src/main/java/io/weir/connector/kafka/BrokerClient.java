@@ -17,6 +17,7 @@ import org.apache.kafka.clients.RequestCompletionHandler;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.metrics.Metrics;
@@ -57,12 +58,16 @@ final class BrokerClient implements AutoCloseable {
   private final ArrayDeque<Completion> completions = new ArrayDeque<>();
 
   BrokerClient(KafkaSettings settings) {
+    this(settings, MemoryPool.NONE);
+  }
+
+  BrokerClient(KafkaSettings settings, MemoryPool responseBuffers) {
     AdminClientConfig config = settings.createConfig();
     addresses = settings.getAddresses();
     requestTimeoutMillis = config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG);
     connectTimeoutMillis =
         config.getLong(AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG);
-    client = NetworkClients.createClient(config, metrics);
+    client = NetworkClients.createClient(config, metrics, responseBuffers);
   }
 
   /** Throws the exception that suits {@code errorCode}, if it is an error. */

@@ -24,6 +24,8 @@ final class ClientThread {
     void runSession(BrokerClient client) throws IOException;
   }
 
+  final ResponseBuffers responseBuffers = new ResponseBuffers();
+
   private final KafkaSettings settings;
   private final String name;
   private final Session session;
@@ -72,7 +74,7 @@ final class ClientThread {
     long backoffNanos = 0;
     while (!stopped) {
       long startNanos = System.nanoTime();
-      try (var client = new BrokerClient(settings)) {
+      try (var client = new BrokerClient(settings, responseBuffers)) {
         activeClient = client;
         session.runSession(client);
       } catch (IOException | CorruptRecordException exception) {

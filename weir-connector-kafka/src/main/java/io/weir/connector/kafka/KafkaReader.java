@@ -51,16 +51,24 @@ final class KafkaReader<T> implements SourceReader<T> {
       current = fetched;
       records.openBatches(fetched);
     }
-    while (records.advanceRecord()) {
-      if (!output.emitRecord(records.record, decoder)) {
-        return true;
-      }
+    if (!emitRecords(output)) {
+      return true;
     }
     output.advanceOffset(fetched.partition(), fetched.nextOffset());
     if (fetched.finished()) {
       output.finishPartition(fetched.partition());
     }
     current = null;
+    return true;
+  }
+
+  /** Returns true at the end of the current batches, and false if {@code output} takes no more. */
+  private boolean emitRecords(SourceOutput<T> output) throws IOException {
+    while (records.advanceRecord()) {
+      if (!output.emitRecord(records.record, decoder)) {
+        return false;
+      }
+    }
     return true;
   }
 

@@ -9,6 +9,7 @@ import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.config.SaslConfigs;
+import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selector;
@@ -23,7 +24,8 @@ final class NetworkClients {
 
   private NetworkClients() {}
 
-  static NetworkClient createClient(AdminClientConfig config, Metrics metrics) {
+  static NetworkClient createClient(
+      AdminClientConfig config, Metrics metrics, MemoryPool responseBuffers) {
     checkJaasConfig(config);
     var logContext = new LogContext();
     var selector =
@@ -35,7 +37,9 @@ final class NetworkClients {
             "weir",
             Map.of(),
             false,
+            false,
             ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext),
+            responseBuffers,
             logContext);
     long connectTimeoutMillis =
         config.getLong(AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG);

@@ -4,8 +4,7 @@ import io.weir.api.connector.SourceRecord;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.Collections;
-import java.util.Iterator;
+import java.util.ArrayDeque;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -25,7 +24,7 @@ final class RecordDecoder {
   private final BufferSupplier buffers = BufferSupplier.create();
   private byte[] decompressed = new byte[0];
   private @Nullable InputStream decompressor;
-  private Iterator<ByteBuffer> batches = Collections.emptyIterator();
+  private final ArrayDeque<ByteBuffer> batches = new ArrayDeque<>();
   private long startOffset;
   private int remainingCount;
   private int position;
@@ -35,7 +34,8 @@ final class RecordDecoder {
   private boolean logAppendTime;
 
   void openBatches(FetchedBatches fetched) {
-    batches = fetched.batches().iterator();
+    batches.clear();
+    batches.addAll(fetched.batches());
     startOffset = fetched.startOffset();
     record.partition = fetched.partition();
     remainingCount = 0;
@@ -46,10 +46,10 @@ final class RecordDecoder {
     do {
       while (remainingCount == 0) {
         closeBatch();
-        if (!batches.hasNext()) {
+        if (batches.isEmpty()) {
           return false;
         }
-        openBatch(batches.next());
+        openBatch(batches.remove());
       }
       readRecord();
     } while (record.offset < startOffset);
@@ -91,18 +91,31 @@ final class RecordDecoder {
   /** Reads a zigzag varint. */
   private long readVarLong() {
     byte[] array = record.array;
-    long value = array[position++];
+    int start = position;
+    long value = array[start];
+    position = start + 1;
     if (value < 0) {
-      value &= 0x7F;
-      long next;
-      int shift = 7;
-      do {
-        next = array[position++];
-        value |= (next & 0x7F) << shift;
-        shift += 7;
-      } while (next < 0);
+      // The sign of the second byte extends into the value.
+      value = (value & 0x7F) | (array[start + 1] << 7);
+      position = start + 2;
+      if (value < 0) {
+        value = readRemainingGroups(value & 0x3FFF);
+      }
     }
     return (value >>> 1) ^ -(value & 1);
+  }
+
+  /** Continues a varint whose first two bytes hold {@code lowBits}. */
+  private long readRemainingGroups(long lowBits) {
+    long value = lowBits;
+    long next;
+    int shift = 14;
+    do {
+      next = record.array[position++];
+      value |= (next & 0x7F) << shift;
+      shift += 7;
+    } while (next < 0);
+    return value;
   }
 
   /** Decompresses until at least {@code byteCount} bytes follow the position. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.SourceReader;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -33,6 +34,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopicFetcher {
   private static final int MAX_WAIT_MILLIS = 100;
+
+  /** The wait of a fetch that holds back no other partition. */
+  private static final int MAX_IDLE_WAIT_MILLIS = 500;
+
+  private static final int MIN_FETCH_BYTES = 32 * 1024;
+  private static final int MAX_FETCH_BYTES = 4 * 1024 * 1024;
   private static final long METADATA_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long LEADERLESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -45,6 +52,10 @@ final class TopicFetcher {
   private final String topic;
   private final boolean bounded;
   private final OffsetCommitter committer;
+
+  /** The size of one fetch from all brokers. The task reads one while the next arrives. */
+  private final int fetchBytes;
+
   private final long maxQueuedBytes;
   private final Runnable wakeUp;
   private final ClientThread thread;
@@ -57,6 +68,9 @@ final class TopicFetcher {
   private volatile @Nullable RuntimeException failure;
   private int rotation;
 
+  /** A batch of the response that the task has read last. */
+  private @Nullable ByteBuffer lastBatch;
+
   TopicFetcher(
       KafkaSettings settings,
       String topic,
@@ -66,7 +80,8 @@ final class TopicFetcher {
     this.topic = topic;
     this.bounded = bounded;
     this.committer = new OffsetCommitter(topic, "weir-" + context.jobName());
-    this.maxQueuedBytes = Math.clamp(context.memoryBytes() / 2, 64 * 1024, 2 * 1024 * 1024);
+    this.fetchBytes = Math.clamp(context.memoryBytes() / 3, MIN_FETCH_BYTES, MAX_FETCH_BYTES);
+    this.maxQueuedBytes = fetchBytes / 4 * 3L;
     this.wakeUp = wakeUp;
     this.thread =
         new ClientThread(
@@ -115,7 +130,10 @@ final class TopicFetcher {
     committer.acknowledgeOffsets(nextOffsets);
   }
 
-  /** Returns the next batches, or null. Throws a permanent failure after everything before it. */
+  /**
+   * Returns the next batches, which are valid until the next call, or null. Throws a permanent
+   * failure after everything before it.
+   */
   @Nullable FetchedBatches pollBatches() throws IOException {
     RuntimeException permanent = failure;
     FetchedBatches fetched = queue.poll();
@@ -125,7 +143,19 @@ final class TopicFetcher {
     if (fetched != null && queuedBytes.getAndAdd(-fetched.sizeBytes()) >= maxQueuedBytes) {
       thread.wakeUp();
     }
+    if (fetched != null && !fetched.batches().isEmpty()) {
+      releasePreviousResponse(fetched.batches().getFirst());
+    }
     return fetched;
+  }
+
+  /** The partitions of one response are adjacent in the queue. */
+  @SuppressWarnings("ByteBufferBackingArray")
+  private void releasePreviousResponse(ByteBuffer nextBatch) {
+    if (lastBatch != null && lastBatch.array() != nextBatch.array()) {
+      thread.responseBuffers.release(lastBatch);
+    }
+    lastBatch = nextBatch;
   }
 
   private void fetchUntilStopped(BrokerClient client) throws IOException {
@@ -138,7 +168,8 @@ final class TopicFetcher {
         partitionCount = leaders.size();
         wakeUp.run();
       }
-      int maxBytes = (int) (maxQueuedBytes / 2 / countLeaders(leaders));
+      int maxBytes = (int) (fetchBytes / countLeaders(leaders));
+      thread.responseBuffers.setFetchBytes(maxBytes);
       long intervalNanos =
           leaders.contains(Node.noNode()) ? LEADERLESS_INTERVAL_NANOS : METADATA_INTERVAL_NANOS;
       for (long startNanos = System.nanoTime();
@@ -224,9 +255,10 @@ final class TopicFetcher {
       cursor.fetching = true;
     }
     fetchingNodes.add(leader);
+    int waitMillis = selected.size() == cursors.size() ? MAX_IDLE_WAIT_MILLIS : MAX_WAIT_MILLIS;
     client.<FetchResponse>startRequest(
         leader,
-        LogRequests.createFetch(topic, offsets, MAX_WAIT_MILLIS, maxBytes).setMaxBytes(maxBytes),
+        LogRequests.createFetch(topic, offsets, waitMillis, maxBytes).setMaxBytes(maxBytes),
         response -> {
           fetchingNodes.remove(leader);
           selected.forEach(cursor -> cursor.fetching = false);

@@ -5,9 +5,10 @@ import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import io.weir.api.io.Codec;
 import io.weir.runtime.operator.KeyBatch;
+import io.weir.runtime.operator.KeyWords;
+import io.weir.runtime.operator.TaggedSlots;
 import io.weir.runtime.record.KeyHash;
 import io.weir.state.StateKey;
-import java.util.Arrays;
 
 /**
  * Encoded accumulators by pane and key, in one array that the garbage collector need not trace.
@@ -26,10 +27,9 @@ final class AccumulatorTable {
   private final EncodedMerger merger;
   private final ByteWriter entries = new ByteWriter();
   private final ByteWriter merged = new ByteWriter();
-  private final int[] prefetchStarts = new int[KeyBatch.MAX_SIZE];
 
-  /** Each is 0, or the low half of a hash above the index of its entry plus one. */
-  private long[] slots = new long[INITIAL_SLOT_COUNT];
+  /** Their values are the starts of the entries. */
+  private TaggedSlots slots = new TaggedSlots(INITIAL_SLOT_COUNT);
 
   private int entryCount;
 
@@ -43,62 +43,63 @@ final class AccumulatorTable {
   }
 
   /** Returns the hash that identifies an entry in this table. */
-  static int computeHash(long paneStart, long keyHash) {
-    return (int) (keyHash >>> Byte.SIZE)
-        + (int) ((paneStart * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
+  static int computeHash(long paneStart, int keyHash) {
+    return keyHash + (int) ((paneStart * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
   }
 
   long getSizeBytes() {
-    return entries.getPosition() + (long) Long.BYTES * slots.length;
+    return entries.getPosition() + (long) Integer.BYTES * slots.getSlotCount();
   }
 
-  /** Loads the slots and then the entries of these hashes, in loops whose cache misses overlap. */
-  void prefetchEntries(int[] hashes, int count) {
-    long[] table = slots;
+  /** Returns true if a slot cannot refer to a further entry. */
+  boolean isExhausted() {
+    return entries.getPosition() > TaggedSlots.MAX_VALUE;
+  }
+
+  /**
+   * Finds for each hash the start of the entry that probably has it, or -1, and loads that entry.
+   */
+  void findCandidates(int[] hashes, int count, int[] starts) {
+    slots.findCandidates(hashes, count, starts);
+    int sum = 0;
     byte[] array = entries.getArray();
-    int mask = table.length - 1;
-    long sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += table[hashes[index] & mask];
-    }
-    for (int index = 0; index < count; index++) {
-      int slot = hashes[index] & mask;
-      while (table[slot] != 0 && (int) (table[slot] >>> Integer.SIZE) != hashes[index]) {
-        slot = (slot + 1) & mask;
-      }
-      prefetchStarts[index] = (int) table[slot];
-    }
     int entryBytes =
         Math.min(2 * CACHE_LINE_BYTES, entries.getPosition() / Math.max(1, entryCount));
     for (int index = 0; index < count; index++) {
-      int start = prefetchStarts[index];
+      int start = Math.max(0, starts[index]);
       int last = Math.min(start + entryBytes, array.length - 1);
       sum += array[start] + array[(start + last) >>> 1] + array[last];
     }
     loadedSum = sum;
   }
 
-  /** Merges {@code accumulator} into the entry of the pane and the key. */
+  /**
+   * Merges {@code accumulator} into the entry of the pane and the key. {@code candidateStart} is
+   * -1, or a result of {@link #findCandidates} since the last drain. The table is not exhausted.
+   */
   void addAccumulator(
-      int hash, long paneStart, byte[] key, int keyStart, int keyLength, Object accumulator) {
-    byte[] array = entries.getArray();
-    int mask = slots.length - 1;
-    int slot = hash & mask;
-    for (long content; (content = slots[slot]) != 0; slot = (slot + 1) & mask) {
-      int start = (int) content - 1;
-      if ((int) (content >>> Integer.SIZE) == hash
-          && Bytes.getLong(array, start) == paneStart
-          && Bytes.getInt(array, start + KEY_LENGTH) == keyLength
-          && Bytes.equalRanges(array, start + KEY, key, keyStart, keyLength)) {
-        mergeIntoEntry(slot, start, keyLength, accumulator);
-        return;
-      }
+      int hash,
+      int candidateStart,
+      long paneStart,
+      KeyBatch keys,
+      int keyIndex,
+      Object accumulator) {
+    int start =
+        candidateStart >= 0 && matchesEntry(candidateStart, paneStart, keys, keyIndex)
+            ? candidateStart
+            : slots.getValue(findSlot(hash, paneStart, keys, keyIndex));
+    if (start < 0) {
+      insertEntry(hash, paneStart, keys.getKey(keyIndex), accumulator);
+      return;
     }
-    merged.setPosition(0);
-    codec.writeValue(accumulator, merged);
-    appendEntry(slot, hash, paneStart, key, keyStart, keyLength);
-    if (++entryCount > slots.length / 2) {
-      growSlots();
+    byte[] array = entries.getArray();
+    int valueStart = start + KEY + Bytes.getInt(array, start + KEY_LENGTH);
+    int valueLength = Bytes.getInt(array, start + VALUE_LENGTH);
+    if (!merger.mergeAccumulator(array, valueStart, valueLength, accumulator, merged)) {
+      // A value that changes its length moves, and leaves the complement of that length behind.
+      slots.setValue(findSlot(hash, paneStart, keys, keyIndex), hash, entries.getPosition());
+      Bytes.putInt(array, start + VALUE_LENGTH, ~valueLength);
+      appendEntry(paneStart, keys.getKey(keyIndex));
     }
   }
 
@@ -132,54 +133,58 @@ final class AccumulatorTable {
   /** Passes every entry to {@code output}, and empties the table. */
   void drainEntries(Combiner.Output output) {
     readEntries(entries.getArray(), entries.getPosition(), output);
-    if (entryCount < slots.length / 16 && slots.length > INITIAL_SLOT_COUNT) {
-      slots = new long[slots.length / 2];
+    int slotCount = slots.getSlotCount();
+    if (entryCount < slotCount / 16 && slotCount > INITIAL_SLOT_COUNT) {
+      slots = new TaggedSlots(slotCount / 2);
     } else {
-      Arrays.fill(slots, 0);
+      slots.clearSlots();
     }
     entries.setPosition(0);
     entryCount = 0;
   }
 
-  /** A value that changes its length moves, and leaves the complement of that length behind. */
-  private void mergeIntoEntry(int slot, int start, int keyLength, Object accumulator) {
+  private boolean matchesEntry(int start, long paneStart, KeyBatch keys, int keyIndex) {
     byte[] array = entries.getArray();
-    int valueStart = start + KEY + keyLength;
-    int valueLength = Bytes.getInt(array, start + VALUE_LENGTH);
+    return Bytes.getLong(array, start) == paneStart
+        && Bytes.getInt(array, start + VALUE_LENGTH) >= 0
+        && keys.matchesKey(keyIndex, array, start + KEY, Bytes.getInt(array, start + KEY_LENGTH));
+  }
+
+  /** Returns the slot of the pane and the key, or an empty one. */
+  private int findSlot(int hash, long paneStart, KeyBatch keys, int keyIndex) {
+    int slot = slots.findFirstSlot(hash);
+    while (slots.getValue(slot) != TaggedSlots.NO_VALUE
+        && !matchesEntry(slots.getValue(slot), paneStart, keys, keyIndex)) {
+      slot = slots.findNextSlot(hash, slot);
+    }
+    return slot;
+  }
+
+  private void insertEntry(int hash, long paneStart, StateKey key, Object accumulator) {
     merged.setPosition(0);
-    merger.mergeAccumulator(array, valueStart, valueLength, accumulator, merged);
-    if (merged.getPosition() == valueLength) {
-      System.arraycopy(merged.getArray(), 0, array, valueStart, valueLength);
-    } else {
-      Bytes.putInt(array, start + VALUE_LENGTH, ~valueLength);
-      int hash = (int) (slots[slot] >>> Integer.SIZE);
-      appendEntry(slot, hash, Bytes.getLong(array, start), array, start + KEY, keyLength);
+    codec.writeValue(accumulator, merged);
+    slots.addValue(hash, entries.getPosition());
+    appendEntry(paneStart, key);
+    if (++entryCount > slots.getSlotCount() / 2) {
+      growSlots();
     }
   }
 
   /** Appends an entry whose value is in {@code merged}. */
-  private void appendEntry(
-      int slot, int hash, long paneStart, byte[] key, int keyStart, int keyLength) {
-    slots[slot] = ((long) hash << Integer.SIZE) | (entries.getPosition() + 1);
+  private void appendEntry(long paneStart, StateKey key) {
     entries.writeLong(paneStart);
-    entries.writeInt(keyLength);
+    entries.writeInt(key.length);
     entries.writeInt(merged.getPosition());
-    entries.writeBytes(key, keyStart, keyLength);
+    entries.writeBytes(key.array, key.offset, key.length);
     entries.writeBytes(merged.getArray(), 0, merged.getPosition());
   }
 
   private void growSlots() {
-    long[] previous = slots;
-    slots = new long[2 * previous.length];
-    int mask = slots.length - 1;
-    for (long content : previous) {
-      if (content != 0) {
-        int slot = (int) (content >>> Integer.SIZE) & mask;
-        while (slots[slot] != 0) {
-          slot = (slot + 1) & mask;
-        }
-        slots[slot] = content;
-      }
-    }
+    slots = new TaggedSlots(2 * slots.getSlotCount());
+    readEntries(
+        entries.getArray(),
+        entries.getPosition(),
+        (paneStart, key, _) ->
+            slots.addValue(computeHash(paneStart, KeyWords.computeHash(key)), key.offset - KEY));
   }
 }

@@ -42,6 +42,7 @@ public final class Combiner {
   // Records are merged in batches, so that their cache misses overlap.
   private final KeyBatch keys;
   private final int[] hashes = new int[KeyBatch.MAX_SIZE];
+  private final int[] candidateStarts = new int[KeyBatch.MAX_SIZE];
   private final long[] paneStarts = new long[KeyBatch.MAX_SIZE];
   private final int[] origins = new int[KeyBatch.MAX_SIZE];
   private final long[] offsets = new long[KeyBatch.MAX_SIZE];
@@ -81,7 +82,8 @@ public final class Combiner {
 
   /** Counts the key of a record that the caller sends, to learn when combining pays again. */
   public void sampleKey(long keyHash) {
-    repetition.addKey(AccumulatorTable.computeHash(assigner.findPane(record.timestamp), keyHash));
+    repetition.addKey(
+        AccumulatorTable.computeHash(assigner.findPane(record.timestamp), (int) keyHash));
   }
 
   /** Takes the current record's key and accumulator. */
@@ -142,23 +144,26 @@ public final class Combiner {
 
   private void mergeBatch() {
     int count = keys.getCount();
-    long[] keyHashes = keys.encodeKeys();
+    int[] keyHashes = keys.packKeys();
     for (int index = 0; index < count; index++) {
       hashes[index] = AccumulatorTable.computeHash(paneStarts[index], keyHashes[index]);
       repetition.addKey(hashes[index]);
       minPaneStart = Math.min(minPaneStart, paneStarts[index]);
     }
-    table.prefetchEntries(hashes, count);
+    table.findCandidates(hashes, count, candidateStarts);
     int index = 0;
     try {
       for (; index < count; index++) {
-        StateKey key = keys.getKey(index);
+        if (table.isExhausted()) {
+          table.drainEntries(output);
+          Arrays.fill(candidateStarts, -1);
+        }
         table.addAccumulator(
             hashes[index],
+            candidateStarts[index],
             paneStarts[index],
-            key.array,
-            key.offset,
-            key.length,
+            keys,
+            index,
             accumulators[index]);
       }
     } catch (RuntimeException failure) {

@@ -2,10 +2,8 @@ package io.weir.runtime.combine;
 
 import io.weir.api.Aggregation;
 import io.weir.api.io.ByteWriter;
-import io.weir.codec.Codecs;
 import io.weir.codec.Handles;
 import java.lang.invoke.MethodHandles;
-import java.util.function.BinaryOperator;
 
 /** Merges an accumulator into an encoded one of the current schema. */
 interface EncodedMerger {
@@ -17,23 +15,19 @@ interface EncodedMerger {
       new ClassValue<>() {
         @Override
         protected Class<?> computeValue(Class<?> type) {
-          return Handles.copyClass(
-              MethodHandles.lookup(), InlinedMerger.class, Codecs.forType(type));
+          return Handles.copyClass(MethodHandles.lookup(), InlinedMerger.class, type);
         }
       };
 
   static EncodedMerger createMerger(Aggregation<?, Object> aggregation) {
-    try {
-      return (EncodedMerger)
-          CLASSES
-              .get(aggregation.type())
-              .getDeclaredConstructor(BinaryOperator.class)
-              .newInstance(aggregation.mergeAccumulators());
-    } catch (ReflectiveOperationException exception) {
-      throw new LinkageError("cannot create the merger of " + aggregation.type(), exception);
-    }
+    return (EncodedMerger)
+        Handles.callConstructor(CLASSES.get(aggregation.type()), aggregation.mergeAccumulators());
   }
 
-  /** Writes the merge of the accumulator in a range of {@code array} with {@code addition}. */
-  void mergeAccumulator(byte[] array, int start, int length, Object addition, ByteWriter output);
+  /**
+   * Merges {@code addition} into the accumulator in a range of {@code array}. Returns false if the
+   * result has another length, and is therefore the content of {@code resized} instead.
+   */
+  boolean mergeAccumulator(
+      byte[] array, int start, int length, Object addition, ByteWriter resized);
 }

@@ -92,17 +92,9 @@ public abstract class HotKeyCache {
   }
 
   public static HotKeyCache createCache(Setup setup) {
-    Class<?> type = setup.aggregation().type();
-    try {
-      return (HotKeyCache)
-          CLASSES
-              .get(setup.keyFunction().getClass())
-              .get(type)
-              .getDeclaredConstructor(Setup.class)
-              .newInstance(setup);
-    } catch (ReflectiveOperationException exception) {
-      throw new LinkageError("cannot create the cache of " + type, exception);
-    }
+    return (HotKeyCache)
+        Handles.callConstructor(
+            CLASSES.get(setup.keyFunction().getClass()).get(setup.aggregation().type()), setup);
   }
 
   /** Returns true if objects of these types can be held and compared in place of their bytes. */

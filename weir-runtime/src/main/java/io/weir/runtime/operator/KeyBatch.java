@@ -1,15 +1,16 @@
 package io.weir.runtime.operator;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.api.io.Bytes;
 import io.weir.api.io.Codec;
+import io.weir.codec.StringForm;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.record.KeyHash;
 import io.weir.state.StateKey;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Encodes and hashes several keys, each step in a loop of its own. A word load directly after the
- * narrower stores of its bytes waits until all earlier stores have reached the cache.
+ * Packs several keys into {@link KeyWords} and hashes them, in one loop.
  *
  * <p>Large batches overlap more cache misses. The size falls while a batch takes long, as with
  * large records or a slow function, which would otherwise fill the heap or delay markers.
@@ -22,19 +23,25 @@ public final class KeyBatch {
   private final Scheduler scheduler;
   private final Object[] keys;
   private final int[] starts;
-  private final long[] hashes;
+  private final int[] ends;
+  private final int[] hashes;
+  private final long[] lowWords;
+  private final long[] highWords;
   private final ByteWriter bytes = new ByteWriter();
   private final StateKey view = new StateKey();
   private int count;
   private int sizeLimit = 1;
   private long startNanos;
 
-  KeyBatch(Codec<Object> codec, int capacity, Scheduler scheduler) {
+  public KeyBatch(Codec<Object> codec, int capacity, Scheduler scheduler) {
     this.codec = codec;
     this.scheduler = scheduler;
     keys = new Object[capacity];
-    starts = new int[capacity + 1];
-    hashes = new long[capacity];
+    starts = new int[capacity];
+    ends = new int[capacity];
+    hashes = new int[capacity];
+    lowWords = new long[capacity];
+    highWords = new long[capacity];
   }
 
   public int getCount() {
@@ -59,23 +66,62 @@ public final class KeyBatch {
     }
   }
 
-  /** Encodes the keys, and returns their hashes. */
-  public long[] encodeKeys() {
+  /** Packs the keys, and returns the hashes of their words. */
+  public int[] packKeys() {
     bytes.setPosition(0);
     for (int index = 0; index < count; index++) {
-      codec.writeValue(keys[index], bytes);
-      starts[index + 1] = bytes.getPosition();
-    }
-    byte[] array = bytes.getArray();
-    for (int index = 0; index < count; index++) {
-      hashes[index] = KeyHash.computeHash(array, starts[index], starts[index + 1] - starts[index]);
+      byte[] rest = keys[index] instanceof String text ? StringForm.getShortBytes(text) : null;
+      long lowWord;
+      long highWord;
+      if (rest != null && rest.length <= KeyWords.MAX_REST_BYTES) {
+        lowWord = KeyWords.packLowWord(rest, 0, rest.length);
+        highWord = KeyWords.packHighWord(StringForm.createShortHeader(rest), rest, 0, rest.length);
+      } else {
+        StateKey key = encodeKey(index);
+        lowWord = KeyWords.getLowWord(key);
+        highWord = KeyWords.getHighWord(key);
+      }
+      lowWords[index] = lowWord;
+      highWords[index] = highWord;
+      hashes[index] = KeyWords.computeHash(lowWord, highWord);
     }
     return hashes;
   }
 
-  /** Returns an encoded key, valid until the next call. */
+  public long getLowWord(int index) {
+    return lowWords[index];
+  }
+
+  public long getHighWord(int index) {
+    return highWords[index];
+  }
+
+  /** Returns true if a range of {@code array} is the encoded form of a packed key. */
+  public boolean matchesKey(int index, byte[] array, int start, int length) {
+    if (KeyWords.isPackable(length)) {
+      return lowWords[index] == KeyWords.packLowWord(array, start + 1, length - 1)
+          && highWords[index] == KeyWords.packHighWord(array[start], array, start + 1, length - 1);
+    }
+    return highWords[index] == KeyWords.UNPACKED
+        && ends[index] - starts[index] == length
+        && Bytes.equalRanges(array, start, bytes.getArray(), starts[index], length);
+  }
+
+  /** Returns the encoded form of a packed key, valid until the next call. */
   public StateKey getKey(int index) {
+    return highWords[index] == KeyWords.UNPACKED
+        ? view.wrapRange(
+            lowWords[index], bytes.getArray(), starts[index], ends[index] - starts[index])
+        : encodeKey(index);
+  }
+
+  private StateKey encodeKey(int index) {
+    int start = bytes.getPosition();
+    codec.writeValue(keys[index], bytes);
+    starts[index] = start;
+    ends[index] = bytes.getPosition();
+    int length = ends[index] - start;
     return view.wrapRange(
-        hashes[index], bytes.getArray(), starts[index], starts[index + 1] - starts[index]);
+        KeyHash.computeHash(bytes.getArray(), start, length), bytes.getArray(), start, length);
   }
 }

@@ -27,16 +27,9 @@ public final class Stages {
   @SuppressWarnings("unchecked")
   public static Consumer<Object> createStage(
       Operation.Stateless operation, CurrentRecord record, Emitter.Targets targets) {
-    try {
-      return (Consumer<Object>)
-          STAGE_CLASSES
-              .get(operation.function().getClass())
-              .getDeclaredConstructor(
-                  Operation.Stateless.class, CurrentRecord.class, Emitter.Targets.class)
-              .newInstance(operation, record, targets);
-    } catch (ReflectiveOperationException exception) {
-      throw new LinkageError("cannot create the stage " + targets.operatorName(), exception);
-    }
+    return (Consumer<Object>)
+        Handles.callConstructor(
+            STAGE_CLASSES.get(operation.function().getClass()), operation, record, targets);
   }
 
   /** Returns a consumer that calls each of {@code consumers}. */

@@ -12,22 +12,33 @@ public final class KeyHash {
   public static long computeHash(byte[] array, int offset, int length) {
     long hash = (length + 1) * MULTIPLIER_B;
     int end = offset + length;
-    long lastWord = 0;
+    long lastWord;
     if (length >= Long.BYTES) {
       for (int position = offset; end - position > Long.BYTES; position += Long.BYTES) {
         hash = foldProduct(hash ^ Bytes.getLong(array, position), MULTIPLIER_A);
       }
       lastWord = Bytes.getLong(array, end - Long.BYTES);
-    } else if (length >= Integer.BYTES) {
-      lastWord =
-          (long) Bytes.getInt(array, offset) << Integer.SIZE
-              | Integer.toUnsignedLong(Bytes.getInt(array, end - Integer.BYTES));
     } else {
-      for (int position = offset; position < end; position++) {
-        lastWord = lastWord << Byte.SIZE | (array[position] & 0xFF);
-      }
+      lastWord = packShortRange(array, offset, length);
     }
-    return foldProduct(foldProduct(hash ^ lastWord, MULTIPLIER_A), MULTIPLIER_B);
+    return mixWords(hash ^ lastWord, 0);
+  }
+
+  /** Returns a word that identifies a range among those of its {@code length}, which is below 8. */
+  public static long packShortRange(byte[] array, int offset, int length) {
+    if (length >= Integer.BYTES) {
+      return (long) Bytes.getInt(array, offset) << Integer.SIZE
+          | Integer.toUnsignedLong(Bytes.getInt(array, offset + length - Integer.BYTES));
+    }
+    long word = 0;
+    for (int index = 0; index < length; index++) {
+      word = word << Byte.SIZE | (array[offset + index] & 0xFF);
+    }
+    return word;
+  }
+
+  public static long mixWords(long first, long second) {
+    return foldProduct(foldProduct(first, MULTIPLIER_A) ^ second, MULTIPLIER_B);
   }
 
   private static long foldProduct(long left, long right) {

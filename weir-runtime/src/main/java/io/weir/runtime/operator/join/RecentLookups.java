@@ -1,8 +1,9 @@
 package io.weir.runtime.operator.join;
 
-import io.weir.api.io.Bytes;
+import io.weir.runtime.operator.KeyBatch;
+import io.weir.runtime.operator.KeyWords;
+import io.weir.runtime.operator.TaggedSlots;
 import io.weir.state.StateKey;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,23 +12,24 @@ import org.jspecify.annotations.Nullable;
  * misses.
  */
 final class RecentLookups {
-  private static final int MAX_KEY_BYTES = 2 * Long.BYTES - 1;
+  /** The result of a lookup that the cache does not hold. */
+  static final Object MISS = new Object();
+
   private static final int MAX_ENTRY_COUNT = 16 * 1024;
-  private static final int SLOTS_PER_ENTRY = 4;
+  private static final int SLOTS_PER_ENTRY = 2;
   private static final int HIGH_WORD = 1;
   private static final int FROM_TIME = 2;
   private static final int UNTIL_TIME = 3;
   private static final int ENTRY_WORDS = 4;
 
-  /** Each is an entry's index. Entry 0 marks an empty slot, and holds for no time. */
-  private final char[] slots;
+  /** Their values are the indexes of the entries. */
+  private final TaggedSlots slots;
 
-  /**
-   * For each entry: the key and its length in two words, and the times for which its value holds.
-   */
+  /** For each entry: its {@link KeyWords}, and the times for which its value holds. */
   private final long[] words;
 
   private final @Nullable Object[] values;
+  private final int[] candidates = new int[KeyBatch.MAX_SIZE];
   private int entryCount;
 
   /** Keeps the compiler from removing loads that only warm the cache. */
@@ -37,98 +39,87 @@ final class RecentLookups {
   /** {@code keyCount} is a power of two. */
   RecentLookups(int keyCount) {
     int capacity = Math.min(MAX_ENTRY_COUNT, keyCount);
-    slots = new char[SLOTS_PER_ENTRY * capacity];
-    words = new long[ENTRY_WORDS * (capacity + 1)];
-    values = new Object[capacity + 1];
+    slots = new TaggedSlots(SLOTS_PER_ENTRY * capacity);
+    words = new long[ENTRY_WORDS * capacity];
+    values = new Object[capacity];
   }
 
-  /** Loads the entries of these hashes and their values, in a loop whose cache misses overlap. */
-  void prefetchEntries(long[] hashes, int count) {
+  /** Looks up all {@code keys}, in loops whose cache misses overlap. */
+  void findValues(KeyBatch keys, long[] times, @Nullable Object[] results) {
+    int count = keys.getCount();
+    slots.findCandidates(keys.packKeys(), count, candidates);
     long sum = 0;
-    int mask = slots.length - 1;
     for (int index = 0; index < count; index++) {
-      int start = ENTRY_WORDS * slots[(int) hashes[index] & mask];
-      sum += words[start] + words[start + UNTIL_TIME];
+      int entry = Math.max(0, candidates[index]);
+      sum += words[ENTRY_WORDS * entry] + words[ENTRY_WORDS * entry + UNTIL_TIME];
     }
     for (int index = 0; index < count; index++) {
-      sum += values[slots[(int) hashes[index] & mask]] instanceof Record ? 1 : 0;
+      sum += values[Math.max(0, candidates[index])] instanceof String ? 1 : 0;
+    }
+    for (int index = 0; index < count; index++) {
+      int entry = candidates[index];
+      results[index] =
+          entry >= 0 && matchesKey(entry, keys.getLowWord(index), keys.getHighWord(index))
+              ? getValue(entry, times[index])
+              : MISS;
     }
     loadedSum = sum;
   }
 
-  /** Returns the entry that holds the value of {@code key} at {@code time}, or -1. */
-  int findEntry(StateKey key, long time) {
-    if (key.length > MAX_KEY_BYTES) {
-      return -1;
-    }
-    int entry = slots[findSlot(key)];
-    int start = ENTRY_WORDS * entry;
-    return time >= words[start + FROM_TIME] && time < words[start + UNTIL_TIME] ? entry : -1;
-  }
-
-  @Nullable Object getValue(int entry) {
-    return values[entry];
+  /** Returns the value of {@code key} at {@code time}, or {@link #MISS}. */
+  @Nullable Object findValue(StateKey key, long time) {
+    int entry = findEntry(KeyWords.getLowWord(key), KeyWords.getHighWord(key));
+    return entry >= 0 ? getValue(entry, time) : MISS;
   }
 
   void putValue(StateKey key, long fromTime, long untilTime, @Nullable Object value) {
-    if (key.length > MAX_KEY_BYTES) {
+    long lowWord = KeyWords.getLowWord(key);
+    long highWord = KeyWords.getHighWord(key);
+    if (highWord == KeyWords.UNPACKED) {
       return;
     }
-    int slot = findSlot(key);
-    if (slots[slot] == 0) {
-      if (entryCount == values.length - 1) {
-        Arrays.fill(slots, (char) 0);
+    int entry = findEntry(lowWord, highWord);
+    if (entry < 0) {
+      if (entryCount == values.length) {
+        slots.clearSlots();
         entryCount = 0;
-        slot = findSlot(key);
       }
-      slots[slot] = (char) ++entryCount;
+      entry = entryCount++;
+      slots.addValue(KeyWords.computeHash(lowWord, highWord), entry);
     }
-    int start = ENTRY_WORDS * slots[slot];
-    words[start] = getLowWord(key);
-    words[start + HIGH_WORD] = getHighWord(key);
+    int start = ENTRY_WORDS * entry;
+    words[start] = lowWord;
+    words[start + HIGH_WORD] = highWord;
     words[start + FROM_TIME] = fromTime;
     words[start + UNTIL_TIME] = untilTime;
-    values[slots[slot]] = value;
+    values[entry] = value;
   }
 
   void removeKey(StateKey key) {
-    putValue(key, 0, 0, null);
+    if (findEntry(KeyWords.getLowWord(key), KeyWords.getHighWord(key)) >= 0) {
+      putValue(key, 0, 0, null);
+    }
   }
 
-  /** Returns the slot of {@code key}, or the empty one that it would take. */
-  private int findSlot(StateKey key) {
-    long lowWord = getLowWord(key);
-    long highWord = getHighWord(key);
-    int mask = slots.length - 1;
-    for (int slot = (int) key.hash & mask; ; slot = (slot + 1) & mask) {
-      int start = ENTRY_WORDS * slots[slot];
-      if (start == 0 || (words[start] == lowWord && words[start + HIGH_WORD] == highWord)) {
-        return slot;
+  private @Nullable Object getValue(int entry, long time) {
+    int start = ENTRY_WORDS * entry;
+    return time >= words[start + FROM_TIME] && time < words[start + UNTIL_TIME]
+        ? values[entry]
+        : MISS;
+  }
+
+  private boolean matchesKey(int entry, long lowWord, long highWord) {
+    return words[ENTRY_WORDS * entry] == lowWord
+        && words[ENTRY_WORDS * entry + HIGH_WORD] == highWord;
+  }
+
+  private int findEntry(long lowWord, long highWord) {
+    int hash = KeyWords.computeHash(lowWord, highWord);
+    for (int slot = slots.findFirstSlot(hash); ; slot = slots.findNextSlot(hash, slot)) {
+      int entry = slots.getValue(slot);
+      if (entry < 0 || matchesKey(entry, lowWord, highWord)) {
+        return entry;
       }
     }
-  }
-
-  /** Returns the first 8 bytes, or all bytes of a shorter key. */
-  private static long getLowWord(StateKey key) {
-    if (key.length >= Long.BYTES) {
-      return Bytes.getLong(key.array, key.offset);
-    }
-    if (key.length >= Integer.BYTES) {
-      return ((long) Bytes.getInt(key.array, key.offset) << Integer.SIZE)
-          | Integer.toUnsignedLong(
-              Bytes.getInt(key.array, key.offset + key.length - Integer.BYTES));
-    }
-    long word = 0;
-    for (int index = 0; index < key.length; index++) {
-      word = (word << Byte.SIZE) | (key.array[key.offset + index] & 0xFF);
-    }
-    return word;
-  }
-
-  /** Returns the length, and the last 7 bytes of a key that has more than 8. */
-  private static long getHighWord(StateKey key) {
-    return key.length <= Long.BYTES
-        ? key.length
-        : (Bytes.getLong(key.array, key.offset + key.length - Long.BYTES) & ~0xFFL) | key.length;
   }
 }

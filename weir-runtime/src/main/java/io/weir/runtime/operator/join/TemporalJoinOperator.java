@@ -22,7 +22,6 @@ import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
 import io.weir.state.KeyedStore;
-import io.weir.state.StateKey;
 import io.weir.state.TaskSnapshot;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -245,7 +244,9 @@ public final class TemporalJoinOperator implements Operator {
   private void joinRecords(RecordCursor cursor, long logTime) {
     for (int count = 0; count < RECORDS_PER_CALL && cursor.advance(); count++) {
       if (current.logTime < logTime) {
-        joinRecord(cursor.getKey(), valueCodec.readValue(cursor.getValue()));
+        joinRecord(
+            valueCodec.readValue(cursor.getValue()),
+            versions.findValue(cursor.getKey(), getLookupTime(current)));
       } else {
         cursor.copyRecord(waiting.getTail());
       }
@@ -255,9 +256,12 @@ public final class TemporalJoinOperator implements Operator {
     }
   }
 
-  private void joinRecord(StateKey key, Object value) {
-    function.joinRecord(
-        value, versions.findValue(key, Math.min(current.timestamp, current.logTime)), output);
+  static long getLookupTime(CurrentRecord record) {
+    return Math.min(record.timestamp, record.logTime);
+  }
+
+  private void joinRecord(Object value, @Nullable Object version) {
+    function.joinRecord(value, version, output);
   }
 
   private void restoreRecords(OperatorContext context, boolean broadcast, Blob blob) {

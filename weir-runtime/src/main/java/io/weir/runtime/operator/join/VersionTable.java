@@ -4,6 +4,7 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import io.weir.api.io.Codec;
+import io.weir.runtime.operator.KeyBatch;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.state.KeyedStore;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A temporal join's versions: lists in keyed state, behind a write-through cache of decoded
  * histories.
  */
+@SuppressWarnings("ReferenceEquality") // MISS is a sentinel.
 final class VersionTable {
   private static final int INITIAL_SLOT_COUNT = 64;
 
@@ -38,14 +40,20 @@ final class VersionTable {
     this.cacheBudgetBytes = cacheBudgetBytes;
   }
 
-  void prefetchLookups(long[] hashes, int count) {
-    lookups.prefetchEntries(hashes, count);
+  /** Applies {@link #findValue} to each of {@code keys}. */
+  void findValues(KeyBatch keys, long[] times, @Nullable Object[] results) {
+    lookups.findValues(keys, times, results);
+    for (int index = 0; index < keys.getCount(); index++) {
+      if (results[index] == RecentLookups.MISS) {
+        results[index] = findValue(keys.getKey(index), times[index]);
+      }
+    }
   }
 
   /** Returns the value of the key's last version whose log time is at most {@code time}. */
   @Nullable Object findValue(StateKey key, long time) {
-    int entry = lookups.findEntry(key, time);
-    return entry >= 0 ? lookups.getValue(entry) : getHistory(key).findValue(time, key, lookups);
+    Object value = lookups.findValue(key, time);
+    return value != RecentLookups.MISS ? value : getHistory(key).findValue(time, key, lookups);
   }
 
   private VersionHistory getHistory(StateKey key) {

@@ -24,6 +24,11 @@
       <version>${kafka.version}</version>
     </dependency>
     <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+      <version>1.11.2</version>
+    </dependency>
+    <dependency>
       <groupId>io.weir</groupId>
       <artifactId>weir-testing</artifactId>
       <scope>test</scope>

@@ -5,6 +5,7 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
@@ -25,6 +26,10 @@ final class BatchChunkBuilder implements ChunkBuilder {
   record Batch(int partition, ByteBuffer bytes) {}
 
   private final @Nullable BatchWriter[] batches;
+
+  /** A chunk has only the partitions of one shard, so the next one reuses its writers. */
+  private final ArrayDeque<BatchWriter> idleWriters = new ArrayDeque<>();
+
   private final Compression compression;
   private final ByteWriter chunk = new ByteWriter();
 
@@ -58,10 +63,10 @@ final class BatchChunkBuilder implements ChunkBuilder {
     int partition = Bytes.getInt(array, offset) % batches.length;
     BatchWriter batch = batches[partition];
     if (batch == null) {
-      batch = new BatchWriter(length);
+      batch = idleWriters.isEmpty() ? new BatchWriter(length) : idleWriters.pop();
       batches[partition] = batch;
     } else if (batch.getSizeBytes() + length > MAX_BATCH_BYTES) {
-      finishBatch(partition);
+      finishBatch(partition, batch);
     }
     int keyLength = Bytes.getInt(array, offset + Integer.BYTES);
     int prefixLength = 2 * Integer.BYTES;
@@ -72,23 +77,24 @@ final class BatchChunkBuilder implements ChunkBuilder {
   @Override
   public byte[] finishChunk() {
     for (int partition = 0; partition < batches.length; partition++) {
-      finishBatch(partition);
+      BatchWriter batch = batches[partition];
+      if (batch != null) {
+        finishBatch(partition, batch);
+        batches[partition] = null;
+        idleWriters.push(batch);
+      }
     }
     byte[] result = chunk.toByteArray();
     chunk.setPosition(1);
     return result;
   }
 
-  private void finishBatch(int partition) {
-    BatchWriter batch = batches[partition];
-    if (batch == null || batch.isEmpty()) {
-      return;
-    }
-    ByteBuffer bytes =
-        batch.finishBatch(
-            batch.getSizeBytes() < MIN_COMPRESSED_BYTES ? Compression.NONE : compression);
+  private void finishBatch(int partition, BatchWriter batch) {
     chunk.writeInt(partition);
-    chunk.writeInt(bytes.limit());
-    chunk.writeBytes(bytes.array(), 0, bytes.limit());
+    chunk.writeInt(0);
+    int start = chunk.getPosition();
+    batch.finishBatch(
+        batch.getSizeBytes() < MIN_COMPRESSED_BYTES ? Compression.NONE : compression, chunk);
+    Bytes.putInt(chunk.getArray(), start - Integer.BYTES, chunk.getPosition() - start);
   }
 }

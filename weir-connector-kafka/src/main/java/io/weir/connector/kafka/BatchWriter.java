@@ -25,10 +25,6 @@ final class BatchWriter {
     return records.getPosition();
   }
 
-  boolean isEmpty() {
-    return recordCount == 0;
-  }
-
   /** Adds the key at {@code offset}, which is null if its length is -1, and the value after it. */
   void addRecord(byte[] array, int offset, int keyLength, int valueLength) {
     int keyBytes = Math.max(0, keyLength);
@@ -50,28 +46,46 @@ final class BatchWriter {
     records.writeByte(0);
   }
 
-  /** Returns the batch, which is valid until the next record is added. */
-  ByteBuffer finishBatch(Compression compression) {
+  /** Returns the uncompressed batch, which is valid until the next record is added. */
+  ByteBuffer finishBatch() {
+    return sealBatch(records, 0, CompressionType.NONE);
+  }
+
+  /** Appends the batch to {@code output}. */
+  void finishBatch(Compression compression, ByteWriter output) {
+    int start = output.getPosition();
+    output.writeBytes(records.getArray(), 0, BatchFormat.RECORDS);
+    int end = records.getPosition();
+    switch (compression.type()) {
+      case NONE ->
+          output.writeBytes(records.getArray(), BatchFormat.RECORDS, end - BatchFormat.RECORDS);
+      case LZ4 -> Lz4Frames.writeFrame(records.getArray(), BatchFormat.RECORDS, end, output);
+      default -> compressRecords(compression, output);
+    }
+    sealBatch(output, start, compression.type());
+  }
+
+  /**
+   * Writes the header of the batch at {@code start} of {@code buffer}, and starts the next batch.
+   */
+  private ByteBuffer sealBatch(ByteWriter buffer, int start, CompressionType compression) {
     ByteBuffer batch =
-        compression.type() == CompressionType.NONE
-            ? ByteBuffer.wrap(records.getArray(), 0, records.getPosition())
-            : compressRecords(compression);
-    BatchFormat.writeHeader(batch, compression.type(), recordCount);
+        ByteBuffer.wrap(buffer.getArray()).slice(start, buffer.getPosition() - start);
+    BatchFormat.writeHeader(batch, compression, recordCount);
     records.setPosition(BatchFormat.RECORDS);
     recordCount = 0;
     return batch;
   }
 
-  private ByteBuffer compressRecords(Compression compression) {
-    var output = new ByteBufferOutputStream(records.getPosition());
-    output.position(BatchFormat.RECORDS);
-    try (OutputStream stream = compression.wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2)) {
+  private void compressRecords(Compression compression, ByteWriter output) {
+    var compressed = new ByteBufferOutputStream(records.getPosition());
+    try (OutputStream stream = compression.wrapForOutput(compressed, RecordBatch.MAGIC_VALUE_V2)) {
       stream.write(
           records.getArray(), BatchFormat.RECORDS, records.getPosition() - BatchFormat.RECORDS);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    return output.buffer().flip();
+    output.writeBytes(compressed.buffer().array(), 0, compressed.position());
   }
 
   private void writeZigzag(int value) {

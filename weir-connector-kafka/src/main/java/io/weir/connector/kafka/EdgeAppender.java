@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.requests.ProduceResponse;
 
 /**
@@ -84,7 +83,7 @@ final class EdgeAppender implements OperationQueue.RoundExecutor<EdgeAppender.Ap
       byte[] bytes = append.input().bytes().array();
       writer.addRecord(bytes, 0, -1, bytes.length);
     }
-    return writer.finishBatch(Compression.NONE);
+    return writer.finishBatch();
   }
 
   private void completeGroups(

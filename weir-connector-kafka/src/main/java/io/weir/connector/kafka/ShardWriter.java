@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
@@ -165,7 +164,7 @@ final class ShardWriter implements SinkWriter {
     var batch = new BatchWriter(2 * record.getPosition());
     batch.addRecord(
         record.getArray(), 0, PROGRESS_KEY.length, record.getPosition() - PROGRESS_KEY.length);
-    return batch.finishBatch(Compression.NONE);
+    return batch.finishBatch();
   }
 
   /** Searches backward from the high watermark, so that the time does not grow with the log. */

@@ -5,7 +5,6 @@ import io.weir.api.io.Bytes;
 import io.weir.state.StateKey;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.collections.LongArrayList;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The off-heap entries of one namespace. Each is preceded by {@code int valueCapacity} and {@code
@@ -23,6 +22,9 @@ public final class MemoryTable {
   private static final int MAX_PAGE_BYTES = 2 * 1024 * 1024;
   private static final int READ_AHEAD_SLOTS = 32;
 
+  /** Every page has this many spare bytes at its end. */
+  private static final int MAX_PREFETCH_BYTES = 128;
+
   private final NativeMemory memory;
   private final HashIndex index;
   private final LongArrayList pageAddressesAndSizes = new LongArrayList();
@@ -30,6 +32,9 @@ public final class MemoryTable {
   private long freeAddress;
   private long pageEnd;
   private long pageBytes;
+
+  /** The size of the last allocated entry, as an estimate for the others. */
+  private int prefetchBytes;
 
   /** The slot that the last {@link #findEntry} ended at. */
   private long foundSlot;
@@ -181,34 +186,7 @@ public final class MemoryTable {
 
   /** Returns a cursor from {@code minOrder} on. The table must not change while it is in use. */
   public EntryCursor createCursor(long minOrder) {
-    return new EntryCursor() {
-      private final ByteWriter buffer = new ByteWriter();
-      private final Entry entry = new Entry();
-      private long slot = index.findSlot(minOrder);
-      private long loadedSlot = slot;
-
-      @Override
-      public @Nullable Entry readEntry() {
-        for (; slot < index.getSlotCount(); slot++) {
-          if (slot == loadedSlot) {
-            long sum = 0;
-            for (long end = Math.min(index.getSlotCount(), slot + READ_AHEAD_SLOTS);
-                loadedSlot < end;
-                loadedSlot++) {
-              sum += loadEntry(index.getAddress(loadedSlot));
-            }
-            loadedSum = sum;
-          }
-          if (index.getAddress(slot) != 0) {
-            buffer.setPosition(0);
-            copyEntry(index.getAddress(slot++), buffer);
-            entry.wrapEntry(buffer.getArray(), 0);
-            return entry;
-          }
-        }
-        return null;
-      }
-    };
+    return new TableCursor(this, index, minOrder);
   }
 
   public void retainTable() {
@@ -226,11 +204,22 @@ public final class MemoryTable {
     }
   }
 
-  /** Touches an entry's first two cache lines. Every page has a spare cache line at its end. */
-  private static long loadEntry(long address) {
+  /** Loads the entries at the first {@code count} addresses, so that their cache misses overlap. */
+  void loadEntries(long[] addresses, int count) {
+    long sum = 0;
+    for (int position = 0; position < count; position++) {
+      sum += loadEntry(addresses[position]);
+    }
+    loadedSum = sum;
+  }
+
+  /** Touches the up to three cache lines of {@code prefetchBytes}. */
+  private long loadEntry(long address) {
     return address == 0
         ? 0
-        : NativeMemory.getInt(address + CAPACITY) + NativeMemory.getInt(address + 68);
+        : NativeMemory.getByte(address + CAPACITY)
+            + NativeMemory.getByte(address + CAPACITY + prefetchBytes / 2)
+            + NativeMemory.getByte(address + CAPACITY + prefetchBytes - 1);
   }
 
   private static int getKeyLength(long address) {
@@ -287,16 +276,17 @@ public final class MemoryTable {
 
   private long allocateBytes(long byteCount) {
     if (byteCount > pageEnd - freeAddress) {
-      int spareBytes = 64;
       long size =
           Math.max(
-              byteCount + spareBytes, Math.clamp(pageBytes / 4, MIN_PAGE_BYTES, MAX_PAGE_BYTES));
+              byteCount + MAX_PREFETCH_BYTES,
+              Math.clamp(pageBytes / 4, MIN_PAGE_BYTES, MAX_PAGE_BYTES));
       freeAddress = memory.allocateBytes(size);
-      pageEnd = freeAddress + size - spareBytes;
+      pageEnd = freeAddress + size - MAX_PREFETCH_BYTES;
       pageBytes += size;
       pageAddressesAndSizes.addLong(freeAddress);
       pageAddressesAndSizes.addLong(size);
     }
+    prefetchBytes = (int) Math.min(byteCount, MAX_PREFETCH_BYTES);
     freeAddress += byteCount;
     return freeAddress - byteCount;
   }

@@ -1,0 +1,62 @@
+package io.weir.state.memory;
+
+import io.weir.api.io.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a memory table in key order. It copies entries in batches, whose cache misses overlap. */
+final class TableCursor implements EntryCursor {
+  private static final int BATCH_SLOTS = 128;
+  private static final int BATCH_BYTES = 4096;
+
+  private final MemoryTable table;
+  private final HashIndex index;
+  private final long[] addresses;
+  private final ByteWriter buffer = new ByteWriter();
+  private final Entry entry = new Entry();
+  private long slot;
+  private int addressCount;
+  private int copiedCount;
+  private int bufferPosition;
+
+  TableCursor(MemoryTable table, HashIndex index, long minOrder) {
+    this.table = table;
+    this.index = index;
+    slot = index.findSlot(minOrder);
+    addresses = new long[(int) Math.min(BATCH_SLOTS, index.getSlotCount())];
+  }
+
+  @Override
+  public @Nullable Entry readEntry() {
+    if (bufferPosition == buffer.getPosition() && !copyEntries()) {
+      return null;
+    }
+    bufferPosition = entry.wrapEntry(buffer.getArray(), bufferPosition);
+    return entry;
+  }
+
+  /** Returns false at the end of the table. */
+  private boolean copyEntries() {
+    while (copiedCount == addressCount && slot < index.getSlotCount()) {
+      scanSlots();
+    }
+    bufferPosition = 0;
+    buffer.setPosition(0);
+    while (copiedCount < addressCount && buffer.getPosition() < BATCH_BYTES) {
+      MemoryTable.copyEntry(addresses[copiedCount++], buffer);
+    }
+    return buffer.getPosition() > 0;
+  }
+
+  /** Skips empty slots without a branch, which would often be mispredicted. */
+  private void scanSlots() {
+    int count = 0;
+    for (long end = Math.min(index.getSlotCount(), slot + BATCH_SLOTS); slot < end; slot++) {
+      long address = index.getAddress(slot);
+      addresses[count] = address;
+      count += Long.signum(address) & 1;
+    }
+    table.loadEntries(addresses, count);
+    addressCount = count;
+    copiedCount = 0;
+  }
+}

@@ -73,6 +73,51 @@ final class TieredStateTest {
   }
 
   @Test
+  void evictsANamespaceWithoutLookupsAndKeepsOneWithLookups() throws IOException {
+    startWorker(0);
+    int keyCount = 2700;
+    for (int key = 0; key < keyCount; key++) {
+      table.putValue(1, createKey(key), createValue(key, 0).getArray(), 0, VALUE_BYTES);
+    }
+    for (int key = 0; key < keyCount; key++) {
+      writeKey(key, 0);
+      checkKey(key, 0);
+    }
+    assertThat(backend.getMemory().isUnderPressure()).isTrue();
+
+    writeCheckpoints(10);
+
+    assertThat(backend.getMemory().isUnderPressure()).isFalse();
+    requestCount = 0;
+    IntStream.range(0, keyCount).forEach(key -> checkKey(key, 0));
+    assertThat(requestCount).isZero();
+    assertThat(table.getValue(1, createKey(0), new ByteWriter())).isTrue();
+    assertThat(requestCount).isPositive();
+  }
+
+  @Test
+  void keepsHotValuesWhileAnotherStoreHoldsColdOnesUnlessOverBudget() throws IOException {
+    startWorker(0);
+    int keyCount = 2500;
+    try (KeyedStore other = storage.openKeyedStore(KeyGroupRange.ALL, List.of(), "other")) {
+      for (int key = 0; key < keyCount; key++) {
+        other
+            .getTable("lists", 1)
+            .appendElement(0, createKey(key), new byte[VALUE_BYTES], 0, VALUE_BYTES);
+      }
+      other.takeSnapshot(1);
+      IntStream.range(0, keyCount).forEach(key -> writeKey(key, 0));
+
+      writeCheckpoints(10);
+
+      assertThat(backend.getMemory().isUnderPressure()).isTrue();
+      assertThat(listFiles()).isEmpty();
+      writeKeys(1);
+      checkKeys(1);
+    }
+  }
+
+  @Test
   void restoresLazilyAndDownloadsEachPartOnce() throws IOException {
     startColdWorker(AMPLE_CACHE_BYTES);
     assertThat(storage.getReadBytes()).isLessThan(LIVE_BYTES / 10);

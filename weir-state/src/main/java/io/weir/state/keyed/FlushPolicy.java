@@ -2,6 +2,9 @@ package io.weir.state.keyed;
 
 import io.weir.state.KeyedStore;
 import io.weir.state.memory.NativeMemory;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** Decides when a store flushes, and whether its values then leave memory. */
 final class FlushPolicy {
@@ -10,12 +13,19 @@ final class FlushPolicy {
 
   private static final int MAX_LOG_LENGTH = 512;
 
+  /** A table is cold if its store has this many times more lookups per byte. */
+  private static final int COLD_RATIO = 16;
+
   private final NamespaceDirectory directory;
   private final NativeMemory memory;
   private final long minLogBytes;
 
   /** Tasks grow at the same pace, so a factor of their own keeps them from all writing at once. */
   private final double stagger;
+
+  private final Set<Namespace> coldNamespaces = new HashSet<>();
+  private long coldBytes;
+  private long reportedBytes;
 
   FlushPolicy(NamespaceDirectory directory, String taskName) {
     this.directory = directory;
@@ -24,11 +34,39 @@ final class FlushPolicy {
     this.stagger = 1 + Math.floorMod(taskName.hashCode() * 11, 16) / 16.0;
   }
 
+  /**
+   * Finds the cold namespaces: lists, and large tables with few lookups for their size, such as a
+   * window that has ended. Runs at each snapshot, before the other methods.
+   */
+  void classifyNamespaces() {
+    double lookupCount =
+        directory
+            .streamHotNamespaces()
+            .mapToDouble(namespace -> namespace.layers.recentLookupCount)
+            .sum();
+    double minLookupsPerByte = lookupCount / COLD_RATIO / Math.max(1, directory.getMemoryBytes());
+    coldNamespaces.clear();
+    coldBytes = 0;
+    directory
+        .streamHotNamespaces()
+        .forEach(namespace -> classifyNamespace(namespace, minLookupsPerByte));
+    // A dropped namespace is freed with its rollback point.
+    reportColdBytes(
+        coldBytes
+            + directory
+                .history
+                .streamDroppedNamespaces()
+                .mapToLong(namespace -> namespace.layers.getMemoryBytes())
+                .sum());
+  }
+
   boolean isFlushDue() {
     // A window that is being drained is about to disappear, so writing it would be wasted.
     boolean draining =
         directory.streamHotNamespaces().anyMatch(namespace -> namespace.layers.drain.hasStarted());
-    if ((draining ? memory.isNearlyFull() : memory.isUnderPressure()) && directory.holdsMemory()) {
+    if ((draining ? memory.isNearlyFull() : memory.isUnderPressure())
+        && directory.holdsMemory()
+        && (directory.isSignificant(coldBytes) || !isMostlyHot() || shouldEvictHotValues())) {
       return true;
     }
     DeltaLog log = directory.log;
@@ -41,18 +79,40 @@ final class FlushPolicy {
         || log.getBlobCount() >= deferral * MAX_LOG_LENGTH;
   }
 
-  /** Lists leave memory with any flush, and a drained window soon, which may be enough. */
-  boolean shouldEvictValues() {
-    long lastingBytes =
-        directory
-            .streamHotNamespaces()
-            .filter(
-                namespace ->
-                    namespace.id.maxListLength() == KeyedStore.NO_LIST
-                        && !namespace.layers.drain.hasStarted())
-            .mapToLong(namespace -> namespace.layers.getMemoryBytes())
-            .sum();
-    return memory.isNearlyFull()
-        || (memory.isUnderPressure() && lastingBytes > directory.getMemoryBytes() / 4 * 3);
+  /** Returns the test for the namespaces whose values leave memory with a flush that starts now. */
+  Predicate<Namespace> selectEvictions() {
+    if (!memory.isUnderPressure()) {
+      return _ -> false;
+    }
+    return shouldEvictHotValues() ? _ -> true : coldNamespaces::contains;
+  }
+
+  /** Replaces this store's share of the worker's cold bytes. */
+  void reportColdBytes(long byteCount) {
+    memory.addColdBytes(byteCount - reportedBytes);
+    reportedBytes = byteCount;
+  }
+
+  /** Beyond the budget, this store must not depend on the flushes of others. */
+  private boolean shouldEvictHotValues() {
+    return isMostlyHot()
+        && (!memory.fitsHotTables() || memory.getUsedBytes() > memory.getBudgetBytes());
+  }
+
+  private boolean isMostlyHot() {
+    return coldBytes < directory.getMemoryBytes() / 4;
+  }
+
+  private void classifyNamespace(Namespace namespace, double minLookupsPerByte) {
+    Layers layers = namespace.layers;
+    long byteCount = layers.getMemoryBytes();
+    if (namespace.id.maxListLength() != KeyedStore.NO_LIST
+        || layers.drain.hasStarted()
+        || (directory.isSignificant(byteCount)
+            && layers.recentLookupCount < minLookupsPerByte * byteCount)) {
+      coldNamespaces.add(namespace);
+      coldBytes += byteCount;
+    }
+    layers.recentLookupCount /= 2;
   }
 }

@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class Layers {
   final Drain drain = new Drain();
   final ListEntries lists;
+
+  /** {@link FlushPolicy} halves it at each snapshot. */
+  double recentLookupCount;
+
   private final Manifest.NamespaceId id;
   private final int maxListLength;
   private final StateResources resources;
@@ -57,6 +61,7 @@ final class Layers {
   }
 
   boolean getValue(StateKey key, ByteWriter value) {
+    recentLookupCount++;
     if (drain.coversKey(key)) {
       return false;
     }

@@ -72,7 +72,11 @@ final class NamespaceDirectory implements AutoCloseable {
 
   /** Returns true if evicting the tables would matter to the worker. */
   boolean holdsMemory() {
-    return getMemoryBytes() > resources.memory().getBudgetBytes() / 256;
+    return isSignificant(getMemoryBytes());
+  }
+
+  boolean isSignificant(long memoryBytes) {
+    return memoryBytes > resources.memory().getBudgetBytes() / 256;
   }
 
   /** Returns the number of the current interval, which is never 0. */

@@ -7,6 +7,7 @@ import io.weir.protocol.job.StoreLayout;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class RunMaintenance implements AutoCloseable {
 
   /** Runs between two intervals. Returns true if it has frozen the tables for a flush. */
   boolean advanceTasks(long checkpointId) {
+    policy.classifyNamespaces();
     boolean freezes = flush == null && policy.isFlushDue();
     if (freezes) {
       freezeTables(checkpointId);
@@ -83,19 +85,20 @@ final class RunMaintenance implements AutoCloseable {
     if (compaction != null) {
       compaction.abandonCompaction();
     }
+    policy.reportColdBytes(0);
     manifest.releaseFiles(listPendingFiles());
     spills.close();
   }
 
   private void freezeTables(long checkpointId) {
-    boolean evict = policy.shouldEvictValues();
+    Predicate<Namespace> evictions = policy.selectEvictions();
     flush =
         new FlushTask(
             directory.resources,
             range,
             getFilePrefix(checkpointId),
             directory.listNamespaces().stream()
-                .map(namespace -> namespace.layers.freezeActive(evict))
+                .map(namespace -> namespace.layers.freezeActive(evictions.test(namespace)))
                 .toList(),
             directory.expiry);
     flushedDeltaCount = directory.log.getBlobCount();

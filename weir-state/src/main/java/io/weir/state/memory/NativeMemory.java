@@ -22,6 +22,7 @@ public final class NativeMemory {
 
   private final long maxBudgetBytes;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong coldBytes = new AtomicLong();
   private volatile long budgetBytes;
 
   public NativeMemory(long budgetBytes) {
@@ -57,6 +58,16 @@ public final class NativeMemory {
   /** Returns true if tables should move to files. */
   public boolean isUnderPressure() {
     return usedBytes.get() > budgetBytes / 4 * 3;
+  }
+
+  /** Accounts for tables that can leave memory without slowing any lookup. */
+  public void addColdBytes(long delta) {
+    coldBytes.addAndGet(delta);
+  }
+
+  /** Returns true if the eviction of all cold tables would end the pressure, with a margin. */
+  public boolean fitsHotTables() {
+    return usedBytes.get() - coldBytes.get() <= budgetBytes / 8 * 5;
   }
 
   /** Returns true if tables must move to files, even those that are about to be dropped. */

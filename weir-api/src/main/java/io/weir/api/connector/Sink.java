@@ -5,8 +5,8 @@ import java.io.IOException;
 /**
  * An exactly-once destination with a fixed number of shards. Constructing one performs no I/O.
  *
- * <p>Upstream tasks encode records. Each shard packs its records into chunks, which are numbered
- * from 1, stored in a checkpoint and published after that checkpoint commits.
+ * <p>Upstream tasks encode records. They or the shard pack a shard's records into chunks, which are
+ * numbered from 1, stored in a checkpoint and published after that checkpoint commits.
  */
 public interface Sink<T> {
   /** Returns the shard count, which must not change during the life of a job. */
@@ -30,7 +30,7 @@ public interface Sink<T> {
    */
   int fetchPartitionCount() throws IOException;
 
-  /** Creates a chunk builder for one shard, without I/O. */
+  /** Creates a chunk builder for one task, without I/O. Its chunks may go to different shards. */
   ChunkBuilder createChunkBuilder(int partitionCount);
 
   /**

@@ -52,6 +52,11 @@ public final class CreditWindow {
               (windowBytes + targetBytes) / 2, Math.min(SLOW_CONSUMER_BYTES, maxBytes), maxBytes);
       sampleBytes = 0;
       sampleNanos = 0;
+    } else {
+      // A task that is rarely active completes few samples. This is the least that one can yield.
+      windowBytes =
+          Math.clamp(
+              sampleBytes * queueNanos / SAMPLE_NANOS / channelCount / 2, windowBytes, maxBytes);
     }
   }
 

@@ -50,6 +50,13 @@ public final class RecordCursor {
     return value.wrapRange(array, start + Integer.BYTES, position - start - Integer.BYTES);
   }
 
+  /** Moves past {@link Records#CHUNK_PREFIX} if it is next, and returns true if it was. */
+  public boolean skipChunkPrefix() {
+    boolean found = Records.getLength(array, position) == Records.CHUNK_PREFIX;
+    position += found ? Integer.BYTES : 0;
+    return found;
+  }
+
   public byte[] getArray() {
     return array;
   }

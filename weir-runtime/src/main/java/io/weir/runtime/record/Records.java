@@ -14,6 +14,9 @@ import io.weir.api.io.Bytes;
 public final class Records {
   public static final int MAX_KEY_BYTES = 32 * 1024;
 
+  /** Precedes a chunk among the bare records of a keyed sink. No record has this length. */
+  public static final int CHUNK_PREFIX = 0;
+
   private static final int ORIGIN = 4;
   private static final int OFFSET = 8;
   private static final int TIMESTAMP = 16;
@@ -54,6 +57,14 @@ public final class Records {
 
   public static void finishRecord(ByteWriter output, int start) {
     Bytes.putInt(output.getArray(), start, output.getPosition() - start);
+  }
+
+  /** Appends a bare record whose value is {@code recordCount} and a sink's {@code chunk}. */
+  public static void writeChunk(ByteWriter output, int recordCount, byte[] chunk) {
+    int start = startBareRecord(output);
+    output.writeInt(recordCount);
+    output.writeBytes(chunk);
+    finishRecord(output, start);
   }
 
   public static void copyRecord(byte[] array, int start, ByteWriter output) {

@@ -71,10 +71,12 @@ abstract class OutputEdge implements Consumer<Object> {
 
   static OutputEdge createEdge(TaskSetup setup, int edgeIndex, ProgressSource progress) {
     return switch (setup.graph().getEdges().get(edgeIndex).consumer().operation()) {
+      case Operation.Write<?> write when !write.sink().isKeyed() ->
+          new UnkeyedSinkEdge(setup, edgeIndex, progress, write.sink());
       case Operation.Write<?> write ->
-          write.sink().isKeyed()
-              ? new SinkEdge(setup, edgeIndex, progress)
-              : new UnkeyedSinkEdge(setup, edgeIndex, progress, write.sink());
+          PackingSinkEdge.supportsEdge(setup, edgeIndex, write.sink())
+              ? new PackingSinkEdge(setup, edgeIndex, progress, write.sink())
+              : new SinkEdge(setup, edgeIndex, progress);
       case Operation.AggregateWindows<?, ?, ?> windows ->
           new WindowEdge(setup, edgeIndex, progress, windows);
       default -> new KeyedEdge(setup, edgeIndex, progress);

@@ -1,5 +1,7 @@
 package io.weir.runtime.task;
 
+import io.weir.api.connector.ChunkBuilder;
+import io.weir.api.connector.Sink;
 import io.weir.protocol.job.JobPlan;
 import io.weir.runtime.channel.ChannelContext;
 import io.weir.runtime.channel.ChannelId;
@@ -34,6 +36,12 @@ public record TaskSetup(
         edge.consumer(),
         edge.input(),
         context.record());
+  }
+
+  /** Returns a builder for {@code sink}, which is the target of edge {@code edgeIndex}. */
+  ChunkBuilder createChunkBuilder(int edgeIndex, Sink<?> sink) {
+    int sinkVertex = graph.getEdges().get(edgeIndex).targetVertex();
+    return sink.createChunkBuilder(getPlan().vertices().get(sinkVertex).partitionCount());
   }
 
   JobPlan getPlan() {

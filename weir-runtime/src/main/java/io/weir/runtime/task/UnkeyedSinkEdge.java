@@ -31,7 +31,7 @@ final class UnkeyedSinkEdge extends OutputEdge {
     super(setup, edgeIndex, progress);
     encoder = ((Sink<Object>) sink).createEncoder();
     int sinkVertex = setup.graph().getEdges().get(edgeIndex).targetVertex();
-    builder = sink.createChunkBuilder(setup.getPlan().vertices().get(sinkVertex).partitionCount());
+    builder = setup.createChunkBuilder(edgeIndex, sink);
     maxInputBytes = Math.min(MAX_CHUNK_INPUT_BYTES, setup.channelMemoryBytes() / 4);
     List<List<Integer>> workerIndexes = setup.context().deployment().placement().workerIndexes();
     channel =
@@ -76,11 +76,7 @@ final class UnkeyedSinkEdge extends OutputEdge {
   }
 
   private void sendChunk() {
-    ByteWriter batch = channel.getBatch();
-    int start = Records.startBareRecord(batch);
-    batch.writeInt(builderRecordCount);
-    batch.writeBytes(builder.finishChunk());
-    Records.finishRecord(batch, start);
+    Records.writeChunk(channel.getBatch(), builderRecordCount, builder.finishChunk());
     builderBytes = 0;
     builderRecordCount = 0;
     finishRecord(channel);

@@ -81,18 +81,15 @@ public final class SinkOperator implements Operator {
    */
   @Override
   public void processRecords(int port, RecordCursor cursor) {
-    while (!keyed && cursor.hasNext()) {
-      ByteReader chunk = cursor.readBareRecord();
-      cursor.countPackedRecords(chunk.readInt());
-      addChunk(chunk.readBytes(chunk.getRemaining()));
-    }
     while (cursor.hasNext()) {
-      ByteReader value =
-          reordered && cursor.advance() ? cursor.getValue() : cursor.readBareRecord();
-      builder.addRecord(value.getArray(), value.getPosition(), value.getRemaining());
-      builderBytes += value.getRemaining() + 1;
-      if (builderBytes >= Math.min(MAX_CHUNK_INPUT_BYTES, context.memoryBytes())) {
+      if (!keyed || cursor.skipChunkPrefix()) {
+        // The builder may hold earlier records of the chunk's keys.
         finishChunk();
+        ByteReader chunk = cursor.readBareRecord();
+        cursor.countPackedRecords(chunk.readInt());
+        addChunk(chunk.readBytes(chunk.getRemaining()));
+      } else {
+        addRecord(reordered && cursor.advance() ? cursor.getValue() : cursor.readBareRecord());
       }
     }
   }
@@ -113,9 +110,7 @@ public final class SinkOperator implements Operator {
 
   @Override
   public void writeSnapshot(SnapshotWriter snapshot) {
-    if (builderBytes > 0) {
-      finishChunk();
-    }
+    finishChunk();
     var blobIndexes = new ArrayList<Integer>();
     committed.forEach(chunk -> blobIndexes.add(snapshot.addBlob(chunk.blob())));
     uncommitted.forEach(chunk -> blobIndexes.add(snapshot.addBlob(chunk.blob())));
@@ -175,9 +170,19 @@ public final class SinkOperator implements Operator {
     }
   }
 
+  private void addRecord(ByteReader value) {
+    builder.addRecord(value.getArray(), value.getPosition(), value.getRemaining());
+    builderBytes += value.getRemaining() + 1;
+    if (builderBytes >= Math.min(MAX_CHUNK_INPUT_BYTES, context.memoryBytes())) {
+      finishChunk();
+    }
+  }
+
   private void finishChunk() {
-    addChunk(builder.finishChunk());
-    builderBytes = 0;
+    if (builderBytes > 0) {
+      addChunk(builder.finishChunk());
+      builderBytes = 0;
+    }
   }
 
   private void addChunk(byte[] chunk) {

@@ -1,0 +1,95 @@
+package io.weir.runtime.task;
+
+import io.weir.api.connector.ChunkBuilder;
+import io.weir.api.connector.Sink;
+import io.weir.api.connector.SinkEncoder;
+import io.weir.api.io.ByteReader;
+import io.weir.api.io.ByteWriter;
+import io.weir.protocol.job.JobPlan;
+import io.weir.runtime.record.RecordCursor;
+import io.weir.runtime.record.Records;
+import java.util.Arrays;
+
+/**
+ * Buffers the encoded records of each shard of a keyed sink. It packs a large buffer into a chunk,
+ * so that the shard visits none of its records, and sends a small one as it is.
+ */
+final class PackingSinkEdge extends OutputEdge {
+  /** Smaller chunks would cost the destination more requests than they save the shard. */
+  private static final int MIN_CHUNK_INPUT_BYTES = 32 * 1024;
+
+  private static final int MAX_CHUNK_INPUT_BYTES = 256 * 1024;
+
+  private final SinkEncoder<Object> encoder;
+  private final ChunkBuilder builder;
+  private final int maxBufferBytes;
+  private final ByteWriter[] buffers;
+  private final ByteWriter encoded = new ByteWriter();
+  private final RecordCursor cursor;
+
+  @SuppressWarnings("unchecked")
+  PackingSinkEdge(TaskSetup setup, int edgeIndex, ProgressSource progress, Sink<?> sink) {
+    super(setup, edgeIndex, progress);
+    encoder = ((Sink<Object>) sink).createEncoder();
+    builder = setup.createChunkBuilder(edgeIndex, sink);
+    maxBufferBytes = computeBufferBytes(setup, sink);
+    buffers = new ByteWriter[channels.length];
+    Arrays.setAll(buffers, _ -> new ByteWriter());
+    cursor = new RecordCursor(setup.context().record());
+  }
+
+  /**
+   * A source's parallelism is limited by its partitions, so it leaves the packing to the shards.
+   */
+  static boolean supportsEdge(TaskSetup setup, int edgeIndex, Sink<?> sink) {
+    return setup.context().vertex().kind() == JobPlan.VertexKind.KEYED
+        && !setup.graph().needsReordering(setup.graph().getEdges().get(edgeIndex).consumer())
+        && computeBufferBytes(setup, sink) >= MIN_CHUNK_INPUT_BYTES;
+  }
+
+  @Override
+  void writeRecord(Object value) {
+    encoded.setPosition(0);
+    int shard = Math.floorMod(encoder.encodeRecord(value, encoded), buffers.length);
+    ByteWriter buffer = buffers[shard];
+    int start = Records.startBareRecord(buffer);
+    buffer.writeBytes(encoded.getArray(), 0, encoded.getPosition());
+    Records.finishRecord(buffer, start);
+    if (buffer.getPosition() >= maxBufferBytes) {
+      sendBuffer(shard);
+    }
+  }
+
+  /** Progress leaves only behind a whole buffer, so it never overtakes a record. */
+  @Override
+  void prepareSnapshot(boolean emptyChannels) {
+    for (int shard = 0; shard < buffers.length; shard++) {
+      sendBuffer(shard);
+    }
+  }
+
+  private void sendBuffer(int shard) {
+    ByteWriter buffer = buffers[shard];
+    ByteWriter batch = channels[shard].getBatch();
+    if (buffer.getPosition() < MIN_CHUNK_INPUT_BYTES) {
+      batch.writeBytes(buffer.getArray(), 0, buffer.getPosition());
+    } else {
+      int recordCount = 0;
+      for (cursor.wrapRange(buffer.getArray(), 0, buffer.getPosition());
+          cursor.hasNext();
+          recordCount++) {
+        ByteReader value = cursor.readBareRecord();
+        builder.addRecord(value.getArray(), value.getPosition(), value.getRemaining());
+      }
+      batch.writeInt(Records.CHUNK_PREFIX);
+      Records.writeChunk(batch, recordCount, builder.finishChunk());
+    }
+    buffer.setPosition(0);
+    finishRecord(channels[shard]);
+  }
+
+  private static int computeBufferBytes(TaskSetup setup, Sink<?> sink) {
+    return (int)
+        Math.min(MAX_CHUNK_INPUT_BYTES, setup.context().memoryBytes() / sink.getShardCount());
+  }
+}

@@ -2,12 +2,10 @@ package io.weir.simulation;
 
 import io.weir.api.io.Bytes;
 import io.weir.protocol.net.Network;
+import io.weir.runtime.channel.BundlingLink;
 import io.weir.runtime.channel.Frames;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.WeakHashMap;
 
 /**
  * Checks P4 on the wire, apart from the runtime's accounting: sent bytes never exceed the grants.
@@ -17,33 +15,36 @@ final class CreditLedger {
 
   private static final class Account {
     long grantedBytes;
-    long sentBytes;
+
+    /** By the id of the producer's worker, and that of a relay. */
+    final Map<String, Long> sentBytes = new HashMap<>();
   }
 
   private final EventQueue queue;
   private final Map<Channel, Account> accounts = new HashMap<>();
 
-  /** Compares by identity: a relay sends the same array again. */
-  private final Set<byte[]> recordedFrames = Collections.newSetFromMap(new WeakHashMap<>());
-
   CreditLedger(EventQueue queue) {
     this.queue = queue;
   }
 
-  void recordMessage(byte[] message) {
-    if (message[0] != Network.JOB_PROTOCOL || !recordedFrames.add(message)) {
+  void recordMessage(String senderId, byte[] message) {
+    if (message[0] != Network.JOB_PROTOCOL) {
       return;
     }
     switch (Frames.getType(message)) {
-      case Frames.GRANT -> getAccount(message).grantedBytes = Bytes.getLong(message, Frames.BODY);
+      case Frames.BUNDLE ->
+          BundlingLink.splitBundle(message).forEach(frame -> recordMessage(senderId, frame));
+      case Frames.GRANT -> {
+        Account account = getAccount(message);
+        account.grantedBytes = Math.max(account.grantedBytes, Bytes.getLong(message, Frames.BODY));
+      }
       case Frames.DATA, Frames.FRAGMENT -> {
         Account account = getAccount(message);
-        account.sentBytes += message.length;
-        if (account.sentBytes > account.grantedBytes) {
+        long sentBytes = account.sentBytes.merge(senderId, (long) message.length, Long::sum);
+        if (sentBytes > account.grantedBytes) {
           queue.reportViolation(
               "P4: sentBytes=%d exceeds grantedBytes=%d on edge=%d"
-                  .formatted(
-                      account.sentBytes, account.grantedBytes, Frames.getEdgeIndex(message)));
+                  .formatted(sentBytes, account.grantedBytes, Frames.getEdgeIndex(message)));
         }
       }
       default -> {}

@@ -142,6 +142,7 @@ final class SimulatedNode implements Scheduler, Network {
     private final NodeAddress peer;
     private final SimulatedNode target;
     private final ArrayDeque<SentMessage> messages = new ArrayDeque<>();
+    private final List<SentMessage> buffered = new ArrayList<>();
     private long silenceMillis;
     private boolean failed;
 
@@ -162,14 +163,25 @@ final class SimulatedNode implements Scheduler, Network {
 
     @Override
     public void sendMessage(byte[] message) {
-      credits.recordMessage(message);
-      if (failed) {
-        return;
+      bufferMessage(message);
+      flushMessages();
+    }
+
+    @Override
+    public void bufferMessage(byte[] message) {
+      credits.recordMessage(address.id(), message);
+      if (!failed) {
+        buffered.add(new SentMessage(message, Arrays.hashCode(message)));
       }
-      messages.add(new SentMessage(message, Arrays.hashCode(message)));
-      if (messages.size() == 1) {
+    }
+
+    @Override
+    public void flushMessages() {
+      if (!failed && messages.isEmpty() && !buffered.isEmpty()) {
         executeAction(this::deliverMessages);
       }
+      messages.addAll(buffered);
+      buffered.clear();
     }
 
     /** Fails the link if the peer's process has ended, and returns false if it has failed. */
@@ -190,6 +202,7 @@ final class SimulatedNode implements Scheduler, Network {
     }
 
     void probePeer() {
+      flushMessages();
       silenceMillis =
           Math.max(getBlockedUntil(), target.cutUntilNanos.getOrDefault(address.id(), 0L))
                   > queue.getNanos()

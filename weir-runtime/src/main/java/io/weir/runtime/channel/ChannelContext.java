@@ -17,4 +17,8 @@ public record ChannelContext(
     @Nullable EdgeLog log,
     JobStorage storage,
     TaskSignals signals,
-    Runnable wakeUp) {}
+    Runnable wakeUp) {
+  public ChannelContext withLink(Link replacement) {
+    return new ChannelContext(id, replacement, log, storage, signals, wakeUp);
+  }
+}

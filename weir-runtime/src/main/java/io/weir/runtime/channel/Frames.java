@@ -3,6 +3,7 @@ package io.weir.runtime.channel;
 import io.weir.api.io.Bytes;
 import io.weir.protocol.net.Network;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -16,6 +17,7 @@ import java.util.List;
  * MARKER:    long checkpointId, long alignmentNanos
  * GRANT:     long cumulative credit limit, int windowBytes
  * CONTROL:   a message of the checkpoint tree
+ * BUNDLE:    frames of one edge, each after its int length
  * </pre>
  *
  * The progress in a DATA frame applies after its records.
@@ -27,6 +29,7 @@ public final class Frames {
   public static final byte MARKER = 3;
   public static final byte GRANT = 4;
   public static final byte CONTROL = 5;
+  public static final byte BUNDLE = 6;
 
   public static final int BODY = 24;
   static final int TIME = BODY;
@@ -85,6 +88,12 @@ public final class Frames {
     Bytes.putLong(frame, JOB_SEQUENCE, channel.jobSequence());
     Bytes.putInt(frame, SOURCE_TASK, channel.sourceTask());
     Bytes.putInt(frame, TARGET_TASK, channel.targetTask());
+  }
+
+  static byte[] copyHeader(byte[] frame, byte type) {
+    byte[] header = Arrays.copyOf(frame, BODY);
+    header[TYPE] = type;
+    return header;
   }
 
   static int getCost(int frameLength) {

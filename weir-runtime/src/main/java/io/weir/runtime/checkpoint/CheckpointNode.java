@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.Codec;
 import io.weir.codec.Codecs;
+import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.net.Link;
 import io.weir.runtime.channel.ChannelId;
 import io.weir.runtime.channel.Frames;
@@ -14,7 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +38,28 @@ public final class CheckpointNode {
     void handleCommit(long checkpointId, @Nullable Runnable publicationListener);
   }
 
+  /** The job's workers, by index. */
+  public interface Peers {
+    Link getLink(int workerIndex);
+
+    /** Returns true if this worker forwards markers of each checkpoint on that link. */
+    boolean relaysMarkersTo(int workerIndex);
+  }
+
+  /**
+   * A worker that gets messages from this one.
+   *
+   * @param passive true if it has nothing to do until this worker forwards the next markers to it
+   */
+  private record Neighbor(Link link, boolean passive) {}
+
   private final CheckpointContext context;
   private final LocalTasks tasks;
-  private final @Nullable Link parent;
-  private final List<Link> children;
+  private final Peers peers;
+  private final WorkerTree tree;
+  private final Map<Integer, Neighbor> neighbors = new HashMap<>();
+  private final @Nullable Neighbor parent;
+  private final List<Neighbor> children;
   private final @Nullable CheckpointRoot root;
   private final CheckpointWriter writer;
   private final List<TaskSnapshot> snapshots = new ArrayList<>();
@@ -49,18 +68,18 @@ public final class CheckpointNode {
   private int durableCount;
   private long triggerNanos;
 
-  /** Creates the node. {@code links} returns the link to a worker index. */
-  public CheckpointNode(CheckpointContext context, LocalTasks tasks, IntFunction<Link> links) {
+  public CheckpointNode(CheckpointContext context, LocalTasks tasks, Peers peers) {
     this.context = context;
     this.tasks = tasks;
-    var tree = new WorkerTree(context.deployment().placement().workers());
+    this.peers = peers;
+    tree = new WorkerTree(context.deployment().placement().workers());
     int parentIndex = tree.getParent(context.workerIndex());
-    parent = parentIndex == WorkerTree.NO_PARENT ? null : links.apply(parentIndex);
-    children = tree.getChildren(context.workerIndex()).stream().map(links::apply).toList();
+    parent = parentIndex == WorkerTree.NO_PARENT ? null : getNeighbor(parentIndex);
+    children = tree.getChildren(context.workerIndex()).stream().map(this::getNeighbor).toList();
     root = parent == null ? new CheckpointRoot(context, this::handleMessage) : null;
     writer =
         new CheckpointWriter(
-            context, (index, message) -> sendMessage(List.of(links.apply(index)), message));
+            context, (index, message) -> sendMessage(List.of(getNeighbor(index)), message));
   }
 
   /** Returns the root's logic if this worker is the root. */
@@ -155,15 +174,35 @@ public final class CheckpointNode {
     }
   }
 
-  private void sendMessage(List<Link> links, TreeMessage message) {
-    if (!links.isEmpty()) {
+  private Neighbor getNeighbor(int workerIndex) {
+    return neighbors.computeIfAbsent(
+        workerIndex, _ -> new Neighbor(peers.getLink(workerIndex), isPassive(workerIndex)));
+  }
+
+  private boolean isPassive(int workerIndex) {
+    List<JobPlan.Vertex> vertices = context.deployment().plan().vertices();
+    List<List<Integer>> workerIndexes = context.deployment().placement().workerIndexes();
+    return tree.getChildren(workerIndex).isEmpty()
+        && IntStream.range(0, vertices.size())
+            .filter(index -> vertices.get(index).kind() != JobPlan.VertexKind.KEYED)
+            .noneMatch(index -> workerIndexes.get(index).contains(workerIndex))
+        && peers.relaysMarkersTo(workerIndex);
+  }
+
+  private void sendMessage(List<Neighbor> receivers, TreeMessage message) {
+    if (!receivers.isEmpty()) {
       byte[] body = CODEC.toBytes(message);
       var id =
           new ChannelId(
               context.deployment().job().sequence(), context.deployment().attempt(), 0, 0, 0);
       byte[] frame = Frames.createFrame(id, Frames.CONTROL, Frames.BODY + body.length);
       System.arraycopy(body, 0, frame, Frames.BODY, body.length);
-      links.forEach(link -> link.sendMessage(frame));
+      for (Neighbor receiver : receivers) {
+        receiver.link().bufferMessage(frame);
+        if (!receiver.passive() || !message.canWaitForMarkers()) {
+          receiver.link().flushMessages();
+        }
+      }
     }
   }
 }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one worker's snapshots durable. The workers of a write group send them as parts to the
- * group's first worker, which writes one object and then answers each. All methods run in the
+ * group's first worker, which writes one object and then answers each. Only that worker's
+ * confirmation waits for the write: the root needs those of all workers. All methods run in the
  * mailbox, with one checkpoint in flight.
  */
 final class CheckpointWriter {
@@ -36,6 +37,9 @@ final class CheckpointWriter {
   @SuppressWarnings("ArrayRecordComponent")
   private record EncodedPart(CheckpointPart part, byte[] bytes, long sizeBytes) {}
 
+  private record DeferredWrite(
+      long checkpointId, List<TaskSnapshot> snapshots, LongConsumer listener) {}
+
   private record SentPart(CheckpointPart part, Runnable listener) {}
 
   private final CheckpointContext context;
@@ -43,6 +47,7 @@ final class CheckpointWriter {
   private final JobStorage storage;
   private final Placement placement;
   private final int objectIndex;
+  private final int firstIndex;
   private final int groupSize;
 
   /** The part size up to which this worker can hold the parts of its whole group. */
@@ -52,6 +57,7 @@ final class CheckpointWriter {
   private int completePartCount;
   private long maxPartBytes;
   private @Nullable SentPart sentPart;
+  private @Nullable DeferredWrite deferredWrite;
   private volatile boolean abandoned;
 
   /** Creates the writer. {@code sender} sends a message to a worker index. */
@@ -61,6 +67,7 @@ final class CheckpointWriter {
     storage = context.storage();
     placement = context.deployment().placement();
     objectIndex = placement.objectIndexes().get(context.workerIndex());
+    firstIndex = placement.objectIndexes().indexOf(objectIndex);
     groupSize = Collections.frequency(placement.objectIndexes(), objectIndex);
     acceptedPartBytes = Math.min(MAX_PART_BYTES, context.bufferMemoryBytes() / 2 / groupSize);
     maxPartBytes = Math.min(INITIAL_MAX_PART_BYTES, acceptedPartBytes);
@@ -68,7 +75,7 @@ final class CheckpointWriter {
 
   /**
    * Writes and releases {@code snapshots}, and passes their size in bytes to {@code listener} once
-   * they are durable.
+   * they are durable or with the first worker of the group.
    */
   void writeSnapshots(long checkpointId, List<TaskSnapshot> snapshots, LongConsumer listener) {
     Runnable cleanup = () -> snapshots.forEach(TaskSnapshot::releaseBlobs);
@@ -78,6 +85,11 @@ final class CheckpointWriter {
           () -> storage.writeCheckpoint(checkpointId, objectIndex, snapshots),
           listener::accept,
           cleanup);
+      return;
+    }
+    if (sentPart != null) {
+      // The new part refers to blobs of the previous one, whose location is still on its way.
+      deferredWrite = new DeferredWrite(checkpointId, snapshots, listener);
       return;
     }
     long limitBytes = maxPartBytes;
@@ -91,6 +103,10 @@ final class CheckpointWriter {
   /** Ends the retries of a failing write. */
   void abandonWrites() {
     abandoned = true;
+    if (deferredWrite != null) {
+      deferredWrite.snapshots().forEach(TaskSnapshot::releaseBlobs);
+      deferredWrite = null;
+    }
   }
 
   void handleFragment(TreeMessage.PartFragment fragment) {
@@ -108,6 +124,11 @@ final class CheckpointWriter {
     maxPartBytes = stored.maxPartBytes();
     sent.part().markStored(stored.displacementBytes());
     sent.listener().run();
+    DeferredWrite deferred = deferredWrite;
+    if (deferred != null) {
+      deferredWrite = null;
+      writeSnapshots(deferred.checkpointId(), deferred.snapshots(), deferred.listener());
+    }
   }
 
   /**
@@ -129,8 +150,8 @@ final class CheckpointWriter {
 
   private void sendPart(long checkpointId, EncodedPart encoded, LongConsumer listener) {
     long sizeBytes = encoded.sizeBytes();
-    sentPart = new SentPart(encoded.part(), () -> listener.accept(sizeBytes));
-    int firstIndex = placement.objectIndexes().indexOf(objectIndex);
+    boolean first = firstIndex == context.workerIndex();
+    sentPart = new SentPart(encoded.part(), first ? () -> listener.accept(sizeBytes) : () -> {});
     byte[] bytes = encoded.bytes();
     for (int start = 0; start < bytes.length; start += MAX_FRAGMENT_BYTES) {
       sender.accept(
@@ -141,6 +162,9 @@ final class CheckpointWriter {
               bytes.length,
               Arrays.copyOfRange(
                   bytes, start, Math.min(bytes.length, start + MAX_FRAGMENT_BYTES))));
+    }
+    if (!first) {
+      listener.accept(sizeBytes);
     }
   }
 

@@ -4,10 +4,23 @@ import io.weir.runtime.channel.Marker;
 
 /** A message between neighbors in the checkpoint tree, or within a write group. */
 public sealed interface TreeMessage {
-  /** Down: the sources emit this marker. */
-  record Trigger(Marker marker) implements TreeMessage {}
+  /** Returns true if a leaf with only keyed tasks needs this no earlier than its next markers. */
+  default boolean canWaitForMarkers() {
+    return false;
+  }
 
-  /** Up: the sender's whole subtree has written the checkpoint. */
+  /** Down: the sources emit this marker. */
+  record Trigger(Marker marker) implements TreeMessage {
+    @Override
+    public boolean canWaitForMarkers() {
+      return !marker.requiresEmptyChannels();
+    }
+  }
+
+  /**
+   * Up: each worker of the sender's subtree has written the checkpoint, or has sent its part to the
+   * first worker of its write group.
+   */
   record Durable(long checkpointId, CheckpointSummary summary) implements TreeMessage {}
 
   /**
@@ -15,7 +28,12 @@ public sealed interface TreeMessage {
    *
    * @param confirmPublication true to answer with {@link Published}
    */
-  record Commit(long checkpointId, boolean confirmPublication) implements TreeMessage {}
+  record Commit(long checkpointId, boolean confirmPublication) implements TreeMessage {
+    @Override
+    public boolean canWaitForMarkers() {
+      return !confirmPublication;
+    }
+  }
 
   /** Up: the sender's whole subtree has published the checkpoint's output. */
   record Published(long checkpointId) implements TreeMessage {}
@@ -30,5 +48,10 @@ public sealed interface TreeMessage {
    *
    * @param maxPartBytes limits the blobs of the receiver's next part
    */
-  record PartStored(long displacementBytes, long maxPartBytes) implements TreeMessage {}
+  record PartStored(long displacementBytes, long maxPartBytes) implements TreeMessage {
+    @Override
+    public boolean canWaitForMarkers() {
+      return true;
+    }
+  }
 }

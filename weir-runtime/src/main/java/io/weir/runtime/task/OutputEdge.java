@@ -5,14 +5,19 @@ import io.weir.api.io.ByteWriter;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.KeyGroupRange;
+import io.weir.protocol.net.Link;
+import io.weir.runtime.channel.BundlingLink;
+import io.weir.runtime.channel.ChannelContext;
+import io.weir.runtime.channel.ChannelState;
 import io.weir.runtime.channel.Marker;
 import io.weir.runtime.channel.OutputChannel;
 import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.snapshot.SnapshotWriter;
-import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
@@ -34,6 +39,7 @@ abstract class OutputEdge implements Consumer<Object> {
   }
 
   final OutputChannel[] channels;
+  private final Map<Link, BundlingLink> links = new LinkedHashMap<>();
   private final int edgeIndex;
   private final JobPlan.Edge plan;
   private final String consumerName;
@@ -61,12 +67,14 @@ abstract class OutputEdge implements Consumer<Object> {
     flushesEagerly = edge.input().port() == 1 && channels.length <= MAX_CHANNELS_WITH_EAGER_FLUSH;
     int maxBatchBytes =
         (int) Math.min(MAX_BATCH_BYTES, setup.channelMemoryBytes() / 4 / channels.length);
-    Arrays.setAll(
-        channels,
-        targetTask ->
-            new OutputChannel(
-                setup.createChannelContext(edgeIndex, setup.context().getTaskIndex(), targetTask),
-                maxBatchBytes));
+    for (int targetTask = 0; targetTask < channels.length; targetTask++) {
+      ChannelContext context =
+          setup.createChannelContext(edgeIndex, setup.context().getTaskIndex(), targetTask);
+      channels[targetTask] =
+          new OutputChannel(
+              context.withLink(links.computeIfAbsent(context.link(), BundlingLink::new)),
+              maxBatchBytes);
+    }
   }
 
   static OutputEdge createEdge(TaskSetup setup, int edgeIndex, ProgressSource progress) {
@@ -143,12 +151,19 @@ abstract class OutputEdge implements Consumer<Object> {
 
   /** Queues everything that precedes {@code marker}. */
   final void flushBefore(Marker marker) {
-    try {
-      prepareSnapshot(marker.requiresEmptyChannels());
-    } catch (RuntimeException failure) {
-      throw OperatorException.attribute(consumerName, failure);
-    }
+    releaseHeldRecords(marker);
     flushChannels(true);
+  }
+
+  /** Sends {@code marker} and what precedes it, and adds each channel's unsent frames. */
+  final void sendMarkers(Marker marker, List<ChannelState> unsentFrames) {
+    releaseHeldRecords(marker);
+    links.values().forEach(BundlingLink::openBundle);
+    flushChannels(true);
+    for (OutputChannel channel : channels) {
+      unsentFrames.add(channel.sendMarker(marker));
+    }
+    links.values().forEach(BundlingLink::closeBundle);
   }
 
   /** Sends the references of completed appends. */
@@ -182,6 +197,14 @@ abstract class OutputEdge implements Consumer<Object> {
         usedCreditBytes,
         creditBytes,
         blockingTaskIndex);
+  }
+
+  private void releaseHeldRecords(Marker marker) {
+    try {
+      prepareSnapshot(marker.requiresEmptyChannels());
+    } catch (RuntimeException failure) {
+      throw OperatorException.attribute(consumerName, failure);
+    }
   }
 
   private byte[] encodeFrontier() {

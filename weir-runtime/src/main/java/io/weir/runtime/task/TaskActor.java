@@ -69,13 +69,13 @@ public final class TaskActor {
     }
   }
 
-  public void deliverFrame(byte[] frame) {
+  /** Queues {@code frame} for the slice that the next {@link #wakeUp} causes. */
+  public void queueFrame(byte[] frame) {
     if (!stopRequested) {
       frames.add(frame);
       if (Frames.getType(frame) == Frames.MARKER) {
         signals.setUrgent(true);
       }
-      wakeUp();
     }
   }
 

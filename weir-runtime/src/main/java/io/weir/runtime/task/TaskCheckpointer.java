@@ -12,6 +12,7 @@ import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
 import io.weir.state.KeyedSnapshot;
 import io.weir.state.KeyedStore;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -149,18 +150,15 @@ final class TaskCheckpointer {
     aligningCheckpointId = 0;
     pacing.recordSnapshot(setup.context().scheduler().getNanoTime());
     setup.context().signals().setDraining(false);
-    flushOutputs(current);
+    // The markers go first, so that the next tasks do not wait for this task's snapshot.
+    var outputs = new ArrayList<ChannelState>(outputChannels.size());
+    chain.outputEdges.values().forEach(edge -> edge.sendMarkers(current, outputs));
     var writer = new SnapshotWriter(current.checkpointId(), setup.context().storage());
     RestoredState restored = setup.context().restored();
     if (chain.isLoading()) {
       restored.copyUnreadSections(writer);
     }
-    // The markers go first, so that the next tasks do not wait for this task's snapshot.
-    long outputBytes =
-        ChannelSnapshots.writeStates(
-            writer,
-            ChannelSnapshots.OUTPUTS,
-            outputChannels.stream().map(channel -> channel.sendMarker(current)).toList());
+    long outputBytes = ChannelSnapshots.writeStates(writer, ChannelSnapshots.OUTPUTS, outputs);
     List<ChannelState> inputs =
         gate.getChannels().stream().map(InputChannel::captureState).toList();
     chain.outputEdges.values().forEach(edge -> edge.writeSnapshot(writer));

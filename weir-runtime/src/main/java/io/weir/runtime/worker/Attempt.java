@@ -9,7 +9,7 @@ import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.SecretMask;
 import io.weir.protocol.net.Link;
-import io.weir.protocol.net.Network;
+import io.weir.runtime.channel.BundlingLink;
 import io.weir.runtime.channel.ChannelId;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.channel.Marker;
@@ -19,6 +19,7 @@ import io.weir.runtime.checkpoint.CheckpointRoot;
 import io.weir.runtime.checkpoint.CheckpointSummary;
 import io.weir.runtime.plan.StoreReadLimit;
 import io.weir.runtime.task.Failures;
+import io.weir.runtime.task.TaskActor;
 import io.weir.runtime.task.TaskHost;
 import io.weir.state.JobStorage;
 import io.weir.state.TaskSnapshot;
@@ -60,7 +61,9 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   private final long initialReadBytes;
   private final Executor startExecutor;
   private final BaseCheckpoint base;
+  private final int localIndex;
   private final AttemptLinks links;
+  private final FrameRelay relay;
   private final Map<TaskId, TaskSlot> slots = new LinkedHashMap<>();
   private final CheckpointNode checkpointNode;
   private final AtomicInteger startedCount = new AtomicInteger();
@@ -82,6 +85,8 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
     limitStoreReads(workerIndex);
     base = new BaseCheckpoint(deployment, storage);
     links = new AttemptLinks(services, deployment, workerIndex);
+    localIndex = workerIndex;
+    relay = new FrameRelay(deployment, links);
     List<TaskId> taskIds = listLocalTasks(workerIndex);
     var loadExecutor = new BoundedExecutor(services.scheduler(), MAX_CONCURRENT_LOADS);
     // Under another plan, a task loads its state before it starts.
@@ -105,8 +110,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
             storage,
             services.coordinator(),
             services.bufferMemoryBytes());
-    checkpointNode =
-        new CheckpointNode(context, this, index -> links.getLink(index, Network.AUTO_TRANSPORT));
+    checkpointNode = new CheckpointNode(context, this, links);
   }
 
   /**
@@ -151,17 +155,15 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
       executeInMailbox(() -> checkpointNode.acceptFrame(frame));
       return;
     }
-    JobPlan.Edge edge = deployment.plan().edges().get(Frames.getEdgeIndex(frame));
-    var id =
-        type == Frames.GRANT
-            ? new TaskId(edge.sourceVertex(), Frames.getSourceTask(frame))
-            : new TaskId(edge.targetVertex(), Frames.getTargetTask(frame));
-    TaskSlot slot = slots.get(id);
-    if (slot == null) {
-      links.relayFrame(id, frame);
-    } else {
-      slot.actor.deliverFrame(frame);
+    boolean bundled = type == Frames.BUNDLE;
+    var receivers = new ArrayList<TaskActor>();
+    for (byte[] channelFrame : bundled ? BundlingLink.splitBundle(frame) : List.of(frame)) {
+      TaskActor receiver = queueOrForward(channelFrame, bundled);
+      if (receiver != null && (receivers.isEmpty() || !receiver.equals(receivers.getLast()))) {
+        receivers.add(receiver);
+      }
     }
+    receivers.forEach(TaskActor::wakeUp);
   }
 
   /** Runs {@code action} if this worker is the root. Thread-safe. */
@@ -269,6 +271,23 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
             slot.actor.executeAction(task -> task.handleCommit(checkpointId));
           }
         });
+  }
+
+  /** Returns the local task that has queued {@code frame}, or null if it was forwarded. */
+  private @Nullable TaskActor queueOrForward(byte[] frame, boolean bundled) {
+    JobPlan.Edge edge = deployment.plan().edges().get(Frames.getEdgeIndex(frame));
+    var id =
+        Frames.getType(frame) == Frames.GRANT
+            ? new TaskId(edge.sourceVertex(), Frames.getSourceTask(frame))
+            : new TaskId(edge.targetVertex(), Frames.getTargetTask(frame));
+    int receiverIndex = deployment.placement().getWorkerIndex(id.vertexIndex(), id.taskIndex());
+    if (receiverIndex != localIndex) {
+      relay.forwardFrame(receiverIndex, frame, bundled);
+      return null;
+    }
+    TaskActor actor = requireNonNull(slots.get(id)).actor;
+    actor.queueFrame(frame);
+    return actor;
   }
 
   /** The larger shares end first, so that workers that deploy a little apart keep the limit. */

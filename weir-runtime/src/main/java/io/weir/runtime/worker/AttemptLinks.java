@@ -9,7 +9,10 @@ import io.weir.protocol.job.RelayTable;
 import io.weir.protocol.net.Link;
 import io.weir.protocol.net.Network;
 import io.weir.runtime.channel.ChannelId;
+import io.weir.runtime.checkpoint.CheckpointNode;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The links and edge logs that one attempt uses. A link that fails is not replaced, since it may
  * have lost frames. Thread-safe.
  */
-final class AttemptLinks {
+final class AttemptLinks implements CheckpointNode.Peers {
   private record LinkKey(int workerIndex, String transport) {}
 
   private final WorkerServices services;
@@ -36,7 +39,19 @@ final class AttemptLinks {
     relays = new RelayTable(deployment);
   }
 
-  synchronized Link getLink(int workerIndex, String transport) {
+  @Override
+  public Link getLink(int workerIndex) {
+    return getLink(workerIndex, Network.AUTO_TRANSPORT);
+  }
+
+  @Override
+  public boolean relaysMarkersTo(int workerIndex) {
+    return workerIndex != localIndex
+        && deployment.plan().edges().stream()
+            .anyMatch(edge -> countRelayedChannels(edge, workerIndex) > 0);
+  }
+
+  private synchronized Link getLink(int workerIndex, String transport) {
     return links.computeIfAbsent(
         new LinkKey(workerIndex, transport),
         _ ->
@@ -52,21 +67,26 @@ final class AttemptLinks {
         deployment.placement().getWorkerIndex(edge.sourceVertex(), channel.sourceTask());
     int targetIndex =
         deployment.placement().getWorkerIndex(edge.targetVertex(), channel.targetTask());
-    if (edge.transport().equals(Network.AUTO_TRANSPORT)
-        || services.logTransports().containsKey(edge.transport())) {
-      return getLink(
-          relays.selectNextWorker(edge, sourceIndex, targetIndex, localIndex),
-          Network.AUTO_TRANSPORT);
+    if (allowsRelay(edge)) {
+      return getLink(relays.selectNextWorker(edge, sourceIndex, targetIndex, localIndex));
     }
     return getLink(localIndex == sourceIndex ? targetIndex : sourceIndex, edge.transport());
   }
 
-  /** Forwards a frame for {@code task}, which runs on another worker. */
-  void relayFrame(TaskId task, byte[] frame) {
-    getLink(
-            deployment.placement().getWorkerIndex(task.vertexIndex(), task.taskIndex()),
-            Network.AUTO_TRANSPORT)
-        .sendMessage(frame);
+  /** Counts the channels of {@code edge} that this worker relays to {@code targetIndex}. */
+  int countRelayedChannels(JobPlan.Edge edge, int targetIndex) {
+    List<List<Integer>> workerIndexes = deployment.placement().workerIndexes();
+    int targetCount = Collections.frequency(workerIndexes.get(edge.targetVertex()), targetIndex);
+    if (targetCount == 0 || !allowsRelay(edge)) {
+      return 0;
+    }
+    int sourceCount = 0;
+    for (int sourceIndex : workerIndexes.get(edge.sourceVertex())) {
+      if (relays.selectNextWorker(edge, sourceIndex, targetIndex, sourceIndex) == localIndex) {
+        sourceCount++;
+      }
+    }
+    return sourceCount * targetCount;
   }
 
   synchronized boolean usesLink(Link link) {
@@ -93,5 +113,10 @@ final class AttemptLinks {
     closed = true;
     logs.values().forEach(log -> services.scheduler().executeBlocking(log::close));
     logs.clear();
+  }
+
+  private boolean allowsRelay(JobPlan.Edge edge) {
+    return edge.transport().equals(Network.AUTO_TRANSPORT)
+        || services.logTransports().containsKey(edge.transport());
   }
 }

@@ -32,4 +32,27 @@ took 2.2 to 4.9 s before and 0.8 to 1.5 s after; with numbers it takes 0.9 to 1.
 
 `COPY` into a temporary table followed by an upsert needs a transaction of several round trips. A worker that is paused inside it holds the progress row's lock
 and blocks its replacement. So a publication is one statement: a CTE updates the progress row if it still has this writer's id, and the insert from
-`json_to_recordset` depends on that. It also reuses the JSON encoder. `COPY` was not measured against it.
+`json_to_recordset` depends on that. It also reuses the JSON encoder.
+
+An upsert of a million new rows took 7.1 to 7.6 s on 2 shared cores, and an append to a table without an index 3.0 to 4.6 s. The server's statement log showed all four
+connections busy for 6 of those seconds, so the statement was timed alone: one `psql` session on PostgreSQL 15, four columns, alternating rounds on a busy machine.
+
+| 250,000 rows, 3 rounds | µs per row |
+| --- | --- |
+| `json_to_recordset` | 1.3 to 2.3 |
+| with `DISTINCT ON` | 1.5 to 2.4 |
+| and an insert with a primary key | 4.6 to 4.9 |
+| and `ON CONFLICT`, as shipped | 4.9 to 7.7; 7.8 to 10.9 for existing keys |
+| `MERGE` instead | 5.8 to 7.0; 7.2 to 11.1 for existing keys |
+| binary `COPY` into the table, which cannot upsert | 1.3 to 1.9 |
+
+| the upsert's input, 100,000 rows, 7 rounds | median µs per row | range |
+| --- | --- | --- |
+| `json`, as shipped | 6.4 | 5.5 to 7.8 |
+| `jsonb` | 7.9 | 7.2 to 9.0 |
+| an array of text for each column | 5.7 | 4.5 to 6.1 |
+| the same, with `bigint[]` for the integers | 5.5 | 4.4 to 6.5 |
+| a table of sorted, distinct rows: the lower bound | 3.9 | 2.7 to 4.6 |
+
+The guess that the sort spilled expensively was wrong: a `work_mem` of 64 MB instead of 4 MB changed the median from 6.8 to 7.0 µs.
+Arrays would save 11 to 15% of the server's time, and need a new format of staged output with conversions for lists and `jsonb`. The statement stays as it is.

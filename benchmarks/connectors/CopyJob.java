@@ -26,13 +26,12 @@ public final class CopyJob implements Job {
     Path directory = Path.of(parameters.getString("directory"));
     String source = parameters.getString("source");
     String kind = parameters.getString("sink");
+    String url = parameters.getString("url");
     KafkaSettings kafka = KafkaSettings.fromParameters(parameters.asMap());
     Sink<Order> sink =
         switch (kind) {
-          case "append" ->
-              PostgresSink.ofAppend(parameters.getString("url"), "orders", Order.class, "shop");
-          case "upsert" ->
-              PostgresSink.ofUpsert(parameters.getString("url"), "orders", Order.class, "id");
+          case "append" -> PostgresSink.ofAppend(url, "orders", Order.class, "shop");
+          case "upsert" -> PostgresSink.ofUpsert(url, "orders", Order.class, "id");
           case "kafka" ->
               KafkaSink.ofStringKey(
                   kafka, TOPIC, Order::shop, Json.createEncoder(Order.class, JsonNaming.SNAKE_CASE));

@@ -22,7 +22,6 @@ import io.weir.state.keyed.StateResources;
 import io.weir.state.memory.NativeMemory;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -38,6 +37,7 @@ public final class CheckpointStorage implements JobStorage {
   private final ObjectStore store;
   private final ThrottledStore taskStore;
   private final StateResources resources;
+  private final SpillFiles spillFiles;
 
   /**
    * By checkpoint id. A retry writes the same bytes, since the failed write may still take effect.
@@ -62,6 +62,7 @@ public final class CheckpointStorage implements JobStorage {
             scheduler,
             new BoundedExecutor(scheduler, COMPACTION_THREAD_COUNT),
             bytes -> new StoredBlob(this, bytes, true));
+    this.spillFiles = new SpillFiles(resources.files().getDirectory());
   }
 
   @Override
@@ -172,8 +173,8 @@ public final class CheckpointStorage implements JobStorage {
     return location.readBytes(taskStore, jobId);
   }
 
-  Path getDirectory() {
-    return resources.files().getDirectory();
+  SpillFiles getSpillFiles() {
+    return spillFiles;
   }
 
   private void addPinnedNames(String pinName, ObjectNameSet names) throws IOException {

@@ -1,25 +1,18 @@
 package io.weir.state.checkpoint;
 
 import io.weir.state.Blob;
-import io.weir.state.file.Checksums;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A blob in memory, in a local spill file, or in the checkpoint object that first contained it. */
 final class StoredBlob implements Blob {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StoredBlob.class);
 
   private final CheckpointStorage storage;
   private final int length;
   private final boolean evictWhenStored;
   private byte @Nullable [] bytes;
-  private @Nullable Path spillFile;
-  private int spillChecksum;
+  private SpillFiles.@Nullable Range spillRange;
   private @Nullable BlobLocation location;
   private int referenceCount = 1;
 
@@ -48,20 +41,18 @@ final class StoredBlob implements Blob {
       if (bytes != null) {
         return bytes;
       }
-      if (spillFile == null) {
+      if (spillRange == null) {
         if (location == null) {
           // The write of an abandoned attempt's checkpoint can outlive the blob's owner.
           throw new IOException("blob of length=" + length + " was released before it was stored");
         }
         return storage.readBlob(location);
       }
-      byte[] spilled = Files.readAllBytes(spillFile);
-      Checksums.verifyChecksum(spilled, 0, spilled.length, spillChecksum, spillFile.toString());
-      return spilled;
+      return storage.getSpillFiles().readRange(spillRange);
     } catch (IOException exception) {
       // A damaged spill file cannot be read again, so this must not look like a transient store
       // error.
-      throw spillFile == null
+      throw spillRange == null
           ? new UncheckedIOException(exception)
           : new IllegalStateException(exception);
     }
@@ -70,15 +61,7 @@ final class StoredBlob implements Blob {
   @Override
   public synchronized void spillBytes() {
     if (bytes != null && location == null) {
-      try {
-        spillFile = Files.createTempFile(storage.getDirectory(), "spill-", null);
-        spillChecksum = Checksums.computeChecksum(bytes, 0, length);
-        Files.write(spillFile, bytes);
-      } catch (IOException exception) {
-        deleteSpillFile();
-        throw new UncheckedIOException(
-            "cannot spill " + length + " bytes to " + storage.getDirectory(), exception);
-      }
+      spillRange = storage.getSpillFiles().writeRange(bytes);
     }
     bytes = null;
   }
@@ -91,7 +74,7 @@ final class StoredBlob implements Blob {
   @Override
   public synchronized void releaseBlob() {
     if (--referenceCount == 0) {
-      deleteSpillFile();
+      releaseSpillRange();
     }
   }
 
@@ -108,17 +91,13 @@ final class StoredBlob implements Blob {
       location = stored;
     }
     bytes = evictWhenStored ? null : bytes;
-    deleteSpillFile();
+    releaseSpillRange();
   }
 
-  private void deleteSpillFile() {
-    try {
-      if (spillFile != null) {
-        Files.deleteIfExists(spillFile);
-      }
-    } catch (IOException exception) {
-      LOGGER.warn("cannot delete {}: {}", spillFile, exception.toString());
+  private void releaseSpillRange() {
+    if (spillRange != null) {
+      storage.getSpillFiles().releaseRange(spillRange);
+      spillRange = null;
     }
-    spillFile = null;
   }
 }

@@ -1,0 +1,92 @@
+package io.weir.state.checkpoint;
+
+import io.weir.state.file.Checksums;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds spilled blobs on the local disk. Small ones share a file, since creating it costs more than
+ * writing a frame. A file is deleted with its last blob. Thread-safe.
+ */
+final class SpillFiles {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SpillFiles.class);
+
+  /** Bounds the disk space that one small blob can keep in use. */
+  private static final int MAX_SHARED_BYTES = 512 * 1024;
+
+  /** The location of one blob. */
+  record Range(SpillFile file, long start, int length, int checksum) {}
+
+  /** One file, whose counters the lock of its {@link SpillFiles} guards. */
+  static final class SpillFile {
+    private final Path path;
+    private long sizeBytes;
+    private int rangeCount;
+
+    private SpillFile(Path path) {
+      this.path = path;
+    }
+  }
+
+  private final Path directory;
+  private @Nullable SpillFile latest;
+
+  SpillFiles(Path directory) {
+    this.directory = directory;
+  }
+
+  Range writeRange(byte[] bytes) {
+    Range range = null;
+    try {
+      range = reserveRange(bytes.length, Checksums.computeChecksum(bytes, 0, bytes.length));
+      try (var output = new RandomAccessFile(range.file.path.toFile(), "rw")) {
+        output.seek(range.start);
+        output.write(bytes);
+      }
+      return range;
+    } catch (IOException exception) {
+      if (range != null) {
+        releaseRange(range);
+      }
+      throw new UncheckedIOException(
+          "cannot spill " + bytes.length + " bytes to " + directory, exception);
+    }
+  }
+
+  byte[] readRange(Range range) throws IOException {
+    var bytes = new byte[range.length];
+    try (var input = new RandomAccessFile(range.file.path.toFile(), "r")) {
+      input.seek(range.start);
+      input.readFully(bytes);
+    }
+    Checksums.verifyChecksum(bytes, 0, bytes.length, range.checksum, range.file.path.toString());
+    return bytes;
+  }
+
+  synchronized void releaseRange(Range range) {
+    try {
+      if (--range.file.rangeCount == 0) {
+        Files.deleteIfExists(range.file.path);
+      }
+    } catch (IOException exception) {
+      LOGGER.warn("cannot delete {}: {}", range.file.path, exception.toString());
+    }
+  }
+
+  private synchronized Range reserveRange(int length, int checksum) throws IOException {
+    SpillFile file = latest;
+    if (file == null || file.rangeCount == 0 || file.sizeBytes + length > MAX_SHARED_BYTES) {
+      file = new SpillFile(Files.createTempFile(directory, "spill-", null));
+      latest = file;
+    }
+    file.rangeCount++;
+    file.sizeBytes += length;
+    return new Range(file, file.sizeBytes - length, length, checksum);
+  }
+}

@@ -91,31 +91,18 @@ final class RecordDecoder {
   /** Reads a zigzag varint. */
   private long readVarLong() {
     byte[] array = record.array;
-    int start = position;
-    long value = array[start];
-    position = start + 1;
+    long value = array[position++];
     if (value < 0) {
-      // The sign of the second byte extends into the value.
-      value = (value & 0x7F) | (array[start + 1] << 7);
-      position = start + 2;
-      if (value < 0) {
-        value = readRemainingGroups(value & 0x3FFF);
-      }
+      value &= 0x7F;
+      long next;
+      int shift = 7;
+      do {
+        next = array[position++];
+        value |= (next & 0x7F) << shift;
+        shift += 7;
+      } while (next < 0);
     }
     return (value >>> 1) ^ -(value & 1);
-  }
-
-  /** Continues a varint whose first two bytes hold {@code lowBits}. */
-  private long readRemainingGroups(long lowBits) {
-    long value = lowBits;
-    long next;
-    int shift = 14;
-    do {
-      next = record.array[position++];
-      value |= (next & 0x7F) << shift;
-      shift += 7;
-    } while (next < 0);
-    return value;
   }
 
   /** Decompresses until at least {@code byteCount} bytes follow the position. */

@@ -165,7 +165,7 @@ final class AccumulatorTable {
     codec.writeValue(accumulator, merged);
     slots.addValue(hash, entries.getPosition());
     appendEntry(paneStart, key);
-    if (++entryCount > slots.getSlotCount() / 2) {
+    if (++entryCount > slots.getSlotCount() / 8 * 3) {
       growSlots();
     }
   }

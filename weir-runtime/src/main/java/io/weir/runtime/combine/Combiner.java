@@ -74,29 +74,29 @@ public final class Combiner {
     return combining;
   }
 
-  /** Returns true if {@link #flushAccumulators} is due. */
-  public boolean isFull() {
-    return (combining ? table.getSizeBytes() : repetition.estimateKeyCount() * TYPICAL_ENTRY_BYTES)
-        > maxBytes;
-  }
-
-  /** Counts the key of a record that the caller sends, to learn when combining pays again. */
-  public void sampleKey(long keyHash) {
+  /**
+   * Counts the key of a record that the caller sends, to learn when combining pays again. Returns
+   * true if the combiner would be full.
+   */
+  public boolean sampleKey(long keyHash) {
     repetition.addKey(
         AccumulatorTable.computeHash(assigner.findPane(record.timestamp), (int) keyHash));
+    return repetition.estimateKeyCount() * TYPICAL_ENTRY_BYTES > maxBytes;
   }
 
-  /** Takes the current record's key and accumulator. */
-  public void addAccumulator(Object key, Object accumulator) {
+  /** Takes the current record's key and accumulator. Returns true if the combiner is full. */
+  public boolean addAccumulator(Object key, Object accumulator) {
     intervalRecordCount++;
     int index = keys.getCount();
     paneStarts[index] = assigner.findPane(record.timestamp);
     origins[index] = record.origin;
     offsets[index] = record.offset;
     accumulators[index] = accumulator;
-    if (keys.addKey(key)) {
-      mergeBatch();
+    if (!keys.addKey(key)) {
+      return false;
     }
+    mergeBatch();
+    return table.getSizeBytes() > maxBytes;
   }
 
   /** Writes all held accumulators, and decides whether to combine the next records. */

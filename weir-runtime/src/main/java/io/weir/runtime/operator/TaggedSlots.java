@@ -14,16 +14,17 @@ public final class TaggedSlots {
   private static final int VALUE_MASK = (1 << VALUE_BITS) - 1;
   public static final int MAX_VALUE = VALUE_MASK - 1;
 
+  /** A search starts at a multiple of this, so that its candidates share a cache line. */
   private static final int CANDIDATE_COUNT = 4;
 
-  /** Holds each value plus one. The elements above {@code mask} are padding. */
+  /** Holds each value plus one. */
   private final int[] slots;
 
   private final int mask;
 
-  /** {@code slotCount} is a power of two. */
+  /** {@code slotCount} is a power of two, and at least 4. */
   public TaggedSlots(int slotCount) {
-    slots = new int[slotCount + CANDIDATE_COUNT - 1];
+    slots = new int[slotCount];
     mask = slotCount - 1;
   }
 
@@ -37,10 +38,10 @@ public final class TaggedSlots {
    */
   public void findCandidates(int[] hashes, int count, int[] values) {
     for (int index = 0; index < count; index++) {
-      values[index] = slots[hashes[index] & mask];
+      values[index] = slots[getHomeSlot(hashes[index])];
     }
     for (int index = 0; index < count; index++) {
-      int slot = hashes[index] & mask;
+      int slot = getHomeSlot(hashes[index]);
       // A slot with the same high byte becomes the lowest number.
       int tag = (hashes[index] & ~VALUE_MASK) + Integer.MIN_VALUE;
       int best =
@@ -53,7 +54,7 @@ public final class TaggedSlots {
 
   /** Returns the first slot that is empty or may belong to {@code hash}. */
   public int findFirstSlot(int hash) {
-    return findNextSlot(hash, hash - 1);
+    return findNextSlot(hash, getHomeSlot(hash) - 1);
   }
 
   /** Continues the search for {@code hash} after {@code previousSlot}. */
@@ -75,7 +76,7 @@ public final class TaggedSlots {
 
   /** Adds the value of a key that has none. */
   public void addValue(int hash, int value) {
-    int slot = hash & mask;
+    int slot = getHomeSlot(hash);
     while (slots[slot] != 0) {
       slot = (slot + 1) & mask;
     }
@@ -84,5 +85,9 @@ public final class TaggedSlots {
 
   public void clearSlots() {
     Arrays.fill(slots, 0);
+  }
+
+  private int getHomeSlot(int hash) {
+    return hash & (mask & -CANDIDATE_COUNT);
   }
 }

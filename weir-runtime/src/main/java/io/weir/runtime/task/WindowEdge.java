@@ -98,18 +98,17 @@ final class WindowEdge extends OutputEdge {
   }
 
   private void sendAccumulator(Object selectedKey, Object accumulator) {
+    boolean full;
     if (combiner != null && combiner.isCombining()) {
-      combiner.addAccumulator(selectedKey, accumulator);
+      full = combiner.addAccumulator(selectedKey, accumulator);
     } else {
       StateKey key = encoder.encodeSelectedKey(selectedKey);
-      if (combiner != null) {
-        combiner.sampleKey(key.hash);
-      }
+      full = combiner != null && combiner.sampleKey(key.hash);
       OutputChannel channel = selectChannel(key.hash);
       encoder.writeRecord(accumulator, channel.getBatch());
       finishRecord(channel);
     }
-    if (combiner != null && combiner.isFull()) {
+    if (full && combiner != null) {
       combiner.flushAccumulators();
       heldTime = super.getTime();
     }

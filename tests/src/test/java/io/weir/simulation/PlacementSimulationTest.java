@@ -1,5 +1,6 @@
 package io.weir.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.coordinator.leader.Coordinator;
@@ -17,6 +18,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -101,6 +103,20 @@ final class PlacementSimulationTest {
     Stream.of(0, 2, 3).forEach(index -> nodes.get("worker-" + index).killNode());
     advanceClock(10_000);
     assertThat(workers.get(1).getTaskCount()).isEqualTo(12);
+  }
+
+  @Test
+  void doublesTheSilenceTimeoutAfterAFirstAttemptWithoutCommit() {
+    SimulatedNode reporter = requireNonNull(nodes.get("worker-0"));
+    nodes.values().forEach(node -> reporter.getLink(node.getLocalAddress(), "auto"));
+    requireNonNull(nodes.get("worker-1")).pausedUntilNanos =
+        queue.getNanos() + TimeUnit.MINUTES.toNanos(1);
+    advanceClock(5000);
+    assertThat(attempt).isEqualTo(2);
+    requireNonNull(nodes.get("worker-2")).pausedUntilNanos =
+        queue.getNanos() + TimeUnit.SECONDS.toNanos(4);
+    advanceClock(8000);
+    assertThat(attempt).isEqualTo(2);
   }
 
   @Test

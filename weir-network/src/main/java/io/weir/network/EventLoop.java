@@ -1,5 +1,6 @@
 package io.weir.network;
 
+import io.weir.protocol.net.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -15,7 +16,6 @@ import java.util.function.Consumer;
 
 /** A node's one network thread. */
 final class EventLoop {
-  static final long TICK_MILLIS = 250;
   private static final int BUFFER_BYTES = 128 * 1024;
 
   final ByteBuffer readBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
@@ -78,11 +78,12 @@ final class EventLoop {
                     dispatch,
                     Math.max(
                         1,
-                        TICK_MILLIS
+                        Network.TICK_MILLIS
                             - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastTickNanos)))
                 : selector.selectNow(dispatch);
         sleeping.set(false);
-        if (System.nanoTime() - lastTickNanos >= TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS)) {
+        if (System.nanoTime() - lastTickNanos
+            >= TimeUnit.MILLISECONDS.toNanos(Network.TICK_MILLIS)) {
           lastTickNanos = System.nanoTime();
           tick.run();
         }

@@ -1,6 +1,7 @@
 package io.weir.network;
 
 import io.weir.api.transport.ByteStream;
+import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,7 @@ final class InboundConnection extends Connection {
   void handleTick() {
     Session current = session;
     boolean active = takeReceiveActivity() && current != null;
-    idleMillis = active ? 0 : idleMillis + EventLoop.TICK_MILLIS;
+    idleMillis = active ? 0 : idleMillis + Network.TICK_MILLIS;
     if (idleMillis > (current == null ? HANDSHAKE_TIMEOUT_MILLIS : IDLE_TIMEOUT_MILLIS)) {
       closeConnection(new IOException("timeout after idleMillis=" + idleMillis));
     } else if (current != null && active && hasPartialFrame()) {

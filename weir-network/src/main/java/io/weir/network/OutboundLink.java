@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.api.transport.ByteStream;
 import io.weir.api.transport.Transport;
 import io.weir.protocol.net.Link;
+import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -25,8 +26,8 @@ import org.slf4j.LoggerFactory;
 final class OutboundLink implements Link {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutboundLink.class);
   private static final byte[] PING = new byte[0];
-  private static final long SILENCE_REPORT_MILLIS = 1000;
-  private static final long RECONNECT_MILLIS = 5000;
+  private static final long SILENCE_REPORT_MILLIS = 4 * Network.TICK_MILLIS;
+  private static final long RECONNECT_MILLIS = 20 * Network.TICK_MILLIS;
   private static final long FAILURE_MILLIS = 120_000;
   private static final int COORDINATOR_PING_TICKS = 12;
 
@@ -122,7 +123,7 @@ final class OutboundLink implements Link {
   }
 
   private void handleSilentTick() {
-    silenceMillis += EventLoop.TICK_MILLIS;
+    silenceMillis += Network.TICK_MILLIS;
     if (silenceMillis == RECONNECT_MILLIS) {
       LOGGER.warn(
           "peer={} at {} has not answered over {} for {} ms; last disconnection: {}",

@@ -33,6 +33,19 @@ import java.util.stream.IntStream;
 /** A cluster directory and the processes that it describes. */
 public final class LocalCluster {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
+  private static final int DENSE_WORKERS_PER_CORE = 8;
+
+  /**
+   * With many workers per core, each wake-up starts with cold caches, so periodic work is rarer.
+   * See journal/dense-workers.md.
+   */
+  private static final List<String> DENSE_OPTIONS =
+      List.of(
+          "-Dweir.network-tick-ms=2000",
+          "-Dweir.overrun-ms=500",
+          "-Dweir.fetch-interval-ms=200",
+          "-XX:AsyncDeflationInterval=0",
+          "-XX:ServiceThreadCleanupInterval=60000");
 
   final ClusterSettings settings;
   private final Path root;
@@ -140,6 +153,10 @@ public final class LocalCluster {
             MemoryPlan.parseSize(settings.workerMemory()).getWorkerOptions(settings.threads()));
     if (hasManySmallWorkers()) {
       workerOptions.addAll(ClassArchive.getJvmOptions(root));
+      if (settings.workers()
+          >= DENSE_WORKERS_PER_CORE * Runtime.getRuntime().availableProcessors()) {
+        workerOptions.addAll(DENSE_OPTIONS);
+      }
     }
     for (int index = 0; index < settings.workers(); index++) {
       int port = settings.basePort() + ClusterSettings.COORDINATOR_PORT_COUNT + index;

@@ -56,6 +56,8 @@ public record MemoryPlan(long totalBytes) {
               "-XX:TieredStopAtLevel=1",
               "-XX:ActiveProcessorCount=1",
               "-XX:ReservedCodeCacheSize=24m",
+              // By default, the first 15% of the code cache cause a full collection.
+              "-XX:SweeperThreshold=60",
               // Compiles less of the code that runs only at startup.
               "-XX:CompileThresholdScaling=4",
               // Relocating the class archive would make each process copy its pages.

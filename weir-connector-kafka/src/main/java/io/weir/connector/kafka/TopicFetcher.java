@@ -47,7 +47,8 @@ final class TopicFetcher {
    * The least time between the starts of two fetches from a broker without a backlog. It adds up to
    * this to the delay, and saves the engine and the broker most requests.
    */
-  private static final long PACING_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long PACING_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Long.getLong("weir.fetch-interval-ms", 4));
 
   private final String topic;
   private final boolean bounded;

@@ -182,8 +182,9 @@ final class JobSupervisor {
   }
 
   private boolean hasCommitted() {
-    return CheckpointIds.getAttempt(getState().committedCheckpointId())
-        == record.deployment().attempt();
+    long checkpointId = getState().committedCheckpointId();
+    return checkpointId != 0
+        && CheckpointIds.getAttempt(checkpointId) == record.deployment().attempt();
   }
 
   private void reconcileAttempt() {

@@ -13,6 +13,9 @@ import java.util.Set;
 final class StoreProber {
   private static final long ROUND_MILLIS = 1000;
 
+  /** Limits a large cluster to 200 probes per second. */
+  private static final long ROUND_MILLIS_PER_WORKER = 5;
+
   private final LeaderContext context;
   private final Set<NodeAddress> repliedWorkers = new HashSet<>();
   private List<WorkerTable.Worker> probedWorkers = List.of();
@@ -36,7 +39,8 @@ final class StoreProber {
    * store blames none.
    */
   void advanceRound(boolean jobStalled) {
-    if (context.workers.getMillis() - roundStartMillis < ROUND_MILLIS) {
+    if (context.workers.getMillis() - roundStartMillis
+        < Math.max(ROUND_MILLIS, ROUND_MILLIS_PER_WORKER * probedWorkers.size())) {
       return;
     }
     roundStartMillis = context.workers.getMillis();

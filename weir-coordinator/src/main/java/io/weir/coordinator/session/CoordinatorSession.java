@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
 public final class CoordinatorSession implements CoordinatorClient, PeerListener {
   private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int HEARTBEATS_PER_REPORT = 4;
-  private static final long SILENCE_REPORT_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+  private static final long SILENCE_REPORT_LIFETIME_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Network.TICK_MILLIS + 350);
   private static final long FAILURE_REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /**

@@ -20,7 +20,7 @@ public interface Link {
   /**
    * Like {@link #sendMessage}, but the link may hold the message back to share one wake-up of the
    * peer among several: until it has enough bytes, until {@link #sendMessage} or {@link
-   * #flushMessages} is called, or for at most 250 ms.
+   * #flushMessages} is called, or for at most {@link Network#TICK_MILLIS}.
    */
   default void bufferMessage(byte[] message) {
     sendMessage(message);

@@ -16,6 +16,9 @@ public interface Network {
   /** The first byte of messages between coordinator replicas. */
   byte RAFT_PROTOCOL = 2;
 
+  /** The period of pings and of the reports of a silent peer. */
+  long TICK_MILLIS = Long.getLong("weir.network-tick-ms", 250);
+
   NodeAddress getLocalAddress();
 
   /** Returns the reach of a direct transport. An unknown one causes an IllegalArgumentException. */

@@ -95,6 +95,10 @@ public final class MethodGenerator {
     return variable;
   }
 
+  public Operand createConstant(long value) {
+    return () -> code.loadConstant(value);
+  }
+
   /** {@code type} must be accessible to the generated class. */
   public <T> Operand createConstant(Class<T> type, T value) {
     constants.add(value);

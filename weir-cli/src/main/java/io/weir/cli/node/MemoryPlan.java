@@ -78,6 +78,8 @@ public record MemoryPlan(long totalBytes) {
               "-Xmn" + getHeapBytes() * 2 / 5,
               "-XX:-UseAdaptiveSizePolicy",
               "-XX:SurvivorRatio=4",
+              // Class metadata would otherwise cause several full collections as it grows.
+              "-XX:MetaspaceSize=96m",
               "-XX:+UseTransparentHugePages",
               // Optimizes only the data path, which passes these counts within a second, and
               // inlines

@@ -4,6 +4,7 @@ import io.weir.codec.MethodGenerator;
 import io.weir.codec.MethodGenerator.Operand;
 import io.weir.codec.MethodGenerator.Variable;
 import java.lang.invoke.MethodHandles;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,12 +18,14 @@ final class CompactCompiler {
   private final Variable array;
   private final Variable position;
   private final Variable end;
+  private final Variable errors;
 
   private CompactCompiler(MethodGenerator method) {
     this.method = method;
     array = method.getParameter(0);
     position = method.getParameter(1);
     end = method.getParameter(2);
+    errors = method.declareVariable(long.class, method.createConstant(0));
   }
 
   /** Returns a decoder of compact documents with exactly the fields {@code order}. */
@@ -53,11 +56,16 @@ final class CompactCompiler {
               + JsonWriters.quoteText(field.name())
               + ":"
               + quote);
+      if (values.isEmpty()) {
+        // Most documents of another form differ here.
+        method.emitGuard(callStep("isValid", errors));
+      }
       values.put(index, field.type() == String.class ? emitString(field) : emitInteger(field));
       closingQuote = quote;
     }
     emitLiteral(closingQuote + "}");
-    method.emitGuard(callStep("isAtEnd", position, end));
+    errors.assignValue(callStep("checkEnd", errors, position, end));
+    method.emitGuard(callStep("isValid", errors));
     var arguments = new ArrayList<Operand>();
     for (FieldDecoder field : general.getFields()) {
       arguments.add(
@@ -69,11 +77,14 @@ final class CompactCompiler {
   }
 
   private void emitLiteral(String text) {
-    var literal = Literal.encodeText(text);
-    method.emitGuard(
-        callStep(
-            "matchesLiteral", method.createConstant(Literal.class, literal), array, position, end));
-    position.addConstant(literal.length());
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    for (int start = 0; start < bytes.length; start += Long.BYTES) {
+      int length = Math.min(Long.BYTES, bytes.length - start);
+      Operand expected = method.createConstant(Words.loadWord(bytes, start));
+      Operand mask = method.createConstant(-1L >>> (Long.SIZE - Byte.SIZE * length));
+      errors.assignValue(callStep("checkWord", errors, array, position, expected, mask));
+      position.addConstant(length);
+    }
   }
 
   /** The string is created after all checks, when few other values occupy registers. */
@@ -81,9 +92,10 @@ final class CompactCompiler {
     Variable start = method.declareVariable(int.class, position);
     position.assignValue(method.createCall(Words.class, "skipPlainBytes", array, start, end));
     Variable stringEnd = method.declareVariable(int.class, position);
-    method.emitGuard(
+    errors.assignValue(
         callStep(
-            "hasValidLength",
+            "checkLength",
+            errors,
             method.createConstant(Bounds.class, field.bounds()),
             start,
             stringEnd));
@@ -109,7 +121,8 @@ final class CompactCompiler {
                 callStep("parseMagnitude", array, digitsStart, position, word),
                 start,
                 digitsStart));
-    method.emitGuard(callStep("isValidInteger", bounds, value, digitsStart, position, word));
+    errors.assignValue(
+        callStep("checkInteger", errors, bounds, value, digitsStart, position, word));
     return field.type() == int.class ? method.narrowToInt(value) : value;
   }
 

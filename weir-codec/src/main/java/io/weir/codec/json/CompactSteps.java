@@ -6,20 +6,29 @@ import io.weir.codec.Utf8;
  * The steps that {@link CompactCompiler} chains. They read the common form of a flat document: no
  * white space, no escapes, ASCII strings and integers of up to 16 digits. After a value of another
  * form, no literal matches.
+ *
+ * <p>A check adds bits to {@code errors} instead of branching, because the first malformed document
+ * that takes a branch discards the compiled decoder. Every step therefore accepts any bytes, and
+ * any position beyond the document's end, from which the last literal cannot end exactly there.
  */
 final class CompactSteps {
   private CompactSteps() {}
 
-  static boolean matchesLiteral(Literal literal, byte[] array, int position, int end) {
-    return end - position >= literal.length() && literal.matchesBytes(array, position);
+  /** Compares the bytes at {@code position} with those of {@code expected} in {@code mask}. */
+  static long checkWord(long errors, byte[] array, int position, long expected, long mask) {
+    return errors | ((Words.loadWord(array, position) ^ expected) & mask);
   }
 
-  static boolean isAtEnd(int position, int end) {
-    return position == end;
+  static long checkEnd(long errors, int position, int end) {
+    return errors | (position ^ end);
   }
 
-  static boolean hasValidLength(Bounds bounds, int start, int end) {
-    return bounds.containsValue(end - start);
+  static long checkLength(long errors, Bounds bounds, int start, int end) {
+    return errors | findViolation(bounds, end - start);
+  }
+
+  static boolean isValid(long errors) {
+    return errors == 0;
   }
 
   static String createString(byte[] array, int start, int end) {
@@ -55,7 +64,22 @@ final class CompactSteps {
     return (magnitude ^ sign) - sign;
   }
 
-  static boolean isValidInteger(Bounds bounds, long value, int start, int end, long word) {
-    return end > start && ((byte) word != '0' || end - start == 1) && bounds.containsValue(value);
+  static long checkInteger(long errors, Bounds bounds, long value, int start, int end, long word) {
+    int furtherDigitCount = end - start - 1;
+    int leadingZero = ((((int) word & 0xFF) ^ '0') - 1) & -furtherDigitCount;
+    return errors
+        | ((furtherDigitCount | leadingZero) >>> (Integer.SIZE - 1))
+        | findViolation(bounds, value);
+  }
+
+  /** Returns 1 for a value outside {@code bounds}, and otherwise 0. */
+  private static long findViolation(Bounds bounds, long value) {
+    return ((value - limitBound(bounds.minimum())) | (limitBound(bounds.maximum()) - value))
+        >>> (Long.SIZE - 1);
+  }
+
+  /** Keeps the difference from a value of 16 digits from overflowing. */
+  private static long limitBound(long bound) {
+    return Math.max(Long.MIN_VALUE / 2, Math.min(Long.MAX_VALUE / 2, bound));
   }
 }

@@ -13,6 +13,14 @@ public interface Sink<T> {
   int getShardCount();
 
   /**
+   * Returns this sink with {@code count} shards, or unchanged if it does not let the runtime
+   * choose. The runtime passes the same value for the life of a job.
+   */
+  default Sink<T> withDefaultShardCount(int count) {
+    return this;
+  }
+
+  /**
    * Returns false if any shard may take any record, in any order. Each upstream task then packs its
    * own chunks and sends them to one shard, in its own worker if there is one, and the encoder's
    * hash is ignored.

@@ -26,6 +26,8 @@ public final class KafkaSink<T> implements Sink<T> {
   private final String topic;
   private final Function<? super T, byte @Nullable []> keyFunction;
   private final Encoder<? super T> valueEncoder;
+
+  /** 0 if the runtime chooses it. */
   private final int shardCount;
 
   private KafkaSink(
@@ -47,7 +49,7 @@ public final class KafkaSink<T> implements Sink<T> {
       String topic,
       Function<? super T, byte @Nullable []> keyFunction,
       Encoder<? super T> valueEncoder) {
-    return new KafkaSink<>(settings, topic, keyFunction, valueEncoder, DEFAULT_SHARD_COUNT);
+    return new KafkaSink<>(settings, topic, keyFunction, valueEncoder, 0);
   }
 
   /** Returns a sink whose keys are UTF-8 text, or null. */
@@ -67,8 +69,8 @@ public final class KafkaSink<T> implements Sink<T> {
   }
 
   /**
-   * Returns this sink with {@code count} parallel writers instead of 8. They own whole partitions
-   * if it divides the partition count.
+   * Returns this sink with {@code count} parallel writers instead of the default. They own whole
+   * partitions if it divides the partition count.
    */
   public KafkaSink<T> withShardCount(int count) {
     if (count < 1) {
@@ -79,7 +81,12 @@ public final class KafkaSink<T> implements Sink<T> {
 
   @Override
   public int getShardCount() {
-    return shardCount;
+    return shardCount == 0 ? DEFAULT_SHARD_COUNT : shardCount;
+  }
+
+  @Override
+  public KafkaSink<T> withDefaultShardCount(int count) {
+    return shardCount == 0 ? withShardCount(count) : this;
   }
 
   @Override
@@ -123,7 +130,7 @@ public final class KafkaSink<T> implements Sink<T> {
     var client = new BrokerClient(settings);
     try {
       return new ShardWriter(
-          client, context, topic, shard, shardCount, settings.getTransactionTimeoutMillis());
+          client, context, topic, shard, getShardCount(), settings.getTransactionTimeoutMillis());
     } catch (IOException | RuntimeException exception) {
       client.close();
       throw exception;

@@ -24,8 +24,13 @@ public final class CreditWindow {
   private final int maxBytes;
   private final long queueNanos;
   private int windowBytes;
+
+  /** Like {@code windowBytes}, without its lower bound. */
+  private long targetBytes;
+
   private long reserveBytes;
   private long reservedBytes;
+  private long consumedBytes;
   private long sampleBytes;
   private long sampleNanos;
 
@@ -46,10 +51,11 @@ public final class CreditWindow {
   public void addActiveTime(long nanos) {
     sampleNanos += nanos;
     if (sampleNanos >= SAMPLE_NANOS) {
-      long targetBytes = sampleBytes * queueNanos / sampleNanos / channelCount;
+      long sampledBytes = sampleBytes * queueNanos / sampleNanos / channelCount;
+      targetBytes = Math.min(maxBytes, (targetBytes + sampledBytes) / 2);
       windowBytes =
           Math.clamp(
-              (windowBytes + targetBytes) / 2, Math.min(SLOW_CONSUMER_BYTES, maxBytes), maxBytes);
+              (windowBytes + sampledBytes) / 2, Math.min(SLOW_CONSUMER_BYTES, maxBytes), maxBytes);
       sampleBytes = 0;
       sampleNanos = 0;
     } else {
@@ -77,11 +83,31 @@ public final class CreditWindow {
     return reserved;
   }
 
-  void addConsumedBytes(int byteCount) {
-    sampleBytes += byteCount;
-  }
+  /**
+   * The window of one channel. It grows with the channel's fraction of the task's input, so that a
+   * producer with a frequent key has credit for as long as the others.
+   */
+  final class Share {
+    private long sampleStartBytes = consumedBytes;
+    private long channelBytes;
 
-  int getWindowBytes() {
-    return windowBytes;
+    /** The channel's rate divided by the mean of all channels. */
+    private double weight = 1;
+
+    void addConsumedBytes(int byteCount) {
+      sampleBytes += byteCount;
+      consumedBytes += byteCount;
+      channelBytes += byteCount;
+      long totalBytes = consumedBytes - sampleStartBytes;
+      if (totalBytes >= (long) windowBytes * channelCount) {
+        weight = (weight + (double) channelBytes * channelCount / totalBytes) / 2;
+        sampleStartBytes = consumedBytes;
+        channelBytes = 0;
+      }
+    }
+
+    int getWindowBytes() {
+      return (int) Math.clamp(weight * targetBytes, windowBytes, maxBytes);
+    }
   }
 }

@@ -20,6 +20,7 @@ public final class InputChannel {
 
   private final ChannelContext context;
   private final CreditWindow window;
+  private final CreditWindow.Share share;
   private final CreditAccount credit;
   private final FrameQueue queue;
   private final FrameQueue fragments;
@@ -33,6 +34,7 @@ public final class InputChannel {
   public InputChannel(ChannelContext context, CreditWindow window) {
     this.context = context;
     this.window = window;
+    this.share = window.new Share();
     this.credit = new CreditAccount(context);
     this.queue = new FrameQueue(context.storage());
     this.fragments = new FrameQueue(context.storage());
@@ -103,7 +105,7 @@ public final class InputChannel {
       byte[] frame =
           queue.isEmpty() || isAligned()
               ? null
-              : LogReferences.resolveFirstFrame(context, queue, window.getWindowBytes());
+              : LogReferences.resolveFirstFrame(context, queue, share.getWindowBytes());
       if (frame == null) {
         return false;
       }
@@ -123,7 +125,7 @@ public final class InputChannel {
    * then applies.
    */
   public boolean closeRecords(RecordCursor cursor) {
-    window.addConsumedBytes(cursor.getPosition() - position);
+    share.addConsumedBytes(cursor.getPosition() - position);
     position = cursor.getPosition();
     if (cursor.hasNext()) {
       return false;
@@ -159,7 +161,7 @@ public final class InputChannel {
    */
   private void collectFragment(byte[] fragment) {
     // Otherwise the window would shrink to its minimum during a large record.
-    window.addConsumedBytes(fragment.length);
+    share.addConsumedBytes(fragment.length);
     removeFirstFrame();
     fragments.addSpillable(new QueuedFrame(fragment));
     int totalLength = Frames.getTotalLength(fragment);
@@ -188,6 +190,6 @@ public final class InputChannel {
 
   private void returnCredit(int creditBytes) {
     int maxWindowBytes = context.log() == null ? Integer.MAX_VALUE : LogReferences.MAX_WINDOW_BYTES;
-    credit.returnCredit(creditBytes, Math.min(window.getWindowBytes(), maxWindowBytes));
+    credit.returnCredit(creditBytes, Math.min(share.getWindowBytes(), maxWindowBytes));
   }
 }

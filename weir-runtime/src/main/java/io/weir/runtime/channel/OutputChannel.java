@@ -26,7 +26,8 @@ public final class OutputChannel {
   private int windowBytes;
   private long batchedBytes;
   private long sentTime = Times.UNKNOWN;
-  private byte[] sentFrontier = NO_FRONTIER;
+  private byte[] frontier = NO_FRONTIER;
+  private boolean frontierChanged;
   private boolean blocked;
 
   public OutputChannel(ChannelContext context, int maxBatchBytes) {
@@ -47,30 +48,27 @@ public final class OutputChannel {
     return batch.getPosition() >= batchLimit;
   }
 
-  /** Queues the batch, with or without credit. */
-  public void flushBatch(long time) {
-    flushBatch(time, NO_FRONTIER);
+  /** Sets the encoded frontier of the records that are not yet in a batch, for the next frame. */
+  public void setFrontier(byte[] newFrontier) {
+    frontierChanged |= !Arrays.equals(newFrontier, frontier);
+    frontier = newFrontier;
   }
 
   /**
    * Queues the batch and any new progress if credit is available, and records even without credit
    * if {@code force} is set.
-   *
-   * @param frontier the encoded frontier, or an empty array
    */
-  public void flushProgress(long time, byte[] frontier, boolean force) {
-    boolean newFrontier = frontier.length > 0 && !Arrays.equals(frontier, sentFrontier);
+  public void flushProgress(long time, boolean force) {
     boolean hasCredit =
         unsent.isEmpty()
             && creditLimit - sentCredit
                 >= Math.min(
-                    Frames.getCost(batch.getPosition() + frontier.length),
+                    Frames.getCost(batch.getPosition() + (frontierChanged ? frontier.length : 0)),
                     Math.max(1, windowBytes / 2));
     if (hasRecords()
         ? force || hasCredit
-        : hasCredit && !blocked && (newFrontier || time > sentTime)) {
-      sentFrontier = newFrontier ? frontier : sentFrontier;
-      flushBatch(time, newFrontier ? frontier : NO_FRONTIER);
+        : hasCredit && !blocked && (frontierChanged || time > sentTime)) {
+      flushBatch(time);
     }
   }
 
@@ -168,9 +166,13 @@ public final class OutputChannel {
     }
   }
 
-  private void flushBatch(long time, byte[] frontier) {
+  /** Queues the batch, with or without credit. */
+  public void flushBatch(long time) {
     int recordsEnd = batch.getPosition();
-    batch.writeBytes(frontier);
+    if (frontierChanged) {
+      batch.writeBytes(frontier);
+      frontierChanged = false;
+    }
     byte[] frame = batch.toByteArray();
     Frames.writeHeader(context.id(), Frames.DATA, frame);
     Bytes.putLong(frame, Frames.TIME, time);

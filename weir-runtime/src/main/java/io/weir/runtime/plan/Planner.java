@@ -11,6 +11,7 @@ import io.weir.runtime.record.Origins;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,8 @@ public final class Planner {
   private static final int EDGE_CHANNEL_BUDGET = 16_384;
 
   private static final int MIN_NARROW_PARALLELISM = 16;
+  private static final int MIN_SHARD_COUNT = 8;
+  private static final int PRODUCERS_PER_SHARD = 64;
   private static final int MAX_PARALLELISM = 16_384;
   private static final long DEFAULT_INTERVAL_MILLIS = 25;
 
@@ -51,9 +54,13 @@ public final class Planner {
       throws IOException {
     var _ = StoreReadLimit.parseLimit(job);
     var vertices = new JobPlan.Vertex[graph.getVertices().size()];
-    for (int index = vertices.length - 1; index >= 0; index--) {
-      vertices[index] =
-          planVertex(index, job.parallelism() > 0 ? job.parallelism() : threadCount, vertices);
+    int defaultParallelism = job.parallelism() > 0 ? job.parallelism() : threadCount;
+    for (boolean sinks : List.of(false, true)) {
+      for (int index = vertices.length - 1; index >= 0; index--) {
+        if (isSink(index) == sinks) {
+          vertices[index] = planVertex(index, defaultParallelism, vertices);
+        }
+      }
     }
     if (previousPlan != null) {
       StateCatalog.checkNothingDropped(previousPlan, List.of(vertices), job.parameters());
@@ -78,7 +85,7 @@ public final class Planner {
     return new JobPlan(List.of(vertices), edges, intervalMillis);
   }
 
-  /** Plans one vertex, after those that it feeds. */
+  /** Plans a sink after its producers, and any other vertex after the operators that it feeds. */
   private JobPlan.Vertex planVertex(int index, int defaultParallelism, JobPlan.Vertex[] vertices)
       throws IOException {
     PhysicalGraph.Vertex vertex = graph.getVertices().get(index);
@@ -86,7 +93,11 @@ public final class Planner {
     int targetParallelism =
         graph.getEdges().stream()
             .filter(edge -> edge.sourceVertex() == index)
-            .mapToInt(edge -> vertices[edge.targetVertex()].parallelism())
+            .mapToInt(
+                edge ->
+                    edge.consumer().operation() instanceof Operation.Write<?> write
+                        ? write.sink().getShardCount()
+                        : vertices[edge.targetVertex()].parallelism())
             .max()
             .orElse(1);
     int parallelism =
@@ -108,7 +119,11 @@ public final class Planner {
     } else if (vertex.head().operation() instanceof Operation.Write<?> write) {
       kind = JobPlan.VertexKind.SINK;
       partitionCount = write.sink().fetchPartitionCount();
-      parallelism = write.sink().getShardCount();
+      int defaultShardCount =
+          findPreviousVertex(id)
+              .map(JobPlan.Vertex::parallelism)
+              .orElse(computeShardCount(index, vertices));
+      parallelism = write.sink().withDefaultShardCount(defaultShardCount).getShardCount();
     }
     checkRange(id, "parallelism", parallelism, MAX_PARALLELISM);
     List<String> names = vertex.nodes().stream().map(Node::name).toList();
@@ -118,7 +133,24 @@ public final class Planner {
         parallelism,
         partitionCount,
         names,
-        StateCatalog.createSchemas(graph, vertex, getPreviousSchemas(id)));
+        StateCatalog.createSchemas(
+            graph,
+            vertex,
+            parallelism,
+            findPreviousVertex(id).map(JobPlan.Vertex::states).orElse(List.of())));
+  }
+
+  /** Returns a power of two, so that shards share the usual partition counts evenly. */
+  private int computeShardCount(int sinkIndex, JobPlan.Vertex[] vertices) {
+    int producerCount =
+        graph.getEdges().stream()
+            .filter(edge -> edge.targetVertex() == sinkIndex)
+            .mapToInt(edge -> vertices[edge.sourceVertex()].parallelism())
+            .sum();
+    return Math.clamp(
+        Integer.highestOneBit(producerCount / PRODUCERS_PER_SHARD),
+        MIN_SHARD_COUNT,
+        NARROW_PARALLELISM);
   }
 
   /** Returns the most tasks for a vertex that feeds one with {@code targetParallelism} tasks. */
@@ -136,13 +168,14 @@ public final class Planner {
             1);
   }
 
-  private List<JobPlan.StateSchema> getPreviousSchemas(String id) {
+  private Optional<JobPlan.Vertex> findPreviousVertex(String id) {
     return previousPlan == null
-        ? List.of()
-        : previousPlan.vertices().stream()
-            .filter(vertex -> vertex.id().equals(id))
-            .flatMap(vertex -> vertex.states().stream())
-            .toList();
+        ? Optional.empty()
+        : previousPlan.vertices().stream().filter(vertex -> vertex.id().equals(id)).findFirst();
+  }
+
+  private boolean isSink(int index) {
+    return graph.getVertices().get(index).head().operation() instanceof Operation.Write;
   }
 
   private static JobPlan.Routing getRouting(PhysicalGraph.Edge edge) {

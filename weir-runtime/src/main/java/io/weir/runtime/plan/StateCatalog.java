@@ -102,17 +102,20 @@ public final class StateCatalog {
     Entry input = describeInput(vertex.head(), 0, ANY_OPERATOR);
     return Stream.concat(
             Stream.of(new JobPlan.StateSchema(input.name(), input.layout(), List.of())),
-            createSchemas(graph, vertex, List.of()).stream()
+            createSchemas(graph, vertex, 1, List.of()).stream()
                 .filter(schema -> schema.name().startsWith(STATE_PREFIX)))
         .toList();
   }
 
   /** Returns the vertex's schemas, which extend the histories in {@code previous}. */
   static List<JobPlan.StateSchema> createSchemas(
-      PhysicalGraph graph, PhysicalGraph.Vertex vertex, List<JobPlan.StateSchema> previous) {
+      PhysicalGraph graph,
+      PhysicalGraph.Vertex vertex,
+      int parallelism,
+      List<JobPlan.StateSchema> previous) {
     var schemas = new ArrayList<JobPlan.StateSchema>();
     for (Node node : vertex.nodes()) {
-      for (Entry entry : listEntries(graph, node)) {
+      for (Entry entry : listEntries(graph, node, parallelism)) {
         if (findSchema(schemas, entry.name()) != null) {
           throw new IllegalArgumentException(
               "operator " + node.name() + " declares " + entry.name() + " twice");
@@ -156,7 +159,7 @@ public final class StateCatalog {
     }
   }
 
-  private static List<Entry> listEntries(PhysicalGraph graph, Node node) {
+  private static List<Entry> listEntries(PhysicalGraph graph, Node node, int parallelism) {
     var entries = new ArrayList<Entry>();
     switch (node.operation()) {
       case Operation.Stateless _ -> {}
@@ -165,9 +168,7 @@ public final class StateCatalog {
           entries.add(
               new Entry(
                   "output",
-                  write.sink().getClass().getName()
-                      + " with shardCount="
-                      + write.sink().getShardCount(),
+                  write.sink().getClass().getName() + " with shardCount=" + parallelism,
                   byte[].class));
       case Operation.ProcessKeys<?, ?, ?> process -> {
         entries.add(describeInput(node, 0, "process"));

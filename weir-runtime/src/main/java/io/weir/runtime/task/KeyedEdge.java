@@ -8,11 +8,21 @@ import io.weir.runtime.operator.RecordEncoder;
 final class KeyedEdge extends OutputEdge {
   private final RecordEncoder encoder;
   private final boolean broadcast;
+  private final boolean leavesSource;
 
   KeyedEdge(TaskSetup setup, int edgeIndex, ProgressSource progress) {
     super(setup, edgeIndex, progress);
     encoder = setup.createEncoder(edgeIndex);
     broadcast = setup.getPlan().edges().get(edgeIndex).routing() == JobPlan.Routing.BROADCAST;
+    leavesSource = setup.context().vertex().kind() == JobPlan.VertexKind.SOURCE;
+  }
+
+  /**
+   * A source's frontier is cheap to compute, and this edge holds no records outside its batches.
+   */
+  @Override
+  boolean updatesFrontierBetweenMarkers() {
+    return leavesSource;
   }
 
   @Override

@@ -29,8 +29,6 @@ abstract class OutputEdge implements Consumer<Object> {
   /** A wider edge sends only full batches between markers. */
   private static final int MAX_CHANNELS_WITH_EAGER_FLUSH = 64;
 
-  private static final byte[] NO_FRONTIER = new byte[0];
-
   /** The progress of the records on an edge. */
   interface ProgressSource {
     long getTime();
@@ -82,7 +80,7 @@ abstract class OutputEdge implements Consumer<Object> {
       case Operation.Write<?> write when !write.sink().isKeyed() ->
           new UnkeyedSinkEdge(setup, edgeIndex, progress, write.sink());
       case Operation.Write<?> write ->
-          PackingSinkEdge.supportsEdge(setup, edgeIndex, write.sink())
+          PackingSinkEdge.supportsEdge(setup, edgeIndex)
               ? new PackingSinkEdge(setup, edgeIndex, progress, write.sink())
               : new SinkEdge(setup, edgeIndex, progress);
       case Operation.AggregateWindows<?, ?, ?> windows ->
@@ -102,6 +100,14 @@ abstract class OutputEdge implements Consumer<Object> {
   /** Returns a lower bound on the log time of the records that are not yet in a batch. */
   long getTime() {
     return progress.getTime();
+  }
+
+  /**
+   * Returns true if full batches carry a recent frontier too. Otherwise a consumer that a marker
+   * overtakes knows only the frontier of the previous checkpoint.
+   */
+  boolean updatesFrontierBetweenMarkers() {
+    return false;
   }
 
   final OutputChannel selectChannel(long keyHash) {
@@ -141,10 +147,15 @@ abstract class OutputEdge implements Consumer<Object> {
    */
   final void flushChannels(boolean beforeMarker) {
     long time = getTime();
-    byte[] frontier = beforeMarker && carriesFrontier ? encodeFrontier() : NO_FRONTIER;
+    if (carriesFrontier && (beforeMarker || updatesFrontierBetweenMarkers())) {
+      byte[] frontier = encodeFrontier();
+      for (OutputChannel channel : channels) {
+        channel.setFrontier(frontier);
+      }
+    }
     if (beforeMarker || flushesEagerly) {
       for (OutputChannel channel : channels) {
-        channel.flushProgress(time, frontier, beforeMarker);
+        channel.flushProgress(time, beforeMarker);
       }
     }
   }

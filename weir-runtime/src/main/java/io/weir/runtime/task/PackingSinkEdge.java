@@ -20,6 +20,12 @@ final class PackingSinkEdge extends OutputEdge {
 
   private static final int MAX_CHUNK_INPUT_BYTES = 256 * 1024;
 
+  /**
+   * On a wider edge, buffers rarely fill. They would leave with the marker, and the checkpoint
+   * would store them uncompressed.
+   */
+  private static final int MAX_CHANNEL_COUNT = 2048;
+
   private final SinkEncoder<Object> encoder;
   private final ChunkBuilder builder;
   private final int maxBufferBytes;
@@ -32,7 +38,7 @@ final class PackingSinkEdge extends OutputEdge {
     super(setup, edgeIndex, progress);
     encoder = ((Sink<Object>) sink).createEncoder();
     builder = setup.createChunkBuilder(edgeIndex, sink);
-    maxBufferBytes = computeBufferBytes(setup, sink);
+    maxBufferBytes = computeBufferBytes(setup, edgeIndex);
     buffers = new ByteWriter[channels.length];
     Arrays.setAll(buffers, _ -> new ByteWriter());
     cursor = new RecordCursor(setup.context().record());
@@ -41,10 +47,12 @@ final class PackingSinkEdge extends OutputEdge {
   /**
    * A source's parallelism is limited by its partitions, so it leaves the packing to the shards.
    */
-  static boolean supportsEdge(TaskSetup setup, int edgeIndex, Sink<?> sink) {
+  static boolean supportsEdge(TaskSetup setup, int edgeIndex) {
     return setup.context().vertex().kind() == JobPlan.VertexKind.KEYED
         && !setup.graph().needsReordering(setup.graph().getEdges().get(edgeIndex).consumer())
-        && computeBufferBytes(setup, sink) >= MIN_CHUNK_INPUT_BYTES;
+        && setup.context().vertex().parallelism() * getShardCount(setup, edgeIndex)
+            <= MAX_CHANNEL_COUNT
+        && computeBufferBytes(setup, edgeIndex) >= MIN_CHUNK_INPUT_BYTES;
   }
 
   @Override
@@ -88,8 +96,14 @@ final class PackingSinkEdge extends OutputEdge {
     finishRecord(channels[shard]);
   }
 
-  private static int computeBufferBytes(TaskSetup setup, Sink<?> sink) {
+  private static int computeBufferBytes(TaskSetup setup, int edgeIndex) {
     return (int)
-        Math.min(MAX_CHUNK_INPUT_BYTES, setup.context().memoryBytes() / sink.getShardCount());
+        Math.min(
+            MAX_CHUNK_INPUT_BYTES, setup.context().memoryBytes() / getShardCount(setup, edgeIndex));
+  }
+
+  private static int getShardCount(TaskSetup setup, int edgeIndex) {
+    JobPlan plan = setup.getPlan();
+    return plan.vertices().get(plan.edges().get(edgeIndex).targetVertex()).parallelism();
   }
 }

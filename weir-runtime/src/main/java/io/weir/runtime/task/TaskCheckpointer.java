@@ -5,6 +5,7 @@ import io.weir.runtime.channel.InputChannel;
 import io.weir.runtime.channel.Marker;
 import io.weir.runtime.channel.OutputChannel;
 import io.weir.runtime.checkpoint.CheckpointSummary;
+import io.weir.runtime.operator.order.OrderedOperator;
 import io.weir.runtime.operator.source.SourceOperator;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
@@ -25,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  * input's marker has arrived. Aligned inputs record nothing. One checkpoint is in flight at a time.
  */
 final class TaskCheckpointer {
+  /**
+   * A sink that reorders waits for a producer whose own alignment times out. Without that
+   * producer's frontier, the checkpoint would publish nothing.
+   */
+  private static final int ORDERED_SINK_TIMEOUT_FACTOR = 4;
+
   /** A snapshot whose inputs are still recording. */
   private record OpenSnapshot(
       SnapshotWriter writer,
@@ -39,6 +46,7 @@ final class TaskCheckpointer {
   private final BackgroundPacing pacing;
   private final List<OutputChannel> outputChannels;
   private final boolean hasLogOutput;
+  private final int timeoutFactor;
   private @Nullable Marker marker;
   private @Nullable OpenSnapshot openSnapshot;
   private boolean timedOut;
@@ -56,6 +64,10 @@ final class TaskCheckpointer {
     this.chain = chain;
     this.outputChannels =
         chain.outputEdges.values().stream().flatMap(edge -> Arrays.stream(edge.channels)).toList();
+    this.timeoutFactor =
+        chain.sink != null && chain.operators.getLast() instanceof OrderedOperator
+            ? ORDERED_SINK_TIMEOUT_FACTOR
+            : 1;
     this.hasLogOutput = chain.outputEdges.values().stream().anyMatch(edge -> edge.hasLog);
     ChannelSnapshots.restoreStates(
         setup,
@@ -89,7 +101,7 @@ final class TaskCheckpointer {
           .context()
           .scheduler()
           .scheduleAction(
-              received.alignmentNanos(),
+              timeoutFactor * received.alignmentNanos(),
               () -> {
                 if (aligningCheckpointId == checkpointId) {
                   setup

@@ -42,7 +42,7 @@ final class ShardPublisher {
    */
   ShardPublisher(OperatorContext context, Sink<?> sink, LongConsumer publicationListener) {
     this.context = context;
-    this.sink = sink;
+    this.sink = sink.withDefaultShardCount(context.vertex().parallelism());
     this.publicationListener = publicationListener;
     this.mailbox = new Mailbox(context.scheduler()::executeBlocking);
   }

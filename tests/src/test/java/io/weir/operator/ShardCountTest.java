@@ -1,0 +1,109 @@
+package io.weir.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.Job;
+import io.weir.api.connector.ChunkBuilder;
+import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.Sink;
+import io.weir.api.connector.SinkEncoder;
+import io.weir.api.connector.SinkWriter;
+import io.weir.connector.file.FileFormat;
+import io.weir.connector.file.FileSink;
+import io.weir.connector.file.FileSource;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.net.TransportScope;
+import io.weir.runtime.plan.PhysicalGraph;
+import io.weir.runtime.plan.Planner;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The shard count of a sink that lets the planner choose it. */
+final class ShardCountTest {
+  record Item(long key) {}
+
+  private record AdjustableSink(int shardCount) implements Sink<Item> {
+    @Override
+    public int getShardCount() {
+      return shardCount;
+    }
+
+    @Override
+    public Sink<Item> withDefaultShardCount(int count) {
+      return new AdjustableSink(count);
+    }
+
+    @Override
+    public int fetchPartitionCount() {
+      return 1;
+    }
+
+    @Override
+    public SinkEncoder<Item> createEncoder() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public ChunkBuilder createChunkBuilder(int partitionCount) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public SinkWriter openWriter(ConnectorContext context, int shard) {
+      throw new UnsupportedOperationException();
+    }
+  }
+
+  private static final FileFormat<Item> FORMAT = FileFormat.ofCsv(Item.class);
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({"1, 8", "1023, 8", "1024, 16", "2800, 32", "16000, 64"})
+  void growsWithTheProducerCount(int parallelism, int expected) throws IOException {
+    assertThat(getShardCount(planJob(new AdjustableSink(8), parallelism, null)))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 2800", "2800, 4"})
+  void staysAfterARescaling(int previousParallelism, int parallelism) throws IOException {
+    JobPlan previous = planJob(new AdjustableSink(8), previousParallelism, null);
+    assertThat(getShardCount(planJob(new AdjustableSink(8), parallelism, previous)))
+        .isEqualTo(getShardCount(previous));
+  }
+
+  @Test
+  void keepsAFixedCount() throws IOException {
+    Sink<Item> sink = FileSink.of(directory.resolve("output"), FORMAT);
+    assertThat(getShardCount(planJob(sink, 2800, null))).isEqualTo(sink.getShardCount());
+  }
+
+  private static int getShardCount(JobPlan plan) {
+    return plan.vertices().getLast().parallelism();
+  }
+
+  private JobPlan planJob(Sink<Item> sink, int parallelism, @Nullable JobPlan previous)
+      throws IOException {
+    Files.writeString(directory.resolve("input.csv"), "key\n");
+    Job job =
+        (graph, _) ->
+            graph
+                .readFrom("input", FileSource.readOnce(directory, FORMAT))
+                .keyBy(Long.class, Item::key)
+                .<Item>process("shuffle", Item.class, (item, context) -> context.emit(item))
+                .writeTo("output", sink);
+    var spec = new JobSpec("job-1", 1, "job", "", Map.of(), List.of(), parallelism);
+    return new Planner(new PhysicalGraph(job, Map.of()), spec, previous)
+        .createPlan(parallelism, (_, _) -> TransportScope.CLUSTER);
+  }
+}

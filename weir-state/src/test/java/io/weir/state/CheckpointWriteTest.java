@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,9 +22,11 @@ final class CheckpointWriteTest {
 
   @TempDir Path directory;
   private boolean failing;
+  private Runnable requestListener = () -> {};
   private final MemoryStore store =
       new MemoryStore(
           () -> {
+            requestListener.run();
             if (failing) {
               throw new IOException("injected");
             }
@@ -67,6 +71,18 @@ final class CheckpointWriteTest {
     storage.writeCheckpoint(1, 0, createSnapshots(0, shared));
     storage.writeCheckpoint(2, 0, snapshots);
     assertThat(store.readObject(StoreLayout.getCheckpointObject(JOB_ID, 2, 0))).isEqualTo(expected);
+  }
+
+  @Test
+  void refersToABlobThatAnotherThreadIsReading() throws IOException {
+    JobStorage storage = openStorage();
+    storage.writeCheckpoint(1, 0, createSnapshots(0, createBlob(storage, "delta")));
+    List<TaskSnapshot> restored = storage.readCheckpoint(1, 0);
+    requestListener =
+        () ->
+            assertThat(CompletableFuture.supplyAsync(() -> storage.createPart(2, 0, restored)))
+                .succeedsWithin(Duration.ofMinutes(1));
+    assertThat(restored.getFirst().blobs().getFirst().readBytes()).asString().isEqualTo("delta");
   }
 
   private JobStorage openStorage() throws IOException {

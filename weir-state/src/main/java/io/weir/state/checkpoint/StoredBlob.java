@@ -35,26 +35,22 @@ final class StoredBlob implements Blob {
     return length;
   }
 
+  /** Holds no lock while it waits for the store, since a checkpoint may need the location. */
   @Override
-  public synchronized byte[] readBytes() {
+  public byte[] readBytes() {
+    byte[] local = readLocalBytes();
+    if (local != null) {
+      return local;
+    }
     try {
-      if (bytes != null) {
-        return bytes;
+      BlobLocation stored = getLocation();
+      if (stored == null) {
+        // The write of an abandoned attempt's checkpoint can outlive the blob's owner.
+        throw new IOException("blob of length=" + length + " was released before it was stored");
       }
-      if (spillRange == null) {
-        if (location == null) {
-          // The write of an abandoned attempt's checkpoint can outlive the blob's owner.
-          throw new IOException("blob of length=" + length + " was released before it was stored");
-        }
-        return storage.readBlob(location);
-      }
-      return storage.getSpillFiles().readRange(spillRange);
+      return storage.readBlob(stored);
     } catch (IOException exception) {
-      // A damaged spill file cannot be read again, so this must not look like a transient store
-      // error.
-      throw spillRange == null
-          ? new UncheckedIOException(exception)
-          : new IllegalStateException(exception);
+      throw new UncheckedIOException(exception);
     }
   }
 
@@ -92,6 +88,18 @@ final class StoredBlob implements Blob {
     }
     bytes = evictWhenStored ? null : bytes;
     releaseSpillRange();
+  }
+
+  private synchronized byte @Nullable [] readLocalBytes() {
+    if (bytes != null || spillRange == null) {
+      return bytes;
+    }
+    try {
+      return storage.getSpillFiles().readRange(spillRange);
+    } catch (IOException exception) {
+      // A damaged spill file cannot be read again, so this must not look like a transient error.
+      throw new IllegalStateException(exception);
+    }
   }
 
   private void releaseSpillRange() {

@@ -10,9 +10,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -22,11 +20,16 @@ import org.jspecify.annotations.Nullable;
 /** Derives JSON encoders from types. */
 @SuppressWarnings("UnusedMethod") // Found by name.
 final class JsonWriters {
+  /** A sign and 19 digits. */
+  static final int MAX_INTEGER_BYTES = 20;
+
   private static final MethodType WRITER =
       MethodType.methodType(void.class, Object.class, ByteWriter.class);
 
   /** The smallest number whose digits do not fit in one word. */
   private static final long WORD_LIMIT = 100_000_000;
+
+  private static final int NULL_WORD = 'n' | 'u' << 8 | 'l' << 16 | 'l' << 24;
 
   private JsonWriters() {}
 
@@ -44,7 +47,7 @@ final class JsonWriters {
   }
 
   /** Returns a handle of (value, ByteWriter). */
-  private static MethodHandle createWriter(Type type, JsonNaming naming) {
+  static MethodHandle createWriter(Type type, JsonNaming naming) {
     Class<?> raw =
         (Class<?>) (type instanceof ParameterizedType generic ? generic.getRawType() : type);
     MethodHandle writer =
@@ -69,40 +72,18 @@ final class JsonWriters {
                   .bindTo(
                       createEncoder(
                           ((ParameterizedType) type).getActualTypeArguments()[1], naming));
-          case RECORD -> createRecordWriter(RecordType.of(raw), naming);
+          case RECORD ->
+              Handles.findMethod(MethodHandles.lookup(), Encoder.class, "encodeValue")
+                  .bindTo(RecordEncoderCompiler.compileEncoder(RecordType.of(raw), naming));
         };
     writer = writer.asType(WRITER.changeParameterType(0, raw));
     return raw.isPrimitive()
         ? writer
         : MethodHandles.guardWithTest(
-                findMethod("isNull"), createLiteralWriter("null"), writer.asType(WRITER))
+                findMethod("isNull"),
+                MethodHandles.dropArguments(findMethod("writeNull"), 0, Object.class),
+                writer.asType(WRITER))
             .asType(writer.type());
-  }
-
-  private static MethodHandle createRecordWriter(RecordType record, JsonNaming naming) {
-    naming.checkDistinctNames(record);
-    var steps = new ArrayList<MethodHandle>();
-    for (RecordComponent component : record.components()) {
-      steps.add(
-          createLiteralWriter(
-              (steps.isEmpty() ? "{" : ",") + quoteText(naming.convertComponent(component)) + ":"));
-      steps.add(
-          MethodHandles.filterArguments(
-                  createWriter(component.getGenericType(), naming),
-                  0,
-                  record.findAccessor(component))
-              .asType(WRITER));
-    }
-    steps.add(createLiteralWriter(steps.isEmpty() ? "{}" : "}"));
-    return Handles.chainSteps(WRITER, steps);
-  }
-
-  private static MethodHandle createLiteralWriter(String text) {
-    return MethodHandles.dropArguments(
-        Handles.findMethod(MethodHandles.lookup(), Literal.class, "writeBytes")
-            .bindTo(Literal.encodeText(text)),
-        0,
-        Object.class);
   }
 
   private static MethodHandle findMethod(String name) {
@@ -124,26 +105,34 @@ final class JsonWriters {
     writeToken(value, output);
   }
 
-  private static void writeInteger(long value, ByteWriter output) {
-    long magnitude = Math.abs(value);
-    if (magnitude < 0 || magnitude >= WORD_LIMIT) {
-      writeLongInteger(value, output);
-      return;
-    }
-    byte[] array = output.reserveBytes(1 + Long.BYTES);
-    int position = output.getPosition();
-    // The digits overwrite the sign unless value is negative.
-    array[position] = '-';
-    position += (int) (value >>> 63);
-    long digits = Words.splitDigits(magnitude);
-    int leadingZeroCount = Long.numberOfTrailingZeros(digits | (1L << 56)) >>> 3;
-    Bytes.putLong(array, position, (digits + Words.ZEROS) >>> (Byte.SIZE * leadingZeroCount));
-    output.setPosition(position + Long.BYTES - leadingZeroCount);
+  private static void writeNull(ByteWriter output) {
+    output.writeInt(NULL_WORD);
   }
 
-  private static void writeLongInteger(long value, ByteWriter output) {
-    writeInteger(value / WORD_LIMIT, output);
-    output.writeLong(Words.splitDigits(Math.abs(value % WORD_LIMIT)) + Words.ZEROS);
+  private static void writeInteger(long value, ByteWriter output) {
+    output.setPosition(
+        putInteger(output.reserveBytes(MAX_INTEGER_BYTES), output.getPosition(), value));
+  }
+
+  /** Returns the position after {@code value}. It may change {@link #MAX_INTEGER_BYTES}. */
+  static int putInteger(byte[] array, int position, long value) {
+    long magnitude = Math.abs(value);
+    if (magnitude < 0 || magnitude >= WORD_LIMIT) {
+      return putLongInteger(array, position, value);
+    }
+    // The digits overwrite the sign unless value is negative.
+    array[position] = '-';
+    int start = position + (int) (value >>> 63);
+    long digits = Words.splitDigits(magnitude);
+    int leadingZeroCount = Long.numberOfTrailingZeros(digits | (1L << 56)) >>> 3;
+    Bytes.putLong(array, start, (digits + Words.ZEROS) >>> (Byte.SIZE * leadingZeroCount));
+    return start + Long.BYTES - leadingZeroCount;
+  }
+
+  private static int putLongInteger(byte[] array, int position, long value) {
+    int start = putInteger(array, position, value / WORD_LIMIT);
+    Bytes.putLong(array, start, Words.splitDigits(Math.abs(value % WORD_LIMIT)) + Words.ZEROS);
+    return start + Long.BYTES;
   }
 
   private static void writeString(String value, ByteWriter output) {

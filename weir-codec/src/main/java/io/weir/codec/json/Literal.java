@@ -1,6 +1,5 @@
 package io.weir.codec.json;
 
-import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -17,20 +16,6 @@ record Literal(byte[] bytes, int length, long firstWord, long secondWord) {
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     return new Literal(
         bytes, bytes.length, Words.loadWord(bytes, 0), Words.loadWord(bytes, Long.BYTES));
-  }
-
-  void writeBytes(ByteWriter output) {
-    if (length > WORD_PAIR_BYTES) {
-      output.writeBytes(bytes);
-      return;
-    }
-    byte[] array = output.reserveBytes(WORD_PAIR_BYTES);
-    int position = output.getPosition();
-    Bytes.putLong(array, position, firstWord);
-    if (length > Long.BYTES) {
-      Bytes.putLong(array, position + Long.BYTES, secondWord);
-    }
-    output.setPosition(position + length);
   }
 
   /** Compares with the {@code length} bytes from {@code offset}, which must exist. */

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.weir.api.io.ByteWriter;
 import io.weir.codec.RandomValues;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -27,6 +30,52 @@ class JsonEncoderTest {
   private record Counter(long value) {}
 
   private record Text(String value) {}
+
+  record Wide(
+      long a,
+      long b,
+      long c,
+      long d,
+      long e,
+      long f,
+      long g,
+      long h,
+      long i,
+      long j,
+      long k,
+      long l,
+      long m,
+      long n,
+      long o,
+      long p,
+      long q,
+      long r,
+      long s,
+      long t,
+      long u,
+      long v,
+      long w,
+      long x,
+      long y) {}
+
+  @Test
+  void encodesARecordThatNeedsSeveralGeneratedMethods() {
+    long min = Long.MIN_VALUE;
+    var output = new ByteWriter(0);
+
+    Json.createEncoder(Wide.class, JsonNaming.SNAKE_CASE)
+        .encodeValue(
+            new Wide(
+                min, min, min, min, min, min, min, min, min, min, min, min, min, min, min, min, min,
+                min, min, min, min, min, min, min, min),
+            output);
+
+    assertThat(new String(output.toByteArray(), StandardCharsets.UTF_8))
+        .isEqualTo(
+            IntStream.rangeClosed('a', 'y')
+                .mapToObj(name -> "\"%c\":%d".formatted(name, min))
+                .collect(Collectors.joining(",", "{", "}")));
+  }
 
   @Test
   void writesComponentsInOrderUnderEachNaming() {

@@ -21,6 +21,16 @@ public record MemoryPlan(long totalBytes) {
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData");
 
+  /** The code of a window close, which is optimized early. See journal/alert-delay.md. */
+  private static final List<String> BURST_CLASS_PREFIXES =
+      List.of(
+          "io.weir.codec.json.GeneratedEncoder",
+          "io.weir.connector.kafka.Batch",
+          "io.weir.runtime.operator.keyed.",
+          "io.weir.runtime.operator.window.",
+          "io.weir.runtime.task.PackingSinkEdge",
+          "io.weir.state.memory.");
+
   /** Parses a size such as {@code 512m} or {@code 2g}. */
   public static MemoryPlan parseSize(String text) {
     String size = text.strip().toLowerCase(Locale.ROOT);
@@ -90,7 +100,11 @@ public record MemoryPlan(long totalBytes) {
               "-XX:Tier4BackEdgeThreshold=200000",
               "-XX:InlineSmallCode=6000",
               "-XX:FreqInlineSize=600",
-              "-XX:MaxInlineLevel=30"));
+              "-XX:MaxInlineLevel=30",
+              "-XX:CompileCommand=quiet"));
+      BURST_CLASS_PREFIXES.forEach(
+          prefix ->
+              options.add("-XX:CompileCommand=CompileThresholdScaling," + prefix + "*::*,0.05"));
     }
     return options;
   }

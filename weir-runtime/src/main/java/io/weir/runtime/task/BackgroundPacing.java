@@ -1,5 +1,6 @@
 package io.weir.runtime.task;
 
+import io.weir.protocol.concurrent.Scheduler;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -7,15 +8,17 @@ import java.util.concurrent.TimeUnit;
  * a slow checkpoint lets more output accumulate, which makes the next one slower still.
  */
 final class BackgroundPacing {
-  private static final long MIN_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final long MIN_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   private long usualIntervalNanos;
   private long snapshotNanos;
+  private long nextYieldNanos;
   private boolean worked;
 
   BackgroundPacing(long intervalNanos, long nowNanos) {
     usualIntervalNanos = intervalNanos;
     snapshotNanos = nowNanos;
+    nextYieldNanos = nowNanos;
   }
 
   /** An interval that background work may have lengthened counts less. */
@@ -29,7 +32,21 @@ final class BackgroundPacing {
     worked = true;
   }
 
+  /**
+   * Background work occupies every core, so it lets the threads that fetch, write and publish run
+   * first. Yields take at most half of the time, so that other processes cannot starve the task.
+   */
+  @SuppressWarnings("ThreadPriorityCheck")
+  void yieldProcessor(Scheduler scheduler) {
+    long startNanos = scheduler.getNanoTime();
+    if (startNanos - nextYieldNanos >= 0) {
+      Thread.yield();
+      nextYieldNanos = startNanos + 2 * (scheduler.getNanoTime() - startNanos);
+    }
+  }
+
   boolean allowsWork(long nowNanos) {
-    return nowNanos - snapshotNanos < Math.max(MIN_BUDGET_NANOS, usualIntervalNanos * 3 / 2);
+    return nowNanos - snapshotNanos
+        < MIN_BUDGET_NANOS + Math.max(0, usualIntervalNanos - MIN_BUDGET_NANOS) * 3 / 2;
   }
 }

@@ -212,6 +212,7 @@ public final class Task {
             && inputOperator.runPendingWork();
     if (worked) {
       pacing.recordWork();
+      pacing.yieldProcessor(scheduler);
     }
     return worked;
   }

@@ -1,5 +1,6 @@
 package io.weir.state;
 
+import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.state.memory.EntryCursor;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,8 @@ public interface StateTable {
    * namespace between its first poll and the poll that returns false.
    *
    * @param key set to a view that is valid until the next poll
+   * @param value likewise
    * @return false if the namespace is empty, after which {@link #findNamespace} skips it
    */
-  boolean pollEntry(long namespace, StateKey key, ByteWriter value);
+  boolean pollEntry(long namespace, StateKey key, ByteReader value);
 }

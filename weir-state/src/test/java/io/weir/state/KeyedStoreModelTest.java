@@ -128,9 +128,11 @@ final class KeyedStoreModelTest {
 
   private void pollWindow() {
     var key = new StateKey();
-    var value = new ByteWriter();
+    var view = new ByteReader();
     for (KeyedStore store : stores) {
-      if (store.getTable("windows", KeyedStore.NO_LIST).pollEntry(drainingWindow, key, value)) {
+      if (store.getTable("windows", KeyedStore.NO_LIST).pollEntry(drainingWindow, key, view)) {
+        var value = new ByteWriter();
+        value.writeBytes(view.readBytes(view.getRemaining()));
         var id = new EntryId("windows", drainingWindow, Bytes.getInt(key.array, key.offset));
         assertThat(decodeValue(id, value)).as("%s", id).isEqualTo(model.remove(id));
         return;

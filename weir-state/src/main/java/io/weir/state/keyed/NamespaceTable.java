@@ -1,5 +1,6 @@
 package io.weir.state.keyed;
 
+import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.state.StateKey;
 import io.weir.state.StateTable;
@@ -94,7 +95,7 @@ final class NamespaceTable implements StateTable {
   }
 
   @Override
-  public boolean pollEntry(long namespace, StateKey key, ByteWriter value) {
+  public boolean pollEntry(long namespace, StateKey key, ByteReader value) {
     Namespace found = lookUpNamespace(namespace);
     if (found == null) {
       return false;
@@ -105,7 +106,7 @@ final class NamespaceTable implements StateTable {
       return false;
     }
     key.wrapRange(entry.key.hash, entry.key.array, entry.key.offset, entry.key.length);
-    entry.copyValue(value);
+    value.wrapRange(entry.key.array, entry.getValueOffset(), entry.valueLength);
     return true;
   }
 

@@ -101,10 +101,6 @@ public final class Entry {
     return key.offset + key.length;
   }
 
-  public void copyValue(ByteWriter output) {
-    output.writeBytes(key.array, getValueOffset(), valueLength);
-  }
-
   public void copyEntry(ByteWriter output) {
     output.writeBytes(
         key.array, key.offset - HEADER_BYTES, HEADER_BYTES + key.length + valueLength);

@@ -22,7 +22,7 @@ final class TableCursor implements EntryCursor {
     this.table = table;
     this.index = index;
     slot = index.findSlot(minOrder);
-    addresses = new long[(int) Math.min(BATCH_SLOTS, index.getSlotCount())];
+    addresses = new long[(int) Math.min(BATCH_SLOTS, index.getEndSlot())];
   }
 
   @Override
@@ -36,7 +36,7 @@ final class TableCursor implements EntryCursor {
 
   /** Returns false at the end of the table. */
   private boolean copyEntries() {
-    while (copiedCount == addressCount && slot < index.getSlotCount()) {
+    while (copiedCount == addressCount && slot < index.getEndSlot()) {
       scanSlots();
     }
     bufferPosition = 0;
@@ -50,7 +50,7 @@ final class TableCursor implements EntryCursor {
   /** Skips empty slots without a branch, which would often be mispredicted. */
   private void scanSlots() {
     int count = 0;
-    for (long end = Math.min(index.getSlotCount(), slot + BATCH_SLOTS); slot < end; slot++) {
+    for (long end = Math.min(index.getEndSlot(), slot + BATCH_SLOTS); slot < end; slot++) {
       long address = index.getAddress(slot);
       addresses[count] = address;
       count += Long.signum(address) & 1;

@@ -2,6 +2,7 @@ package io.weir.runtime.operator.keyed;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
@@ -49,6 +50,7 @@ final class NearTimers {
   private final StateTable table;
   private final StateKey timerView = new StateKey();
   private final StateKey polledKey = new StateKey();
+  private final ByteReader polledValue = new ByteReader();
   private final ByteWriter ignoredValue = new ByteWriter();
   private long heapBytes;
   private long firstHeapTime = StateTable.NO_NAMESPACE;
@@ -117,7 +119,7 @@ final class NearTimers {
       return viewTimer(timer);
     }
     polledTime = Math.max(polledTime, firstStoredTime);
-    if (table.pollEntry(firstStoredTime, polledKey, ignoredValue)) {
+    if (table.pollEntry(firstStoredTime, polledKey, polledValue)) {
       return polledKey;
     }
     firstStoredTime = table.findNamespace(firstStoredTime);

@@ -1,6 +1,6 @@
 package io.weir.runtime.operator.keyed;
 
-import io.weir.api.io.ByteWriter;
+import io.weir.api.io.ByteReader;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
 import io.weir.state.StateTable;
@@ -20,7 +20,7 @@ final class TimerWheel {
   private final StateTable[] tables = new StateTable[BUCKET_BITS.length];
   private final long[] firstStarts = new long[BUCKET_BITS.length];
   private final StateKey polledKey = new StateKey();
-  private final ByteWriter ignoredValue = new ByteWriter();
+  private final ByteReader ignoredValue = new ByteReader();
 
   /** The start of the latest bucket that has been polled. */
   private long time;

@@ -103,14 +103,13 @@ public final class TumblingWindowOperator implements Operator {
     var window = new Window(firstStart, getEnd(firstStart));
     int count = 0;
     do {
-      buffer.setPosition(0);
-      if (!table.pollEntry(window.start(), polledKey, buffer)) {
+      if (!table.pollEntry(window.start(), polledKey, reader)) {
         firstStart = table.findNamespace(window.start());
         break;
       }
       current.setDerived(window.end() - 1, window.end() - 1);
       functionContext.setKey(polledKey);
-      function.processWindow(window, readBuffer(), functionContext);
+      function.processWindow(window, codec.readValue(reader), functionContext);
     } while (++count < RECORDS_PER_CALL && !signals.mustYield());
     return true;
   }

@@ -9,7 +9,9 @@ import io.weir.protocol.net.NodeAddress;
  * the other's nonce.
  */
 sealed interface Handshake {
-  int WIRE_VERSION = 1;
+  /** Rises with each change of a frame or a message that an earlier node cannot read. */
+  int WIRE_VERSION = 2;
+
   String ACCEPTOR = "accept";
   String CONNECTOR = "connect";
   Codec<Handshake> CODEC = Codecs.forType(Handshake.class);

@@ -47,6 +47,15 @@ class HandshakeValidationTest {
     assertOnlyAuthenticatedDelivery();
   }
 
+  /** A worker of that version would read a bundle of markers as records. */
+  @Test
+  void rejectsANodeOfWireVersion1() throws Exception {
+    try (Socket socket = openSocket()) {
+      writeFrame(socket, Handshake.CODEC.toBytes(new Handshake.Hello(1, "nonce")));
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
   @Test
   void rejectsTheNodesOwnProof() throws Exception {
     try (Socket first = openSocket();

@@ -114,6 +114,7 @@ public final class Combiner {
   public void prepareSnapshot(long watermark) {
     mergeBatch();
     if (table.getEntryCount() > 0
+        && table.getSizeBytes() <= maxBytes
         && 2 * intervalRecordCount >= table.getEntryCount()
         && watermark < Times.addMillis(minPaneStart, paneMillis)) {
       var _ = repetition.finishSample();

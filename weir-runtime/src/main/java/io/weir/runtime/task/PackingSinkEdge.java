@@ -93,6 +93,10 @@ final class PackingSinkEdge extends OutputEdge {
       Records.writeChunk(batch, recordCount, builder.finishChunk());
     }
     buffer.setPosition(0);
+    if (buffer.getArray().length > 2 * maxBufferBytes) {
+      // Otherwise each shard's buffer would keep the size of its largest record.
+      buffers[shard] = new ByteWriter();
+    }
     finishRecord(channels[shard]);
   }
 

@@ -15,6 +15,12 @@ record BlobLocation(long checkpointId, int objectIndex, long offset, int length,
         checkpointId, objectIndex, offset + displacementBytes, length, checksum);
   }
 
+  boolean followsBlob(BlobLocation previous) {
+    return checkpointId == previous.checkpointId
+        && objectIndex == previous.objectIndex
+        && offset == previous.offset + previous.length;
+  }
+
   byte[] readBytes(ObjectStore store, String jobId) throws IOException {
     return CheckpointObject.readVerified(store, getObjectName(jobId), offset, length, checksum);
   }

@@ -2,8 +2,12 @@ package io.weir.state.checkpoint;
 
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.StoreLayout;
+import io.weir.state.file.Checksums;
 import io.weir.state.keyed.Manifest;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -11,6 +15,8 @@ import java.util.function.Consumer;
 /** The objects that one checkpoint depends on. */
 public record CheckpointReferences(
     ObjectStore store, String jobId, long checkpointId, int objectCount) {
+  private static final int MAX_READ_BYTES = 1024 * 1024;
+
   /** Returns the full names of what a restore may read. */
   public NavigableSet<String> listRequiredNames() throws IOException {
     var names = new TreeSet<String>();
@@ -29,6 +35,7 @@ public record CheckpointReferences(
     for (int objectIndex = 0; objectIndex < objectCount; objectIndex++) {
       String name = StoreLayout.getCheckpointObject(jobId, checkpointId, objectIndex);
       required.accept(name);
+      var manifests = new ArrayList<BlobLocation>();
       for (CheckpointObject.TaskEntry task : CheckpointObject.readIndex(store, name).tasks()) {
         task.blobs().forEach(blob -> required.accept(blob.getObjectName(jobId)));
         CheckpointObject.KeyedEntry keyed = task.keyedState();
@@ -36,10 +43,35 @@ public record CheckpointReferences(
           required.accept(keyed.manifest().getObjectName(jobId));
           keyed.deltas().forEach(blob -> required.accept(blob.getObjectName(jobId)));
           keyed.pendingFiles().forEach(file -> announced.accept(jobPrefix + file));
-          Manifest.readFrom(keyed.manifest().readBytes(store, jobId))
-              .listFiles()
-              .forEach(file -> required.accept(jobPrefix + file));
+          manifests.add(keyed.manifest());
         }
+      }
+      visitFiles(manifests, file -> required.accept(jobPrefix + file));
+    }
+  }
+
+  /** Reads adjacent manifests, such as those of a built savepoint, with one request. */
+  private void visitFiles(List<BlobLocation> manifests, Consumer<String> visitor)
+      throws IOException {
+    for (int start = 0, end; start < manifests.size(); start = end) {
+      BlobLocation first = manifests.get(start);
+      int byteCount = first.length();
+      for (end = start + 1;
+          end < manifests.size()
+              && byteCount < MAX_READ_BYTES
+              && manifests.get(end).followsBlob(manifests.get(end - 1));
+          end++) {
+        byteCount += manifests.get(end).length();
+      }
+      String name = first.getObjectName(jobId);
+      var buffer = ByteBuffer.allocate(byteCount);
+      store.readRange(name, first.offset(), buffer);
+      buffer.flip();
+      for (BlobLocation location : manifests.subList(start, end)) {
+        var bytes = new byte[location.length()];
+        buffer.get(bytes);
+        Checksums.verifyChecksum(bytes, 0, bytes.length, location.checksum(), name);
+        Manifest.readFrom(bytes).listFiles().forEach(visitor);
       }
     }
   }

@@ -17,6 +17,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -66,6 +67,36 @@ final class FailoverTest {
             waitForProgress();
           }
         });
+  }
+
+  /** The reader pauses inside each response, so that later ones arrive in the reused buffers. */
+  @Test
+  void readsAnUncompressedBacklogWhileABrokerStops() throws Exception {
+    int recordCount = 40_000;
+    try (var kafka = new TestKafka(3, _ -> Map.of())) {
+      String topic = kafka.createTopic(PARTITION_COUNT);
+      List<String> expected =
+          IntStream.range(0, recordCount)
+              .mapToObj(index -> "%05d".formatted(index).repeat(1 + index % 97))
+              .toList();
+      try (var producer = kafka.createProducer(Map.of("batch.size", 2000))) {
+        for (String value : expected) {
+          var _ = producer.send(new ProducerRecord<>(topic, value.substring(0, 5), value));
+        }
+      }
+      KafkaSettings settings = kafka.createSettings(Map.of());
+      try (var reader = new TestReader(TestReader.createSource(settings, topic))) {
+        for (int count = 20; count <= recordCount; count += 20) {
+          int minCount = count;
+          reader.pollUntil(() -> reader.entries.size() >= minCount);
+          Thread.sleep(1);
+          if (count == recordCount / 2) {
+            kafka.stopBroker(2);
+          }
+        }
+        assertThat(reader.readValues(recordCount).stream().sorted()).isEqualTo(expected);
+      }
+    }
   }
 
   private void runWithFaults(int brokerCount, Faults faults) throws Exception {

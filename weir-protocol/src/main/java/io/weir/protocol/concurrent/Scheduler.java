@@ -1,9 +1,14 @@
 package io.weir.protocol.concurrent;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * A node's clock and threads. Protocol classes use no others, so that they also run in simulation.
  */
 public interface Scheduler {
+  /** The time after which an action counts as blocked, and no longer delays the others. */
+  long OVERRUN_NANOS = TimeUnit.MILLISECONDS.toNanos(Long.getLong("weir.overrun-ms", 20));
+
   /** Returns monotonic time in nanoseconds. */
   long getNanoTime();
 

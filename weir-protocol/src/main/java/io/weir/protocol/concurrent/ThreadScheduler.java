@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * <p>An exception from an action goes to the default uncaught exception handler.
  */
 public final class ThreadScheduler implements Scheduler, AutoCloseable {
-  private static final long OVERRUN_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(Long.getLong("weir.overrun-ms", 20));
   private static final long MAX_CHECK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long SHRINK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_TIMEOUT_SECONDS = 10;

@@ -1,5 +1,6 @@
 package io.weir.runtime.worker;
 
+import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.KeyGroupRange;
@@ -24,7 +25,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One task of an attempt on this worker: its actor, its keyed store, and how they are restored. */
@@ -42,8 +42,11 @@ final class TaskSlot {
       Executor loadExecutor,
       long memoryBytes) {}
 
-  /** The successor of a task that stays in one call this long loads its state from the store. */
-  private static final long STOP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /**
+   * The successor of a task that stays in one call this long loads its state from the store. The
+   * time includes the wait for a thread, so it is a multiple of the scheduler's limit.
+   */
+  private static final long STOP_TIMEOUT_NANOS = 25 * Scheduler.OVERRUN_NANOS;
 
   private final Context context;
   private final TaskId id;

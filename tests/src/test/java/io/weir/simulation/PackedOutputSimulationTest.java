@@ -1,12 +1,16 @@
 package io.weir.simulation;
 
+import io.weir.api.Aggregation;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
 import io.weir.api.SourceStream;
+import io.weir.api.Windows;
 import io.weir.store.MemoryStore;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,18 +18,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Checks P2 and P3 for bursts of output, which reach a shard as a mix of chunks and records. */
 final class PackedOutputSimulationTest {
-  record Item(int id, int key, int paddingLength) {
-    String formatLine() {
-      return key + "/" + id + " ".repeat(paddingLength);
-    }
-  }
+  private static final int WINDOW_MILLIS = 20;
+
+  record Item(int key, int paddingLength) {}
 
   private static final class BurstJob extends CheckedJob {
     private final SimulatedSource<Item> source;
     private final SimulatedSink sink;
 
     BurstJob(EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector faults) {
-      var nextId = new AtomicInteger();
+      Random random = queue.random;
       source =
           new SimulatedSource<>(
               queue,
@@ -35,14 +37,19 @@ final class PackedOutputSimulationTest {
               RandomJob.DURATION_MILLIS,
               _ ->
                   new Item(
-                      nextId.incrementAndGet(),
-                      queue.random.nextInt(5),
-                      queue.random.nextInt(8) == 0 ? queue.random.nextInt(50_000) : 0));
-      var expected = new ExpectedOutput(queue, "lines");
+                      random.nextInt(3), random.nextInt(20) == 0 ? random.nextInt(50_000) : 0));
+      var sumsByStart = new TreeMap<Long, Map<Integer, Long>>();
       for (SimulatedSource.Entry<Item> entry : source.listEntries()) {
-        Item item = entry.value();
-        expected.addLine(item.formatLine(), item.key() + "/" + entry.partition(), item.id());
+        sumsByStart
+            .computeIfAbsent(entry.logTime() / WINDOW_MILLIS * WINDOW_MILLIS, _ -> new TreeMap<>())
+            .merge(entry.value().key(), (long) entry.value().paddingLength(), Long::sum);
       }
+      var expected = new ExpectedOutput(queue, "lines");
+      sumsByStart.forEach(
+          (start, sums) ->
+              sums.forEach(
+                  (key, sum) ->
+                      expected.addLine(formatLine(key, start, sum), key.toString(), start)));
       sources.add(source);
       outputs.add(expected);
       sink = new SimulatedSink(queue, commits, expected, faults);
@@ -55,13 +62,22 @@ final class PackedOutputSimulationTest {
       items.getRejects().discard();
       items
           .keyBy(Integer.class, Item::key)
+          .window(Windows.tumbling(Duration.ofMillis(WINDOW_MILLIS)))
+          .aggregate(Aggregation.sum(Item::paddingLength))
           .<String>process(
-              "format", String.class, (item, context) -> context.emit(item.formatLine()))
+              "format",
+              String.class,
+              (window, sum, context) ->
+                  context.emit(formatLine(context.getKey(), window.start(), sum)))
           .writeTo("lines", sink);
     }
   }
 
   @TempDir Path directory;
+
+  private static String formatLine(int key, long start, long paddingLength) {
+    return key + "/" + start + " ".repeat((int) paddingLength);
+  }
 
   static LongStream listSeeds() {
     return LongStream.range(0, 60);

@@ -24,11 +24,14 @@ public record MemoryPlan(long totalBytes) {
   /** The code of a window close, which is optimized early. See journal/alert-delay.md. */
   private static final List<String> BURST_CLASS_PREFIXES =
       List.of(
+          "io.weir.codec.ConstantHandle",
           "io.weir.codec.json.GeneratedEncoder",
           "io.weir.connector.kafka.Batch",
+          "io.weir.connector.kafka.KafkaSink",
           "io.weir.runtime.operator.keyed.",
           "io.weir.runtime.operator.window.",
           "io.weir.runtime.task.PackingSinkEdge",
+          "io.weir.state.keyed.Namespace",
           "io.weir.state.memory.");
 
   /** Parses a size such as {@code 512m} or {@code 2g}. */

@@ -100,7 +100,12 @@ public final class TumblingWindowOperator implements Operator {
     if (firstStart == StateTable.NO_NAMESPACE || watermark < getEnd(firstStart)) {
       return false;
     }
-    var window = new Window(firstStart, getEnd(firstStart));
+    drainEntries(new Window(firstStart, getEnd(firstStart)));
+    return true;
+  }
+
+  /** A method of its own, so that the JIT compiler's profile has none of the idle calls. */
+  private void drainEntries(Window window) {
     int count = 0;
     do {
       if (!table.pollEntry(window.start(), polledKey, reader)) {
@@ -111,7 +116,6 @@ public final class TumblingWindowOperator implements Operator {
       functionContext.setKey(polledKey);
       function.processWindow(window, codec.readValue(reader), functionContext);
     } while (++count < RECORDS_PER_CALL && !signals.mustYield());
-    return true;
   }
 
   /**

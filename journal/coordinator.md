@@ -49,13 +49,30 @@ again, so a savepoint is taken only after that output is published, and the new 
 sinks skip output after the restore of an older savepoint. Asking the destination whether the original job published later was rejected,
 because opening a writer fences that job. The savepoint records whether its job had stopped.
 
+## After the loss of all logs
+
+The status showed the base of the attempt until the next commit, since only the log held the committed checkpoint.
+
+| option | verdict |
+| --- | --- |
+| Take the root's last proposal. | The root may be dead too. |
+| Refuse status requests until the next commit. | Without workers, none comes. |
+| Commit the store's newest complete checkpoint. | The root would get a commit that it has not proposed. |
+| Report that checkpoint, from which any recovery starts. | Chosen. One listing for each running job and election, concurrent with the write of its record. |
+
+An ended job has no checkpoints, so its record now keeps the last commit. Without both changes, 12 of the 16 cases of `LogLossTest` fail.
+
+A replica that then returned with a disk from before the loss did not catch up within a test's 25 s: it had a snapshot beyond the end of the new log.
+A log that is behind its witness could lead only after all replicas had lost entries, where the store suffices, so it is now discarded at the start.
+
 ## Changes
 
 The checkpoint with empty channels deadlocked in 2 of 300 simulator seeds. A task over its state budget waited for its next snapshot, and so
 blocked the producer that had to drain before it could send the marker. The trigger now reaches every task directly.
 
 A first version refused an update unless the job ran, so a job that failed on one record could only be cancelled. A request now outlives
-failed attempts, and one that keeps the plan applies to any checkpoint.
+failed attempts, and one that keeps the plan applies to any checkpoint. So does one that only adds sinks: they shift the indexes of the edges,
+so unsent frames and combiners are restored by edge name.
 
 Added workers took 4.7 to 6.9 s to start their tasks, against 0.6 to 1.5 s on the others (4 to 16 workers on 8 overloaded cores). They now create
 one empty task of each vertex first, while the old attempt still runs, and an update waits for that.

@@ -44,4 +44,7 @@ The coordinators were upgraded during the run, and the fault schedule that had c
 refused to start, and one power loss did hit the marker, so that interval is reachable. Both traces were exact over all 377 faults. The one P6 report came from the manual
 repair, which left all three logs empty. Workers of 1g peaked at 547 MiB in the samples before kills and at the end.
 
-A review of the write groups, the bounded restore, `FirstChunk`, unkeyed sinks and the shared-memory changes found no defect. The audit job has no unkeyed sink and no join; the simulator has the sink, and the grid job the join.
+A review of the write groups, the bounded restore, `FirstChunk`, unkeyed sinks and the shared-memory changes found no defect. The audit job then had no unkeyed sink and no join.
+
+It has since gained both temporal joins, an unkeyed sink and a window directly on its JSON source. At 1,000 records/s, that window's tasks received 255 to 427 records/s
+in the phase with 8 groups and 1,000 in the other, so the audit covers both states of the combiner. On 2 cores, `AuditTest` took 679 s before and 727 s after, with one more fault.

@@ -69,7 +69,7 @@ final class JobRepairTest {
           .filter(item -> item.id() != LATE_ID)
           .collect(
               Collectors.groupingBy(
-                  item -> getKey(item) + "/" + item.timestamp() / WINDOW_MILLIS,
+                  item -> getParity(item) + "/" + item.timestamp() / WINDOW_MILLIS,
                   Collectors.counting()))
           .forEach((window, count) -> expectedCounts.addLine(window + "/" + count, window, 0));
       outputs.add(expectedCounts);
@@ -94,7 +94,7 @@ final class JobRepairTest {
         default -> {}
       }
       items
-          .keyBy(Long.class, LateRecordJob::getKey)
+          .keyBy(Long.class, LateRecordJob::getParity)
           .window(Windows.tumbling(Duration.ofMillis(WINDOW_MILLIS)))
           .aggregate(Aggregation.count())
           .<String>process(
@@ -112,6 +112,11 @@ final class JobRepairTest {
 
     private static long getKey(Item item) {
       return item.id() % 16;
+    }
+
+    /** With two keys, checkpoints hold the combiner's accumulators. */
+    private static long getParity(Item item) {
+      return item.id() % 2;
     }
 
     private static String formatItem(Item item) {

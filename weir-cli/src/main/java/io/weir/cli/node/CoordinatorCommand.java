@@ -43,7 +43,7 @@ public final class CoordinatorCommand {
     var network = new NodeNetwork(options.id, options.id, address, secret, false, tlsContext);
     var state = new ReplicatedState();
     var log =
-        new RatisLog(
+        RatisLog.openLog(
             scheduler,
             network,
             options.getCoordinators(),

@@ -71,8 +71,32 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private final AtomicLong callCount = new AtomicLong();
   private volatile boolean closed;
 
-  /** Starts the replica of this node, with its log in {@code directory}. */
-  public RatisLog(
+  /**
+   * Starts the replica of this node, with its log in {@code directory}. It discards a log that is
+   * behind the {@link LogWitness}: the replicas may have started another log since, and Ratis never
+   * replaces the entries that a snapshot covers.
+   */
+  public static RatisLog openLog(
+      Scheduler scheduler,
+      Network network,
+      List<NodeAddress> replicas,
+      Path directory,
+      ObjectStore store,
+      ReplicatedState state)
+      throws IOException {
+    var log = new RatisLog(scheduler, network, replicas, directory, store, state);
+    TermIndex lastEntry = log.rpc.getLastEntry();
+    if (lastEntry.getTerm() > 0 && !log.witness.isCovered(lastEntry)) {
+      log.close();
+      new SnapshotInstaller(directory).discardLog("the log is outdated at lastEntry=" + lastEntry);
+      state.clearJobs();
+      log = new RatisLog(scheduler, network, replicas, directory, store, state);
+    }
+    log.startMonitoring(network);
+    return log;
+  }
+
+  private RatisLog(
       Scheduler scheduler,
       Network network,
       List<NodeAddress> replicas,
@@ -120,6 +144,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       throw createOpenException(directory, "it lacks the entries before index=" + startIndex);
     }
     info = server.getDivision(GROUP_ID).getInfo();
+  }
+
+  private void startMonitoring(Network network) {
     scheduler.executeBlocking(this::updateWitness);
     network.addPeerListener(
         new PeerListener() {

@@ -33,20 +33,25 @@ final class SnapshotInstaller {
   /** Must precede the start of Ratis. The {@link LogWitness} makes an empty log safe. */
   void discardInterruptedLog() throws IOException {
     if (Files.exists(marker)) {
-      LOGGER.warn("the installation of a snapshot was interrupted: deleting {}", groupDirectory);
-      if (Files.exists(groupDirectory)) {
-        PathUtils.deleteDirectory(groupDirectory);
-      }
-      syncPath(directory);
-      deleteMarker();
+      discardLog("the installation of a snapshot was interrupted");
     }
+  }
+
+  /** Deletes the log while Ratis is stopped. The next start completes an interrupted deletion. */
+  void discardLog(String reason) throws IOException {
+    LOGGER.warn("{}: deleting {}", reason, groupDirectory);
+    writeMarker();
+    if (Files.exists(groupDirectory)) {
+      PathUtils.deleteDirectory(groupDirectory);
+    }
+    syncPath(directory);
+    deleteMarker();
   }
 
   /** Returns the result of {@code installation} once its files are durable. */
   synchronized <T> T installSnapshot(CheckedSupplier<T, IOException> installation)
       throws IOException {
-    Files.write(marker, new byte[0]);
-    syncPath(directory);
+    writeMarker();
     T result = installation.get();
     Path snapshotDirectory = groupDirectory.resolve("sm");
     try (Stream<Path> files = Files.list(snapshotDirectory)) {
@@ -65,6 +70,11 @@ final class SnapshotInstaller {
     try (var channel = FileChannel.open(path)) {
       channel.force(true);
     }
+  }
+
+  private void writeMarker() throws IOException {
+    Files.write(marker, new byte[0]);
+    syncPath(directory);
   }
 
   private void deleteMarker() throws IOException {

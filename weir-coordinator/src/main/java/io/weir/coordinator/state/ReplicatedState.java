@@ -59,6 +59,10 @@ public final class ReplicatedState {
     }
   }
 
+  public void clearJobs() {
+    jobs.clear();
+  }
+
   public byte[] toBytes() {
     return StoredFormat.encodeValue(Snapshot.class, new Snapshot(listJobs()));
   }

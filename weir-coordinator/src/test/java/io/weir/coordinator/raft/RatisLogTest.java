@@ -192,6 +192,28 @@ class RatisLogTest {
   }
 
   @Test
+  void catchesUpWithDiskFromBeforeTheLossOfAllLogs() throws Exception {
+    for (int checkpointId = 2; checkpointId <= 40; checkpointId++) {
+      appendEntry(new LogEntry.Commit(Fixtures.JOB_ID, checkpointId));
+    }
+    commitCheckpoint(41);
+    // A replica that stops in order takes a snapshot, whose index the new log does not reach.
+    stopCluster();
+    for (NodeAddress address : ADDRESSES) {
+      startReplica(address.id(), address.id() + "-empty");
+    }
+    appendEntry(new LogEntry.Put(Fixtures.createRecord(2, 1)));
+    commitCheckpoint(100);
+    String id = listFollowers().getFirst();
+    waitForWitness(id);
+    stopReplica(id);
+    startReplica(id, id);
+    commitCheckpoint(101);
+    assertThat(replicas.get(id).state().getJob(Fixtures.JOB_ID).record())
+        .isEqualTo(Fixtures.createRecord(2, 1));
+  }
+
+  @Test
   void replacesEndedLeaderInOneElection() throws Exception {
     String leaderId = waitForLeader();
     long term = replicas.get(leaderId).log().getLeaderTerm();
@@ -214,7 +236,7 @@ class RatisLogTest {
         id,
         new Replica(
             scheduler,
-            new RatisLog(
+            RatisLog.openLog(
                 scheduler,
                 network,
                 ADDRESSES,

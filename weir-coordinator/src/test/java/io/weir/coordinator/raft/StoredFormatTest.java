@@ -176,7 +176,7 @@ final class StoredFormatTest {
     var state = new ReplicatedState();
     try (var scheduler = new ThreadScheduler(REPLICA.id(), 1);
         var log =
-            new RatisLog(
+            RatisLog.openLog(
                 scheduler,
                 new MemoryNetwork(REPLICA, Map.of()),
                 List.of(REPLICA),

@@ -38,11 +38,13 @@ final class PlacementSimulationTest {
           queue,
           SimulatedCluster.COORDINATOR_IDS,
           (entry, _) -> {
+            this.fenced |= entry instanceof LogEntry.Fence;
             if (entry instanceof LogEntry.Put(JobRecord record)) {
               attempt = record.deployment().attempt();
             }
           });
   private int attempt;
+  private boolean fenced;
 
   @BeforeEach
   void startJob() {
@@ -117,6 +119,20 @@ final class PlacementSimulationTest {
         queue.getNanos() + TimeUnit.SECONDS.toNanos(4);
     advanceClock(8000);
     assertThat(attempt).isEqualTo(2);
+  }
+
+  @Test
+  void ignoresASilentLinkWhileTheJobCommits() {
+    SimulatedNode reporter = requireNonNull(nodes.get("worker-1"));
+    reporter.getLink(requireNonNull(nodes.get("worker-2")).getLocalAddress(), "auto");
+    reporter.cutUntilNanos.put("worker-2", queue.getNanos() + TimeUnit.MINUTES.toNanos(1));
+    for (long checkpointId = 1; checkpointId <= 10; checkpointId++) {
+      workers.getFirst().proposeCommit(checkpointId);
+      advanceClock(1000);
+    }
+    assertThat(fenced).isFalse();
+    advanceClock(5000);
+    assertThat(fenced).isTrue();
   }
 
   @Test

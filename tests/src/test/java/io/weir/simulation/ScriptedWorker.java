@@ -2,6 +2,7 @@ package io.weir.simulation;
 
 import io.weir.coordinator.session.CoordinatorSession;
 import io.weir.protocol.job.AttemptReport;
+import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobHost;
@@ -17,7 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** A worker whose tasks only report counters. They never reach a checkpoint. */
+/** A worker whose tasks only report counters. They never reach a checkpoint by themselves. */
 final class ScriptedWorker implements JobHost {
   /** Makes every attempt fail at its start. */
   static final String FAILURE_PARAMETER = "fail";
@@ -54,6 +55,11 @@ final class ScriptedWorker implements JobHost {
                   }
                 }));
     session.startSession(this);
+  }
+
+  void proposeCommit(long checkpointId) {
+    session.proposeCommit(
+        new CommitProposal(deployment.job().id(), deployment.attempt(), checkpointId, false, null));
   }
 
   int getTaskCount() {

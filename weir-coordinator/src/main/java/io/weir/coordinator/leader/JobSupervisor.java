@@ -191,7 +191,11 @@ final class JobSupervisor {
     String loss =
         failure == null
             ? context.workers.findLoss(
-                record.deployment(), migration.getAttemptMillis(), hasCommitted(), lostStartCount)
+                record.deployment(),
+                migration.getAttemptMillis(),
+                hasCommitted(),
+                context.workers.getMillis() - lastCommitMillis,
+                lostStartCount)
             : null;
     if (loss != null) {
       lostStartCount += hasCommitted() ? 0 : 1;

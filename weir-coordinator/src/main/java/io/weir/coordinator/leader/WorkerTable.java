@@ -198,7 +198,11 @@ public final class WorkerTable {
    * is the exception, because nothing commits without it.
    */
   @Nullable String findLoss(
-      Deployment deployment, long attemptMillis, boolean committed, int lostStartCount) {
+      Deployment deployment,
+      long attemptMillis,
+      boolean committed,
+      long commitAgeMillis,
+      int lostStartCount) {
     List<NodeAddress> members = deployment.placement().workers();
     var silenceMillis = new HashMap<NodeAddress, Long>();
     var conflictCounts = new LinkedHashMap<Worker, Integer>();
@@ -257,6 +261,10 @@ public final class WorkerTable {
     }
     if (isRootUnreachable(members)) {
       return "the root " + members.getFirst().id() + " does not reach the coordinator";
+    }
+    // A commit shows that the job's links work, whatever older reports say.
+    if (commitAgeMillis < PARTITION_MILLIS - RECONNECT_MARGIN_MILLIS) {
+      return null;
     }
     return conflictCounts.entrySet().stream()
         .max(Map.Entry.comparingByValue())

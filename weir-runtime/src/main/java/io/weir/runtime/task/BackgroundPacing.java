@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * a slow checkpoint lets more output accumulate, which makes the next one slower still.
  */
 final class BackgroundPacing {
-  private static final long MIN_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long MIN_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
   private long usualIntervalNanos;
   private long snapshotNanos;

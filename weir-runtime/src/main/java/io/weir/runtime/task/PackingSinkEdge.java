@@ -18,7 +18,7 @@ final class PackingSinkEdge extends OutputEdge {
   /** Smaller chunks would cost the destination more requests than they save the shard. */
   private static final int MIN_CHUNK_INPUT_BYTES = 32 * 1024;
 
-  private static final int MAX_CHUNK_INPUT_BYTES = 256 * 1024;
+  private static final int MAX_CHUNK_INPUT_BYTES = 512 * 1024;
 
   /**
    * On a wider edge, buffers rarely fill. They would leave with the marker, and the checkpoint

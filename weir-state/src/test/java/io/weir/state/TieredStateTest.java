@@ -3,6 +3,7 @@ package io.weir.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import io.weir.api.store.ObjectContent;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What state beyond the memory budget costs in reads and space, and how it survives bad disks. */
@@ -115,6 +117,35 @@ final class TieredStateTest {
       writeKeys(1);
       checkKeys(1);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2500, false", "5000, true"})
+  void flushesDuringADrainEarlyOrNotAtAll(int addedCount, boolean flushExpected)
+      throws IOException {
+    startWorker(0);
+    int drainedCount = 2500;
+    for (int key = 0; key < drainedCount; key++) {
+      table.putValue(1, createKey(key), createValue(key, 0).getArray(), 0, VALUE_BYTES);
+    }
+    boolean flushed = false;
+
+    for (int key = 0, step = 1; step < 50; step++) {
+      for (int count = 0; count < drainedCount / 50; count++) {
+        assertThat(table.pollEntry(1, new StateKey(), new ByteReader())).isTrue();
+      }
+      while (key < step * addedCount / 50) {
+        writeKey(key++, 0);
+      }
+      writeCheckpoints(1);
+      if (!flushed && !snapshot.pendingFiles().isEmpty()) {
+        flushed = true;
+        assertThat(backend.getMemory().isNearlyFull()).isFalse();
+      }
+    }
+
+    assertThat(flushed).isEqualTo(flushExpected);
+    assertThat(flushed || backend.getMemory().isUnderPressure()).isTrue();
   }
 
   @Test

@@ -29,6 +29,11 @@ final class Drain {
     return lastKey != null;
   }
 
+  /** Returns the polled fraction of the hashes. */
+  double getProgress() {
+    return lastKey == null ? 0 : Entry.toOrder(lastKey.hash) / 0x1p63;
+  }
+
   boolean coversKey(StateKey key) {
     return lastKey != null && Entry.compareKeys(key, lastKey) <= 0;
   }

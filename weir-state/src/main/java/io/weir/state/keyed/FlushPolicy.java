@@ -2,9 +2,11 @@ package io.weir.state.keyed;
 
 import io.weir.state.KeyedStore;
 import io.weir.state.memory.NativeMemory;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when a store flushes, and whether its values then leave memory. */
 final class FlushPolicy {
@@ -24,6 +26,10 @@ final class FlushPolicy {
   private final double stagger;
 
   private final Set<Namespace> coldNamespaces = new HashSet<>();
+
+  /** Of the largest namespace that is being drained. */
+  private @Nullable DrainForecast forecast;
+
   private long coldBytes;
   private long reportedBytes;
 
@@ -62,9 +68,9 @@ final class FlushPolicy {
 
   boolean isFlushDue() {
     // A window that is being drained is about to disappear, so writing it would be wasted.
-    boolean draining =
-        directory.streamHotNamespaces().anyMatch(namespace -> namespace.layers.drain.hasStarted());
-    if ((draining ? memory.isNearlyFull() : memory.isUnderPressure())
+    updateForecast();
+    if (memory.isUnderPressure()
+        && (forecast == null || forecast.exceedsBudget())
         && directory.holdsMemory()
         && (directory.isSignificant(coldBytes) || !isMostlyHot() || shouldEvictHotValues())) {
       return true;
@@ -73,7 +79,7 @@ final class FlushPolicy {
     if (log.getSizeBytes() < minLogBytes && log.getBlobCount() < MAX_LOG_LENGTH) {
       return false;
     }
-    int deferral = draining ? 3 : 1;
+    int deferral = forecast == null ? 1 : 3;
     return log.getSizeBytes()
             >= deferral * stagger * Math.max(directory.getMemoryBytes(), minLogBytes)
         || log.getBlobCount() >= deferral * MAX_LOG_LENGTH;
@@ -91,6 +97,20 @@ final class FlushPolicy {
   void reportColdBytes(long byteCount) {
     memory.addColdBytes(byteCount - reportedBytes);
     reportedBytes = byteCount;
+  }
+
+  private void updateForecast() {
+    Namespace largest =
+        directory
+            .streamHotNamespaces()
+            .filter(namespace -> namespace.layers.drain.hasStarted())
+            .max(Comparator.comparingLong(namespace -> namespace.layers.getMemoryBytes()))
+            .orElse(null);
+    if (largest == null) {
+      forecast = null;
+    } else if (forecast == null || !largest.equals(forecast.namespace)) {
+      forecast = new DrainForecast(largest, memory);
+    }
   }
 
   /** Beyond the budget, this store must not depend on the flushes of others. */

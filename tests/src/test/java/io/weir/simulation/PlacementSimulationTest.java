@@ -122,17 +122,27 @@ final class PlacementSimulationTest {
   }
 
   @Test
-  void ignoresASilentLinkWhileTheJobCommits() {
-    SimulatedNode reporter = requireNonNull(nodes.get("worker-1"));
-    reporter.getLink(requireNonNull(nodes.get("worker-2")).getLocalAddress(), "auto");
-    reporter.cutUntilNanos.put("worker-2", queue.getNanos() + TimeUnit.MINUTES.toNanos(1));
-    for (long checkpointId = 1; checkpointId <= 10; checkpointId++) {
-      workers.getFirst().proposeCommit(checkpointId);
-      advanceClock(1000);
-    }
+  void ignoresASilentLinkDuringTheFirstCommits() {
+    commitBesideACutLink(10);
     assertThat(fenced).isFalse();
     advanceClock(5000);
     assertThat(fenced).isTrue();
+  }
+
+  @Test
+  void replacesAnAttemptWhoseLinkStaysSilentDespiteCommits() {
+    commitBesideACutLink(17);
+    assertThat(fenced).isTrue();
+  }
+
+  private void commitBesideACutLink(int seconds) {
+    SimulatedNode reporter = requireNonNull(nodes.get("worker-1"));
+    reporter.getLink(requireNonNull(nodes.get("worker-2")).getLocalAddress(), "auto");
+    reporter.cutUntilNanos.put("worker-2", queue.getNanos() + TimeUnit.MINUTES.toNanos(1));
+    for (long checkpointId = 1; checkpointId <= seconds; checkpointId++) {
+      workers.getFirst().proposeCommit(checkpointId);
+      advanceClock(1000);
+    }
   }
 
   @Test

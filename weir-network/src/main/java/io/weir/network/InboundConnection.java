@@ -94,6 +94,12 @@ final class InboundConnection extends Connection {
                 local.id(),
                 local.incarnation()));
       }
+      case Handshake.Hello hello when hello.wireVersion() != Handshake.WIRE_VERSION ->
+          throw new IOException(
+              "the peer has wireVersion="
+                  + hello.wireVersion()
+                  + " instead of "
+                  + Handshake.WIRE_VERSION);
       case Handshake.Resume resume
           when nonce != null
               && network.secret.verifyProof(

@@ -53,6 +53,9 @@ final class JobSupervisor {
   private long proposedCheckpointId;
   private long lastCommitMillis;
 
+  /** The time of the attempt's first commit, or of this leader's adoption of the job. */
+  private long firstCommitMillis;
+
   /** The consecutive attempts that lost a worker before their first commit. */
   private int lostStartCount;
 
@@ -69,6 +72,7 @@ final class JobSupervisor {
     this.jobId = record.getJobId();
     halts = new HaltController(context, record.deployment().job(), this::sendDirective);
     lastCommitMillis = context.workers.getMillis();
+    firstCommitMillis = lastCommitMillis;
     activateRecord(record);
     if (record.state() == JobRecord.State.RUNNING && getState().fenced()) {
       recordFailure(new JobError("a change of leader interrupted a transition", "", "", "", false));
@@ -188,6 +192,9 @@ final class JobSupervisor {
   }
 
   private void reconcileAttempt() {
+    if (!hasCommitted()) {
+      firstCommitMillis = context.workers.getMillis();
+    }
     String loss =
         failure == null
             ? context.workers.findLoss(
@@ -195,6 +202,7 @@ final class JobSupervisor {
                 migration.getAttemptMillis(),
                 hasCommitted(),
                 context.workers.getMillis() - lastCommitMillis,
+                context.workers.getMillis() - firstCommitMillis,
                 lostStartCount)
             : null;
     if (loss != null) {

@@ -32,6 +32,7 @@ public final class WorkerTable {
   private static final long PARTITION_MILLIS = 5000;
 
   private static final long RECONNECT_MARGIN_MILLIS = 1000;
+  private static final long STALE_REPORT_MILLIS = 15_000;
 
   /**
    * Until an attempt has committed, only an ended process or a longer silence is a loss. Many
@@ -202,6 +203,7 @@ public final class WorkerTable {
       long attemptMillis,
       boolean committed,
       long commitAgeMillis,
+      long firstCommitAgeMillis,
       int lostStartCount) {
     List<NodeAddress> members = deployment.placement().workers();
     var silenceMillis = new HashMap<NodeAddress, Long>();
@@ -262,8 +264,10 @@ public final class WorkerTable {
     if (isRootUnreachable(members)) {
       return "the root " + members.getFirst().id() + " does not reach the coordinator";
     }
-    // A commit shows that the job's links work, whatever older reports say.
-    if (commitAgeMillis < PARTITION_MILLIS - RECONNECT_MARGIN_MILLIS) {
+    // Reports from a slow start can outlive its first commit. Later ones count despite commits,
+    // which continue even if a sink's worker receives no notice of them.
+    if (firstCommitAgeMillis < STALE_REPORT_MILLIS
+        && commitAgeMillis < PARTITION_MILLIS - RECONNECT_MARGIN_MILLIS) {
       return null;
     }
     return conflictCounts.entrySet().stream()

@@ -48,3 +48,9 @@ A review of the write groups, the bounded restore, `FirstChunk`, unkeyed sinks a
 
 It has since gained both temporal joins, an unkeyed sink and a window directly on its JSON source. At 1,000 records/s, that window's tasks received 255 to 427 records/s
 in the phase with 8 groups and 1,000 in the other, so the audit covers both states of the combiner. On 2 cores, `AuditTest` took 679 s before and 727 s after, with one more fault.
+
+## Input that never reached the broker
+
+`ReplicaTest` once timed out on incomplete output. The broker's files held 68,356 input records and as many committed output records, and one input partition began at producer sequence 21:
+the test's producer had lost its first 21 records. A new partition can refuse the first batch, accept the second and then reject the first as out of order.
+`CounterLoad` now keeps one request in flight, as the audit's producer does.

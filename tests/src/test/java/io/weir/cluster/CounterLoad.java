@@ -55,7 +55,12 @@ final class CounterLoad implements AutoCloseable {
           .toCompletableFuture()
           .join();
     }
-    producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+    // With more requests in flight, a new partition can refuse the first batch and accept the
+    // second. It then never accepts the first.
+    var producerSettings = new HashMap<>(settings);
+    producerSettings.put("max.in.flight.requests.per.connection", 1);
+    producer =
+        new KafkaProducer<>(producerSettings, new StringSerializer(), new StringSerializer());
     var random = new Random(1);
     var _ =
         timer.scheduleWithFixedDelay(

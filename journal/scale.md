@@ -34,7 +34,7 @@ The keyed join still reaches only 30% of linear with machines that are 60% busy,
 
 - Gateways were assigned by worker index, so all group writers shared one, which took 148 MB/s. Each machine got its own.
 - SeaweedFS kept only 7 volumes writable on 18 servers, until they were grown by hand. Writes stalled for 5 to 9 s in both runs with history; one stall coincided with a full disk, and the others are unexplained.
-- 120 small workers on 3 cores never finished deploying: 42 attempts, each ended by a silent worker. The longer timeouts of a start grow with the worker count, and do not cover a small cluster that is this starved. Not fixed.
+- 120 small workers on 3 cores never finished deploying: 42 attempts, each ended by a silent worker. The longer timeouts of a start grow with the worker count, and do not cover a small cluster that is this starved. Not repeated after the changes for [dense workers](dense-workers.md).
 - The start timeout that one earlier run of 1,000 workers had did not recur in two more.
 
 ## Cost model

@@ -33,10 +33,62 @@ The close lasts about a tenth of the time, so it alone decides p99.
 
 The first wrong guess was compiler deoptimization at the first close. Removing it changed nothing in p99.
 
-**What remains.** During a close a checkpoint has about 42 MB, against 12 MB otherwise, and one checkpoint is in flight at a time, so the interval is the snapshot plus the write.
-A shorter drain budget would lower the alert delay and raise the window delay, which is already near its limit of 3 s. Overlapping the next markers with the write would help both.
-It needs a fourth snapshot of before-images for rollbacks, and has not been built.
+## The cost of a close
 
-**The first close.** It takes 4 to 6 s instead of 3 s. With the JIT compiler's default inlining, its window delay p99 was 3,719, 3,897, 4,057 and 3,873 ms, against
-6,476, 4,067, 4,727 and 4,350 ms in alternating runs. So compile time is only a part, and the options stay, for their gain in `efficiency.md`. The rest is not profiled;
-first touches of memory are a guess.
+The figures below are probes on a busy machine: 2 workers and 1 coordinator on 6 cores, 500,000 readings/s, 3 million meters, 4 shards for windows.
+A task closes as many windows as at full size. Equal runs differed by up to 60%, so small changes were timed in a loop of one thread, or alternated from close to close in one run.
+
+**Roofline**, in ns per window. The floors are estimates. The loop's figures are medians of three; it ran before and after the changes to state, JSON and compression.
+
+| term | floor | profile of a job, before | loop, before | loop, after | remaining cause |
+| --- | --- | --- | --- | --- | --- |
+| poll | 30 | 365 | 143 | 72 | entries lie in insertion order |
+| history lookup and append | 40 | 405 | 191 | 144 | three copies: table, before-image and delta |
+| decode, score and JSON | 100 | 410 | 340 | 200 | not separated |
+| record batch | 20 | 90 | 44 | 45 | |
+| compression | 200 | 395 | 313 | 227 | LZ4 itself |
+| shuffle | 10 | 225 bytes | | 59 bytes | |
+| write | 64, for 102 bytes at the disk's 1.6 GB/s | 290 to 490, with other state | | | |
+| publish | 20 | 350 to 435 to write, with the alerts | | | |
+
+| change | own gain |
+| --- | --- |
+| a keyed task packs chunks before the shuffle | a quarter of the shuffled bytes, and no work per record in a shard. With the next two rows, one pair of runs: warm close 2,046 to 1,730 ms, alert p99 223 to 160 |
+| LZ4 frames without Kafka's stream | 313 to 227 ns |
+| batched table scan, and a prefetch of the whole entry | 143 to 80 ns |
+| generated JSON encoder, polling without a copy, and sorted insertion without a search (together) | 893 to 687 ns for the whole loop |
+| an index is cleared on demand, and its next doubling is touched gradually | snapshots of 120 to 204 ms at a doubling fell to at most 62 |
+| a drain yields its core | largest alert delay of a close: 162 to 645 ms without, 130 to 207 with; equal window delay |
+| drain budget of 27 ms instead of 40 | with a slow disk: 129 to 165 ms against 162 to 645; with a quick one, nothing. It is 30, since a first close was idle for a quarter of its time at 25 |
+| chunks of 512 KiB instead of 256 | mean publication 28 to 7 ms; snapshots take 3 ms longer |
+| lower C2 thresholds for the classes of a close | one pair: the slow phase of a first close fell from 1.9 s to 0.9 s, and the close from 3,461 to 2,552 ms |
+
+All changes together, in ms. The first two pairs were not verified and lack the final chunk size and budget. In the last two, the new build's cores waited 9 and 10 s for the host, and the old one's 2 and 5 s.
+
+| figure | before | after |
+| --- | --- | --- |
+| first close, p99 | 3,944, 3,930, 4,108, 4,139 | 3,365, 3,068, 4,018, 3,756 |
+| second close, p99 (last two pairs) | 2,501, 2,255 | 2,183, 2,341 |
+| alert p99 | 272, 294, 257, 242 | 179, 160, 209, 202 |
+
+| attempt | result |
+| --- | --- |
+| eight drain steps per slice | 5% less window delay and more alert delay; not kept |
+| copies of short values by words; `UseAVX=2` | within the noise |
+| `C1MaxInlineSize=6`, so that profiled code calls optimized accessors | first close 3,004 and 3,338 ms, against 2,970 and 3,516 |
+
+**What remains.** These closes are bound by CPU: the load between closes takes half of the cores. In a first close the JIT compiler takes as much CPU time as the drain,
+and the first second runs in profiled code. A rehearsal would have to call user functions with invented data. One checkpoint is in flight at a time;
+overlapping the next markers with the write needs a fourth snapshot of before-images, and has not been built.
+
+## A close after a worker's loss
+
+Alerts once stalled for 13 s at the close after a kill. A task needs 171 MB at the end of a close, for two windows and the new history, so six tasks exceed a survivor's budget of 913 MB.
+At about that ratio, stalls of 1.6 and 1.8 s appeared, though not in every run. The 13 s did not.
+
+| defect | fix | largest alert delay, one run each |
+| --- | --- | --- |
+| A window that had ended counted as hot, so pressure evicted the open window too. | Namespaces with few lookups leave first. | 1,613 to 527 ms, with the packing |
+| A drain deferred its flush until memory was 15/16 full. The flush then exceeded the budget, and input paused until it ended. | `DrainForecast` starts it early or not at all. | 1,763 to 372 ms; the first run waited more for the host |
+
+A flush that is slower than the growth of the remaining quarter still pauses the input.

@@ -111,6 +111,7 @@ final class LoadGenerator {
         timestamp - (random.nextBoolean() ? 0 : random.nextInt(AuditJob.LATENESS_MILLIS + 1));
     keyWindows.addRecord(key % AuditJob.WINDOW_KEY_COUNT, time);
     groupWindows.addRecord(group, time);
+    long sentTimestamp = timestamp;
     sendJson(
         AuditJob.INPUT_TOPIC,
         key % AuditJob.PARTITION_COUNT,
@@ -120,7 +121,7 @@ final class LoadGenerator {
             new Rows.Written(
                 metadata.partition(),
                 metadata.offset(),
-                metadata.timestamp(),
+                sentTimestamp,
                 key,
                 amount,
                 route,
@@ -134,13 +135,18 @@ final class LoadGenerator {
         partition * routesPerPartition
             + (int) (routesPerPartition * Math.pow(random.nextDouble(), 4));
     long number = versionCount++;
+    long sentTimestamp = timestamp;
     sendJson(
         AuditJob.VERSION_TOPIC,
         partition,
         "{\"route\":%s,\"number\":%s}".formatted(route, number),
-        metadata -> new Rows.WrittenVersion(route, metadata.timestamp(), number));
+        metadata -> new Rows.WrittenVersion(route, sentTimestamp, number));
   }
 
+  /**
+   * {@code createRow} must not use {@link RecordMetadata#timestamp}: the broker confirms a retried
+   * duplicate batch with the batch's largest timestamp, while the log keeps each record's own.
+   */
   private void sendJson(
       String topic, int partition, String json, Function<RecordMetadata, Record> createRow) {
     var _ =

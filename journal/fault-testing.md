@@ -54,3 +54,20 @@ in the phase with 8 groups and 1,000 in the other, so the audit covers both stat
 `ReplicaTest` once timed out on incomplete output. The broker's files held 68,356 input records and as many committed output records, and one input partition began at producer sequence 21:
 the test's producer had lost its first 21 records. A new partition can refuse the first batch, accept the second and then reject the first as out of order.
 `CounterLoad` now keeps one request in flight, as the audit's producer does.
+
+## Timestamps of duplicate batches
+
+Two audits of 100 faults, with seeds 31 and 32, reported 3 and 2 records that both joins had given too new a version. The trace held each confirmation's timestamp.
+After a kill, the broker confirms a retried duplicate batch with the batch's largest timestamp, so the checker expected a version to take effect later than the log says.
+The trace now holds the timestamp that was sent. The rule is unchanged.
+
+Two temporary variants injected almost only broker kills. The second also killed the broker as soon as it had appended a large batch of versions.
+A separate program computed the joins from the broker's segment files, with the log's timestamps and with the confirmed ones.
+
+| variant | input records | confirmations with another timestamp | of these, versions | records flagged in each join by confirmed timestamps | by the log's |
+| --- | --- | --- | --- | --- | --- |
+| 21 random kills | 1,406,115 | 333 | 14 | 0 | 0 |
+| 13 random and 6 timed kills | 1,367,155 | 4,496 | 533 | 3,786 | 0 |
+
+In all 4,829 cases, the log held the sent timestamp and the confirmation held the batch's largest. The traces of the first two audits had been deleted,
+so this cause is inferred for their 5 records. Their repetitions were stopped for lack of time after 40 and 34 faults, without a violation.

@@ -48,7 +48,7 @@ and the longer overrun limit no longer added a thread. Such a worker's share of 
 | 500 ms | 8, and 144 and 29 in two earlier attempts | 13.1 s | 7.9 s |
 | 12.5 s | 2, 2 | 5.8, 5.1 s | 4.3, 6.8 s |
 
-This setup is harsher than the full size, since 96 of its workers run a Kafka client. The fix was not timed at full size. There, each worker also spends about 50 ms on decoding and scanning
+This setup is harsher than the full size, since 96 of its workers run a Kafka client. At full size, a kill then cost 4.8 to 7.0 s. Those runs were on another machine, where the workers used 23 cores instead of 20 and warm alerts took up to 2.3 to 3.3 s. Each worker also spends about 50 ms on decoding and scanning
 a deployment of 183 kB, or 2 s for the machine. A deployment that lists only its differences would remove that.
 
 ## Not kept

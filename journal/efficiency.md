@@ -53,6 +53,10 @@ Gains come from a shared machine whose speed varied by 10% between runs, unless 
 | small spilled blobs share a file | aimed at 17 ns of file creation, seen when a full combiner is emptied; not timed afterwards |
 | the compact decoder checks without branches, and the metaspace starts at 96 MiB (together) | cold drain 1,330-1,600 to 1,090-1,170 ns; warm about 6 ns slower |
 
+The build with the first five of these later rows reached 1,447,000 to 1,588,000 on an idle machine, 2.05 times Flink's median in alternating runs. The final build reached 1,352,000 to 1,521,000, or 1.85 times,
+and its cold drain rose from 528,000 to 682,000. The two were not timed against each other. If the difference is real, the candidates are the checks without branches and the lower
+compile thresholds of a close (`alert-delay.md`), which both trade warm for cold speed. The keyed join's warm figure has not moved, although its local profile did; that is unexplained.
+
 ## What failed
 
 | attempt | result |

@@ -70,4 +70,4 @@ A separate program computed the joins from the broker's segment files, with the 
 | 13 random and 6 timed kills | 1,367,155 | 4,496 | 533 | 3,786 | 0 |
 
 In all 4,829 cases, the log held the sent timestamp and the confirmation held the batch's largest. The traces of the first two audits had been deleted,
-so this cause is inferred for their 5 records. Their repetitions were stopped for lack of time after 40 and 34 faults, without a violation.
+so this cause is inferred for their 5 records. With the corrected trace, neither had a violation: first in 40 and 34 faults, then at full length.

@@ -12,6 +12,21 @@ the fetched batches through one reused view, and the sink stores finished batche
 With `KafkaConsumer` the same backlog cost 320 to 860 CPU ns per record, against 120 to 175. The price is a dependency on classes that Kafka does not
 keep stable: an upgrade of `kafka-clients` can need code changes. The tests therefore compare with Kafka's own consumer and partitioner.
 
+## A silent bootstrap server
+
+**Problem.** Each task builds its own settings, so after every recovery it tried the bootstrap servers from the first, and waited out the connection timeout of one that did not respond.
+If that server had accepted the connection, a sink then also waited for the request timeout of the abandoned handshake.
+
+A client now starts one more connection every 100 ms, uses the first that is ready and closes the others. Three runs each on loopback, with a listener that never responds as the first entry:
+
+| | a new sink's first commit | a new source's first record |
+| --- | --- | --- |
+| no silent entry | 27 to 43 ms | 14 to 113 ms |
+| one entry at a time | 10.0 to 10.1 s | 5.1 s |
+| overlapping connections (kept) | 130 to 219 ms | 212 to 215 ms |
+
+Sharing the address order between a worker's tasks was not built: a new worker would still wait.
+
 ## The source
 
 A profile of a backlog of lz4 batches, with 39 compressed bytes per reading, gave these CPU ns per record:

@@ -68,7 +68,8 @@ The guess is that the JVM which receives such a task has never compiled its code
 - 120 small workers on 3 cores never finished deploying: 42 attempts, each ended by a silent worker. The longer timeouts of a start grow with the worker count, and do not cover a small cluster that is this starved. Not repeated after the changes for [dense workers](dense-workers.md).
 - A volume server ran out of memory when 50 parts uploaded at once. `-concurrentUploadLimitMB` prevents that.
 - One machine lost 3 to 4 of its 8 cores to steal, and alerts took 2 to 3 s for as long. Weir did not move its tasks.
-- A broker's machine was lost, and the run with it. The joins filled with waiting readings, and the first checkpoint after a destroyed machine then took 19 s. Not examined.
+- A broker's machine was lost, and the run with it. The joins filled with waiting readings, and the first checkpoint after a destroyed machine then took 19 s.
+  The cause is unknown. A [silent bootstrap server](kafka.md#a-silent-bootstrap-server) did delay new sources and sinks, but on their own threads, for which no checkpoint waits.
 - The start timeout that one earlier run of 1,000 workers had did not recur in two more.
 
 ## Cost model

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.SequencedSet;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.utils.Utils;
 
@@ -15,7 +15,7 @@ import org.apache.kafka.common.utils.Utils;
  */
 final class BrokerAddresses {
   private final List<InetSocketAddress> bootstrapAddresses;
-  private final Set<InetSocketAddress> addresses = new LinkedHashSet<>();
+  private final SequencedSet<InetSocketAddress> addresses = new LinkedHashSet<>();
 
   BrokerAddresses(String parameterName, String servers) {
     bootstrapAddresses =
@@ -25,15 +25,13 @@ final class BrokerAddresses {
     addresses.addAll(bootstrapAddresses);
   }
 
-  /** Returns the addresses, with those that failed most recently last. */
+  /** Returns the addresses, with the one that responded most recently first. */
   synchronized List<InetSocketAddress> listAddresses() {
     return List.copyOf(addresses);
   }
 
-  synchronized void reportFailure(InetSocketAddress address) {
-    if (addresses.remove(address)) {
-      addresses.add(address);
-    }
+  synchronized void reportResponse(InetSocketAddress address) {
+    addresses.addFirst(address);
   }
 
   synchronized void updateBrokers(Collection<Node> brokers) {

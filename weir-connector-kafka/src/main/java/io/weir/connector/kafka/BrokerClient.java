@@ -31,6 +31,7 @@ import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Timer;
 
 /**
  * Sends Kafka requests through the client library's network layer, so that batches pass without
@@ -39,6 +40,7 @@ import org.apache.kafka.common.utils.Time;
  */
 final class BrokerClient implements AutoCloseable {
   private static final long TOPIC_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long CONNECT_INTERVAL_MILLIS = 100;
 
   /** Receives a response. */
   interface ResponseHandler<R> {
@@ -245,20 +247,64 @@ final class BrokerClient implements AutoCloseable {
   private <R extends AbstractResponse> R sendToAnyBroker(AbstractRequest.Builder<?> request)
       throws IOException {
     var failures = new ArrayList<String>();
-    for (InetSocketAddress address : addresses.listAddresses()) {
-      // A negative node id gives the address its own connection, on which no fetch waits.
-      int nodeId = -1 - metadataNodes.size();
+    var candidates = new ArrayList<>(addresses.listAddresses());
+    while (!candidates.isEmpty()) {
+      List<Node> nodes = candidates.stream().map(this::getMetadataNode).toList();
+      int index = awaitFirstConnection(nodes);
+      if (index < 0) {
+        failures.add("timeout while connecting to " + nodes);
+        break;
+      }
+      InetSocketAddress address = candidates.remove(index);
       try {
-        return sendRequest(
-            metadataNodes.computeIfAbsent(
-                address, _ -> new Node(nodeId, address.getHostString(), address.getPort())),
-            request);
+        R response = sendRequest(nodes.get(index), request);
+        addresses.reportResponse(address);
+        return response;
       } catch (IOException exception) {
-        addresses.reportFailure(address);
         failures.add(exception.getMessage());
       }
     }
     throw new IOException("no broker of bootstrap-servers responded: " + failures);
+  }
+
+  /** A negative node id gives the address its own connection, on which no fetch waits. */
+  private Node getMetadataNode(InetSocketAddress address) {
+    int nodeId = -1 - metadataNodes.size();
+    return metadataNodes.computeIfAbsent(
+        address, _ -> new Node(nodeId, address.getHostString(), address.getPort()));
+  }
+
+  /**
+   * Connects to one more of {@code nodes} per interval, so that a silent one does not cost the
+   * connection timeout. Returns the index of the first that is ready or has failed, or -1 after the
+   * timeout.
+   */
+  private int awaitFirstConnection(List<Node> nodes) {
+    long timeoutMillis = connectTimeoutMillis + (nodes.size() - 1) * CONNECT_INTERVAL_MILLIS;
+    for (Timer timer = Time.SYSTEM.timer(timeoutMillis); ; timer.update()) {
+      long startedCount = Math.min(nodes.size(), 1 + timer.elapsedMs() / CONNECT_INTERVAL_MILLIS);
+      for (int index = 0; index < startedCount; index++) {
+        Node node = nodes.get(index);
+        NetworkClientUtils.maybeThrowAuthFailure(client, node);
+        if (client.ready(node, timer.currentTimeMs()) || client.connectionFailed(node)) {
+          closeConnections(
+              nodes.stream().limit(startedCount).filter(other -> !other.equals(node)).toList());
+          return index;
+        }
+      }
+      if (timer.isExpired()) {
+        closeConnections(nodes);
+        return -1;
+      }
+      client.poll(
+          CONNECT_INTERVAL_MILLIS - timer.elapsedMs() % CONNECT_INTERVAL_MILLIS,
+          timer.currentTimeMs());
+    }
+  }
+
+  /** Also cancels their handshakes, for which {@link #awaitResponses} would wait. */
+  private void closeConnections(List<Node> nodes) {
+    nodes.forEach(node -> client.close(node.idString()));
   }
 
   private static AbstractResponse getBody(Node node, ClientResponse response) throws IOException {

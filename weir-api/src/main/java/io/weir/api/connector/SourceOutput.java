@@ -1,6 +1,7 @@
 package io.weir.api.connector;
 
 import io.weir.api.io.Decoder;
+import java.io.IOException;
 
 /** Receives what a {@link SourceReader} reads. */
 public interface SourceOutput<T> {
@@ -11,6 +12,24 @@ public interface SourceOutput<T> {
    * @return false if the reader must return from {@code pollRecords} before the next record
    */
   boolean emitRecord(SourceRecord record, Decoder<T> decoder);
+
+  /**
+   * Consumes consecutive records of one partition, at a lower cost than {@link #emitRecord} for
+   * each.
+   *
+   * @param record the view that {@code cursor} updates. Its partition is set before this call.
+   * @return true at the end of {@code cursor}, and false if the reader must return from {@code
+   *     pollRecords} before the next record
+   */
+  default boolean emitRecords(SourceCursor cursor, SourceRecord record, Decoder<T> decoder)
+      throws IOException {
+    while (cursor.advanceRecord()) {
+      if (!emitRecord(record, decoder)) {
+        return false;
+      }
+    }
+    return true;
+  }
 
   /**
    * Sets a partition's position without a record: its resolved start, or past aborted and control

@@ -51,7 +51,7 @@ final class KafkaReader<T> implements SourceReader<T> {
       current = fetched;
       records.openBatches(fetched);
     }
-    if (!emitRecords(output)) {
+    if (!output.emitRecords(records::advanceRecord, records.record, decoder)) {
       return true;
     }
     output.advanceOffset(fetched.partition(), fetched.nextOffset());
@@ -59,16 +59,6 @@ final class KafkaReader<T> implements SourceReader<T> {
       output.finishPartition(fetched.partition());
     }
     current = null;
-    return true;
-  }
-
-  /** Returns true at the end of the current batches, and false if {@code output} takes no more. */
-  private boolean emitRecords(SourceOutput<T> output) throws IOException {
-    while (records.advanceRecord()) {
-      if (!output.emitRecord(records.record, decoder)) {
-        return false;
-      }
-    }
     return true;
   }
 

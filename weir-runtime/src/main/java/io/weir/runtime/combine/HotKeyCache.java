@@ -4,10 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.api.Aggregation;
 import io.weir.codec.Codecs;
-import io.weir.codec.Handles;
+import io.weir.runtime.operator.ClassCopies;
 import io.weir.runtime.operator.window.PaneAssigner;
 import io.weir.runtime.record.CurrentRecord;
 import java.lang.invoke.MethodHandles;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,23 +17,8 @@ import org.jspecify.annotations.Nullable;
  * encodes nothing. It turns itself off for a while if hits are rare or entries are large.
  */
 public abstract class HotKeyCache {
-  /**
-   * A copy of {@link InlinedKeyCache} for each class of key function and each accumulator type, so
-   * that the JIT compiler inlines the functions of one aggregation.
-   */
-  private static final ClassValue<ClassValue<Class<?>>> CLASSES =
-      new ClassValue<>() {
-        @Override
-        protected ClassValue<Class<?>> computeValue(Class<?> keyFunctionClass) {
-          return new ClassValue<>() {
-            @Override
-            protected Class<?> computeValue(Class<?> type) {
-              return Handles.copyClass(
-                  MethodHandles.lookup(), InlinedKeyCache.class, type.getName());
-            }
-          };
-        }
-      };
+  private static final ClassCopies COPIES =
+      new ClassCopies(MethodHandles.lookup(), InlinedKeyCache.class);
 
   private static final int SLOT_COUNT = 2048;
   private static final int SAMPLE_RECORD_COUNT = 8192;
@@ -93,8 +79,8 @@ public abstract class HotKeyCache {
 
   public static HotKeyCache createCache(Setup setup) {
     return (HotKeyCache)
-        Handles.callConstructor(
-            CLASSES.get(setup.keyFunction().getClass()).get(setup.aggregation().type()), setup);
+        COPIES.createInstance(
+            List.of(setup.keyFunction().getClass(), setup.aggregation().type()), setup);
   }
 
   /** Returns true if objects of these types can be held and compared in place of their bytes. */

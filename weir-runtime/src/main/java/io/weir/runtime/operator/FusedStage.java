@@ -10,7 +10,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A map, filter or flat-map: the template that {@link Stages} copies for each function class. */
+/** A map, filter or flat-map: a template for {@link ClassCopies}. */
 final class FusedStage extends Emitter implements Consumer<Object> {
   private final @Nullable Function<Object, Object> mapper;
   private final @Nullable Predicate<Object> predicate;

@@ -1,7 +1,6 @@
 package io.weir.runtime.operator;
 
 import io.weir.api.graph.Operation;
-import io.weir.codec.Handles;
 import io.weir.runtime.record.CurrentRecord;
 import java.lang.invoke.MethodHandles;
 import java.util.List;
@@ -9,18 +8,10 @@ import java.util.function.Consumer;
 
 /** Runs stateless operators as direct calls. */
 public final class Stages {
-  /**
-   * A copy of {@link FusedStage} for each function class. The JIT compiler has one type profile for
-   * each call site, so it inlines a chain of functions only if their stages share no code.
-   */
-  private static final ClassValue<Class<?>> STAGE_CLASSES =
-      new ClassValue<>() {
-        @Override
-        protected Class<?> computeValue(Class<?> functionClass) {
-          return Handles.copyClass(
-              MethodHandles.lookup(), FusedStage.class, functionClass.getName());
-        }
-      };
+  private static final ClassCopies FUSED_STAGES =
+      new ClassCopies(MethodHandles.lookup(), FusedStage.class);
+  private static final ClassCopies FAN_OUT_STAGES =
+      new ClassCopies(MethodHandles.lookup(), FanOutStage.class);
 
   private Stages() {}
 
@@ -28,12 +19,21 @@ public final class Stages {
   public static Consumer<Object> createStage(
       Operation.Stateless operation, CurrentRecord record, Emitter.Targets targets) {
     return (Consumer<Object>)
-        Handles.callConstructor(
-            STAGE_CLASSES.get(operation.function().getClass()), operation, record, targets);
+        FUSED_STAGES.createInstance(
+            List.of(operation.function().getClass(), targets.main().getClass()),
+            operation,
+            record,
+            targets);
   }
 
   /** Returns a consumer that calls each of {@code consumers}. */
   public static Consumer<Object> combineConsumers(List<Consumer<Object>> consumers) {
-    return consumers.stream().reduce(Consumer::andThen).orElse(_ -> {});
+    return consumers.stream().reduce(Stages::createFanOut).orElse(_ -> {});
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Consumer<Object> createFanOut(Consumer<Object> first, Consumer<Object> second) {
+    return (Consumer<Object>)
+        FAN_OUT_STAGES.createInstance(List.of(first.getClass(), second.getClass()), first, second);
   }
 }

@@ -103,9 +103,7 @@ final class OperatorChain {
     OperatorContext context = setup.context();
     return switch (node.operation()) {
       case Operation.Read<?> read ->
-          source =
-              new SourceOperator(
-                  context, (Operation.Read<Object>) read, new Emitter(context.record(), targets));
+          source = new SourceOperator(context, (Operation.Read<Object>) read, targets);
       case Operation.Write<?> write ->
           sink = new SinkOperator(context, write.sink(), setup.graph().needsReordering(node));
       case Operation.ProcessKeys<?, ?, ?> _ ->

@@ -8,6 +8,7 @@ import io.weir.api.connector.SourceRecord;
 import io.weir.api.io.Decoder;
 import io.weir.nexmark.model.Event;
 import io.weir.nexmark.model.Generator;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Map;
 
@@ -34,6 +35,14 @@ final class GeneratorSource implements Source<Event> {
     return new Reader();
   }
 
+  private boolean advanceRecord(SourceRecord record) {
+    if (record.nextOffset >= endOffset) {
+      return false;
+    }
+    record.offset = record.nextOffset++;
+    return true;
+  }
+
   /** Serves its partitions in turn. */
   private final class Reader implements SourceReader<Event> {
     private final ArrayDeque<SourceRecord> positions = new ArrayDeque<>();
@@ -49,20 +58,17 @@ final class GeneratorSource implements Source<Event> {
     }
 
     @Override
-    public boolean pollRecords(SourceOutput<Event> output) {
+    public boolean pollRecords(SourceOutput<Event> output) throws IOException {
       SourceRecord record = positions.poll();
       if (record == null) {
         return false;
       }
       Decoder<Event> decoder = (_, _, _) -> Generator.createEvent(record.partition, record.offset);
-      while (record.nextOffset < endOffset) {
-        record.offset = record.nextOffset++;
-        if (!output.emitRecord(record, decoder)) {
-          positions.add(record);
-          return true;
-        }
+      if (output.emitRecords(() -> advanceRecord(record), record, decoder)) {
+        output.finishPartition(record.partition);
+      } else {
+        positions.add(record);
       }
-      output.finishPartition(record.partition);
       return true;
     }
 

@@ -1,15 +1,13 @@
 package io.weir.runtime.operator.source;
 
 import io.weir.api.EventTime;
-import io.weir.api.RejectedRecord;
+import io.weir.api.connector.SourceCursor;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
 import io.weir.api.graph.Operation;
 import io.weir.api.io.Decoder;
-import io.weir.api.io.MalformedRecordException;
 import io.weir.protocol.job.AttemptReport;
-import io.weir.runtime.channel.TaskSignals;
 import io.weir.runtime.operator.Emitter;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
@@ -22,14 +20,11 @@ import io.weir.runtime.snapshot.SnapshotWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SourceOperator implements Operator, SourceOutput<Object> {
   private static final String SECTION = "source";
-  private static final int RECORDS_PER_POLL = 256;
-  private static final long MAX_LOG_TIME = 1L << 62;
 
   /**
    * The stored form. {@code time} is where the log time of a partition that is discovered later
@@ -49,9 +42,8 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
 
   private final OperatorContext context;
   private final CurrentRecord current;
-  private final TaskSignals signals;
   private final EventTime<Object> eventTime;
-  private final Emitter output;
+  private final SourceEmitter emitter;
   private final SourceReader<Object> reader;
   private final int parallelism;
   private final List<SourcePartition> partitions = new ArrayList<>();
@@ -60,15 +52,13 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private SourcePartition lastPartition;
   private @Nullable Operator fusedOperator;
   private long time = Times.UNKNOWN;
-  private long recordCount;
-  private long pollEndCount;
 
-  public SourceOperator(OperatorContext context, Operation.Read<Object> read, Emitter output) {
+  public SourceOperator(
+      OperatorContext context, Operation.Read<Object> read, Emitter.Targets targets) {
     this.context = context;
     this.current = context.record();
-    this.signals = context.signals();
     this.eventTime = read.eventTime();
-    this.output = output;
+    this.emitter = SourceEmitter.createEmitter(context, read, targets);
     this.parallelism = context.vertex().parallelism();
     this.reader = read.source().createReader(context.createConnectorContext(), context.wakeUp());
     restorePartitions();
@@ -85,7 +75,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     if (fusedOperator != null && !fusedOperator.acceptsInput(0)) {
       return false;
     }
-    pollEndCount = recordCount + RECORDS_PER_POLL;
+    emitter.startPoll();
     boolean hasMore;
     try {
       hasMore = time != Times.END && reader.pollRecords(this);
@@ -105,25 +95,13 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     if (record.partition != lastPartition.index) {
       lastPartition = getPartition(record.partition);
     }
-    SourcePartition partition = lastPartition;
-    partition.nextOffset = record.nextOffset;
-    if (!eventTime.logTimeFromValues()) {
-      advanceLogTime(partition, record.timestamp);
-    }
-    if (record.valueLength > 0) {
-      current.origin = partition.origin;
-      current.offset = record.offset;
-      try {
-        emitValue(
-            record,
-            partition,
-            decoder.decodeValue(record.array, record.valueOffset, record.valueLength));
-      } catch (MalformedRecordException exception) {
-        rejectRecord(
-            record, RejectedRecord.Reason.MALFORMED, String.valueOf(exception.getMessage()));
-      }
-    }
-    return ++recordCount < pollEndCount && !signals.mustYield();
+    return emitter.emitRecord(lastPartition, record, decoder);
+  }
+
+  @Override
+  public boolean emitRecords(SourceCursor cursor, SourceRecord record, Decoder<Object> decoder)
+      throws IOException {
+    return emitter.emitRecords(getPartition(record.partition), cursor, record, decoder);
   }
 
   @Override
@@ -180,7 +158,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   }
 
   public long getRecordCount() {
-    return recordCount;
+    return emitter.getRecordCount();
   }
 
   public long getLag() {
@@ -200,65 +178,12 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
         .toList();
   }
 
-  private void emitValue(SourceRecord record, SourcePartition partition, Object value) {
-    ToLongFunction<Object> timestampFunction = eventTime.timestampFunction();
-    long timestamp =
-        timestampFunction == null ? partition.logTime : timestampFunction.applyAsLong(value);
-    if (eventTime.logTimeFromValues()) {
-      advanceLogTime(partition, timestamp);
-    }
-    long logTime = partition.logTime;
-    if (timestamp < logTime - eventTime.latenessMillis()) {
-      rejectRecord(
-          record,
-          RejectedRecord.Reason.LATE,
-          "timestamp=" + timestamp + " is too far behind logTime=" + logTime);
-    } else if (timestamp > logTime && timestamp - logTime > eventTime.maxSkewMillis()) {
-      rejectRecord(
-          record,
-          RejectedRecord.Reason.FUTURE,
-          "timestamp=" + timestamp + " is too far ahead of logTime=" + logTime);
-    } else {
-      current.timestamp = timestamp;
-      current.logTime = logTime;
-      output.emit(value);
-    }
-  }
-
-  private void rejectRecord(SourceRecord record, RejectedRecord.Reason reason, String detail) {
-    if (!output.hasSideOutput(RejectedRecord.TAG)) {
-      throw new IllegalStateException(
-          "input record is %s: %s. To continue past such records, consume the source's getRejects(). A failing job accepts an update that adds getRejects().discard()"
-              .formatted(reason.name().toLowerCase(Locale.ROOT), detail));
-    }
-    current.timestamp = lastPartition.logTime;
-    current.logTime = lastPartition.logTime;
-    byte[] key =
-        record.keyLength < 0
-            ? null
-            : Arrays.copyOfRange(
-                record.array, record.keyOffset, record.keyOffset + record.keyLength);
-    byte[] value =
-        Arrays.copyOfRange(
-            record.array, record.valueOffset, record.valueOffset + record.valueLength);
-    output.emit(
-        RejectedRecord.TAG,
-        new RejectedRecord(
-            context.vertex().id(), record.partition, record.offset, key, value, reason, detail));
-  }
-
-  private static void advanceLogTime(SourcePartition partition, long timestamp) {
-    if (timestamp > partition.logTime || partition.logTime < 0) {
-      partition.logTime = Math.clamp(timestamp, 0, MAX_LOG_TIME);
-    }
-  }
-
   private void advanceIdlePartitions() {
     long nowNanos = context.scheduler().getNanoTime();
     for (SourcePartition partition : partitions) {
       if (partition.measureSilenceMillis(nowNanos) >= eventTime.idleTimeoutMillis()) {
-        advanceLogTime(
-            partition, context.scheduler().getEpochMillis() - eventTime.idleTimeoutMillis());
+        partition.advanceLogTime(
+            context.scheduler().getEpochMillis() - eventTime.idleTimeoutMillis());
       }
     }
   }

@@ -5,6 +5,8 @@ import java.util.concurrent.TimeUnit;
 
 /** The read position and log time of one partition. */
 final class SourcePartition {
+  private static final long MAX_LOG_TIME = 1L << 62;
+
   /** The stored form. */
   record Position(int partition, long nextOffset, long logTime, boolean finished) {}
 
@@ -29,6 +31,12 @@ final class SourcePartition {
 
   Position getPosition() {
     return new Position(index, nextOffset, logTime, finished);
+  }
+
+  void advanceLogTime(long timestamp) {
+    if (timestamp > logTime || logTime < 0) {
+      logTime = Math.max(0, Math.min(timestamp, MAX_LOG_TIME));
+    }
   }
 
   /** Returns the time since a call of this method first saw the current offset. */

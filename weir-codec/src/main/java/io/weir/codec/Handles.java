@@ -36,17 +36,7 @@ public final class Handles {
   /** Returns an instance of a new class that calls {@code handle}, which has two parameters. */
   @SuppressWarnings("unchecked")
   public static <A, B> BiFunction<A, B, Object> compileHandle(MethodHandle handle) {
-    return createInstance(
-        MethodHandles.lookup(),
-        ConstantHandle.class,
-        BiFunction.class,
-        handle.asType(MethodType.genericMethodType(2)));
-  }
-
-  /** Returns an instance of a new copy of {@code template}. See {@link #copyClass}. */
-  public static <T> T createInstance(
-      MethodHandles.Lookup lookup, Class<? extends T> template, Class<T> type, Object classData) {
-    return type.cast(callConstructor(copyClass(lookup, template, classData)));
+    return (BiFunction<A, B, Object>) callConstructor(copyClass(MethodHandles.lookup(), ConstantHandle.class, handle.asType(MethodType.genericMethodType(2))));
   }
 
   /** Calls the only constructor of a result of {@link #copyClass}. */

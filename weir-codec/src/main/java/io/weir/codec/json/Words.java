@@ -29,12 +29,13 @@ final class Words {
    */
   static int skipPlainBytes(byte[] array, int start, int end) {
     int next = start;
-    int byteCount;
-    do {
+    int byteCount = countPlainBytes(loadWord(array, next));
+    while (byteCount == Long.BYTES && next < end) {
+      // A constant step lets the next load start before the count is known.
+      next += Long.BYTES;
       byteCount = countPlainBytes(loadWord(array, next));
-      next += byteCount;
-    } while (byteCount == Long.BYTES && next < end);
-    return Math.min(next, end);
+    }
+    return Math.min(next + byteCount, end);
   }
 
   private static int countPlainBytes(long word) {

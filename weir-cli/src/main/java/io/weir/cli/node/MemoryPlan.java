@@ -34,6 +34,13 @@ public record MemoryPlan(long totalBytes) {
           "io.weir.state.keyed.Namespace",
           "io.weir.state.memory.");
 
+  /**
+   * Methods that handle a batch per call. Inlining them gains nothing, and would repeat their
+   * compilation in each caller, after each deoptimization.
+   */
+  private static final List<String> BATCH_METHODS =
+      List.of("advanceCheckpoint", "fillBuffer", "finishSlice", "joinRecords", "mergeBatch", "openBatch", "pollRecords", "processRecords", "runPendingWork", "runSlice", "drainEntries", "sendBuffer", "flushBatch", "writeAppends", "rebuildSlots");
+
   /** Parses a size such as {@code 512m} or {@code 2g}. */
   public static MemoryPlan parseSize(String text) {
     String size = text.strip().toLowerCase(Locale.ROOT);
@@ -91,12 +98,13 @@ public record MemoryPlan(long totalBytes) {
               "-Xmn" + getHeapBytes() * 2 / 5,
               "-XX:-UseAdaptiveSizePolicy",
               "-XX:SurvivorRatio=4",
+              // What survives twice is a buffer, which would otherwise be copied 15 times.
+              "-XX:MaxTenuringThreshold=1",
               // Class metadata would otherwise cause several full collections as it grows.
               "-XX:MetaspaceSize=96m",
               "-XX:+UseTransparentHugePages",
               // Optimizes only the data path, which passes these counts within a second, and
-              // inlines
-              // more of it. See journal/efficiency.md.
+              // inlines more of it. See journal/efficiency.md.
               "-XX:Tier4InvocationThreshold=100000",
               "-XX:Tier4MinInvocationThreshold=10000",
               "-XX:Tier4CompileThreshold=200000",
@@ -104,7 +112,10 @@ public record MemoryPlan(long totalBytes) {
               "-XX:InlineSmallCode=6000",
               "-XX:FreqInlineSize=600",
               "-XX:MaxInlineLevel=30",
+              // Finishes the compilations that one window close has queued before the next.
+              "-XX:TieredCompileTaskTimeout=20000",
               "-XX:CompileCommand=quiet"));
+      BATCH_METHODS.forEach(name -> options.add("-XX:CompileCommand=dontinline,io.weir.*::" + name));
       BURST_CLASS_PREFIXES.forEach(
           prefix ->
               options.add("-XX:CompileCommand=CompileThresholdScaling," + prefix + "*::*,0.05"));

@@ -132,6 +132,31 @@ final class KnownFaultsTest {
     assertThat(commits.getCommittedId()).isGreaterThan(2000);
   }
 
+  /** RisingWave 17646. The records are about 3 s apart. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void checkpointsRarelyWhileIdleAndPromptlyAfterARecord(long seed) {
+    var processedCount = new AtomicLong();
+    submitJob(
+        seed,
+        4,
+        new Input(20, 60_000, 0),
+        items -> items.filter(_ -> processedCount.incrementAndGet() > 0));
+    long totalDelayMillis = 0;
+    for (int index = 0; index < 15; index++) {
+      long previousCount = processedCount.get();
+      waitUntil(() -> processedCount.get() > previousCount);
+      long recordMillis = queue.getMillis();
+      long previousId = commits.getCommittedId();
+      waitUntil(() -> commits.getCommittedId() > previousId);
+      totalDelayMillis += queue.getMillis() - recordMillis;
+    }
+    finishJob();
+
+    assertThat(totalDelayMillis / 15).as("mean delay until a commit").isLessThan(100);
+    assertThat(commits.getCommittedId()).isLessThan(queue.getMillis() / 150);
+  }
+
   /** Records with distinct keys, whose timestamps are their log times. */
   private record Input(int recordCount, int durationMillis, int idleTimeoutMillis) {}
 

@@ -36,7 +36,12 @@ public final class Handles {
   /** Returns an instance of a new class that calls {@code handle}, which has two parameters. */
   @SuppressWarnings("unchecked")
   public static <A, B> BiFunction<A, B, Object> compileHandle(MethodHandle handle) {
-    return (BiFunction<A, B, Object>) callConstructor(copyClass(MethodHandles.lookup(), ConstantHandle.class, handle.asType(MethodType.genericMethodType(2))));
+    return (BiFunction<A, B, Object>)
+        callConstructor(
+            copyClass(
+                MethodHandles.lookup(),
+                ConstantHandle.class,
+                handle.asType(MethodType.genericMethodType(2))));
   }
 
   /** Calls the only constructor of a result of {@link #copyClass}. */

@@ -1,10 +1,10 @@
 package io.weir.codec;
-import java.lang.invoke.MethodType;
-import java.lang.invoke.MethodHandle;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,8 @@ public final class Utf8 {
       Bytes.putLong(bytes, length - Long.BYTES, Bytes.getLong(array, offset + length - Long.BYTES));
     } else {
       Bytes.putInt(bytes, 0, Bytes.getInt(array, offset));
-      Bytes.putInt(bytes, length - Integer.BYTES, Bytes.getInt(array, offset + length - Integer.BYTES));
+      Bytes.putInt(
+          bytes, length - Integer.BYTES, Bytes.getInt(array, offset + length - Integer.BYTES));
     }
     try {
       return (String) STRING_CONSTRUCTOR.invokeExact(bytes, (byte) 0);
@@ -119,8 +120,11 @@ public final class Utf8 {
 
   private static @Nullable MethodHandle findStringConstructor() {
     try {
-      return getLatin1Bytes("a") == null ? null : MethodHandles.privateLookupIn(String.class, MethodHandles.lookup())
-          .findConstructor(String.class, MethodType.methodType(void.class, byte[].class, byte.class));
+      return getLatin1Bytes("a") == null
+          ? null
+          : MethodHandles.privateLookupIn(String.class, MethodHandles.lookup())
+              .findConstructor(
+                  String.class, MethodType.methodType(void.class, byte[].class, byte.class));
     } catch (ReflectiveOperationException _) {
       return null;
     }

@@ -39,7 +39,22 @@ public record MemoryPlan(long totalBytes) {
    * compilation in each caller, after each deoptimization.
    */
   private static final List<String> BATCH_METHODS =
-      List.of("advanceCheckpoint", "fillBuffer", "finishSlice", "joinRecords", "mergeBatch", "openBatch", "pollRecords", "processRecords", "runPendingWork", "runSlice", "drainEntries", "sendBuffer", "flushBatch", "writeAppends", "rebuildSlots");
+      List.of(
+          "advanceCheckpoint",
+          "fillBuffer",
+          "finishSlice",
+          "joinRecords",
+          "mergeBatch",
+          "openBatch",
+          "pollRecords",
+          "processRecords",
+          "runPendingWork",
+          "runSlice",
+          "drainEntries",
+          "sendBuffer",
+          "flushBatch",
+          "writeAppends",
+          "rebuildSlots");
 
   /** Parses a size such as {@code 512m} or {@code 2g}. */
   public static MemoryPlan parseSize(String text) {
@@ -115,7 +130,8 @@ public record MemoryPlan(long totalBytes) {
               // Finishes the compilations that one window close has queued before the next.
               "-XX:TieredCompileTaskTimeout=20000",
               "-XX:CompileCommand=quiet"));
-      BATCH_METHODS.forEach(name -> options.add("-XX:CompileCommand=dontinline,io.weir.*::" + name));
+      BATCH_METHODS.forEach(
+          name -> options.add("-XX:CompileCommand=dontinline,io.weir.*::" + name));
       BURST_CLASS_PREFIXES.forEach(
           prefix ->
               options.add("-XX:CompileCommand=CompileThresholdScaling," + prefix + "*::*,0.05"));

@@ -67,6 +67,7 @@ public final class CheckpointNode {
   private CheckpointSummary summary = CheckpointSummary.EMPTY;
   private int durableCount;
   private long triggerNanos;
+  private long requestedAfterId;
 
   public CheckpointNode(CheckpointContext context, LocalTasks tasks, Peers peers) {
     this.context = context;
@@ -103,6 +104,14 @@ public final class CheckpointNode {
     }
   }
 
+  /** Passes {@code request} to the root, unless an earlier one has ended the same deferral. */
+  public void forwardRequest(TreeMessage.Request request) {
+    if (request.checkpointId() > requestedAfterId) {
+      requestedAfterId = request.caughtUp() ? requestedAfterId : request.checkpointId();
+      sendUpward(request);
+    }
+  }
+
   /** Releases the snapshots of a checkpoint that not all local tasks have finished. */
   public void abandonCheckpoint() {
     writer.abandonWrites();
@@ -117,6 +126,7 @@ public final class CheckpointNode {
         tasks.triggerCheckpoint(trigger.marker());
       }
       case TreeMessage.Durable durable -> countDurable(durable);
+      case TreeMessage.Request request -> forwardRequest(request);
       case TreeMessage.Commit commit -> {
         sendMessage(children, message);
         Runnable listener =

@@ -8,7 +8,9 @@ import java.util.concurrent.TimeUnit;
  * cannot be fresh anyway, or when their markers would leave no CPU time for records.
  */
 final class CheckpointPacing {
-  private static final long MAX_BACKLOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+  /** Keeps commits less than 1 s apart behind a slow task. */
+  static final long MAX_BACKLOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+
   private static final long MAX_MARKER_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long OUTAGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long OUTAGE_THRESHOLD_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -44,7 +46,9 @@ final class CheckpointPacing {
   long updateInterval(CheckpointSummary summary, long uncommittedNanos) {
     markerNanos += (Math.min(maxMarkerNanos, summary.snapshotNanos()) - markerNanos) / 4;
     double backlogNanos =
-        (double) summary.sourceLag() / Math.max(1, summary.recordCount()) * intervalNanos;
+        (double) summary.activity().sourceLag()
+            / Math.max(1, summary.activity().recordCount())
+            * intervalNanos;
     long targetNanos =
         Math.min(
             (long) (backlogNanos * BACKLOG_FRACTION),

@@ -32,12 +32,14 @@ public final class CheckpointRoot {
   private final CheckpointContext context;
   private final Consumer<TreeMessage> tree;
   private final CheckpointPacing pacing;
+  private final CheckpointDeferral deferral = new CheckpointDeferral();
   private final GarbageCollector collector;
   private final CheckpointHistory history = new CheckpointHistory(HISTORY_LENGTH);
   private long nextCheckpointId;
   private long durableId;
   private long committedId;
   private long triggerNanos;
+  private long pacedIntervalNanos;
   private long oldestProposalNanos;
   private boolean inProgress;
   private boolean finished;
@@ -60,6 +62,7 @@ public final class CheckpointRoot {
       return;
     }
     inProgress = true;
+    deferral.recordStart();
     triggerNanos = context.scheduler().getNanoTime();
     long checkpointId = nextCheckpointId++;
     long alignmentNanos = pacing.getAlignmentNanos();
@@ -131,6 +134,13 @@ public final class CheckpointRoot {
   void handleResult(TreeMessage message) {
     if (message instanceof TreeMessage.Durable durable) {
       handleDurable(durable.checkpointId(), durable.summary());
+    } else if (message instanceof TreeMessage.Request next
+        && next.checkpointId() == nextCheckpointId - 1) {
+      long previousNanos = getIntervalNanos();
+      deferral.recordRequest(next);
+      if (!inProgress && getIntervalNanos() < previousNanos) {
+        scheduleCheckpoint();
+      }
     } else if (message instanceof TreeMessage.Published published
         && request != null
         && request.checkpointId == published.checkpointId()) {
@@ -154,8 +164,17 @@ public final class CheckpointRoot {
             - TimeUnit.NANOSECONDS.toMillis(nowNanos - triggerNanos),
         summary,
         nowNanos);
-    long delayNanos =
-        triggerNanos + pacing.updateInterval(summary, nowNanos - oldestProposalNanos) - nowNanos;
+    pacedIntervalNanos = pacing.updateInterval(summary, nowNanos - oldestProposalNanos);
+    deferral.recordDurable(summary.activity());
+    scheduleCheckpoint();
+  }
+
+  private long getIntervalNanos() {
+    return Math.max(pacedIntervalNanos, deferral.getIntervalNanos());
+  }
+
+  private void scheduleCheckpoint() {
+    long delayNanos = triggerNanos + getIntervalNanos() - context.scheduler().getNanoTime();
     long expectedId = nextCheckpointId;
     context.scheduleAction(
         Math.max(0, delayNanos),

@@ -24,6 +24,13 @@ public sealed interface TreeMessage {
   record Durable(long checkpointId, CheckpointSummary summary) implements TreeMessage {}
 
   /**
+   * Up: a task needs the checkpoint after {@code checkpointId} without deferral.
+   *
+   * @param caughtUp true if its replay has ended, and it can wait for that of the other tasks
+   */
+  record Request(long checkpointId, boolean caughtUp) implements TreeMessage {}
+
+  /**
    * Down: the checkpoint has committed.
    *
    * @param confirmPublication true to answer with {@link Published}

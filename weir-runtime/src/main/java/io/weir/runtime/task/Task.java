@@ -36,6 +36,7 @@ public final class Task {
   private final OperatorChain chain;
   private final TaskCheckpointer checkpointer;
   private final BackgroundPacing pacing;
+  private final ActivityTracker activity;
   private Operator inputOperator;
   private final long startNanos;
   private long lastFlushNanos;
@@ -58,7 +59,8 @@ public final class Task {
         new BackgroundPacing(
             TimeUnit.MILLISECONDS.toNanos(setup.getPlan().checkpointIntervalMillis()),
             scheduler.getNanoTime());
-    checkpointer = new TaskCheckpointer(setup, gate, chain, pacing);
+    activity = new ActivityTracker(setup, chain);
+    checkpointer = new TaskCheckpointer(setup, gate, chain, pacing, activity);
     flushIntervalNanos =
         TimeUnit.MILLISECONDS.toNanos(setup.getPlan().checkpointIntervalMillis())
             / FLUSHES_PER_CHECKPOINT_INTERVAL;
@@ -139,6 +141,7 @@ public final class Task {
     long backgroundStartNanos = scheduler.getNanoTime();
     worked |= runBackgroundStep(backgroundStartNanos);
     finishSlice(sliceStartNanos, backgroundStartNanos);
+    activity.finishSlice(worked);
     return worked;
   }
 
@@ -211,6 +214,7 @@ public final class Task {
             && !isReadingAhead()
             && inputOperator.runPendingWork();
     if (worked) {
+      activity.recordWork();
       pacing.recordWork();
       pacing.yieldProcessor(scheduler);
     }
@@ -225,6 +229,9 @@ public final class Task {
     for (int index = 0; index < chain.operators.size() && !signals.isBlocked(); index++) {
       Operator operator = chain.operators.get(index);
       worked |= !operator.hasOnlyBackgroundWork() && !isReadingAhead() && operator.runPendingWork();
+    }
+    if (worked) {
+      activity.recordWork();
     }
     return worked;
   }

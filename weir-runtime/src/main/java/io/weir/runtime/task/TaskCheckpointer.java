@@ -6,7 +6,6 @@ import io.weir.runtime.channel.Marker;
 import io.weir.runtime.channel.OutputChannel;
 import io.weir.runtime.checkpoint.CheckpointSummary;
 import io.weir.runtime.operator.order.OrderedOperator;
-import io.weir.runtime.operator.source.SourceOperator;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
@@ -44,6 +43,7 @@ final class TaskCheckpointer {
   private final InputGate gate;
   private final OperatorChain chain;
   private final BackgroundPacing pacing;
+  private final ActivityTracker activity;
   private final List<OutputChannel> outputChannels;
   private final boolean hasLogOutput;
   private final int timeoutFactor;
@@ -52,12 +52,16 @@ final class TaskCheckpointer {
   private boolean timedOut;
   private long startedCheckpointId;
 
-  private long previousRecordCount;
-
   /** The checkpoint being aligned, or 0. The timer thread reads it to skip needless wake-ups. */
   private volatile long aligningCheckpointId;
 
-  TaskCheckpointer(TaskSetup setup, InputGate gate, OperatorChain chain, BackgroundPacing pacing) {
+  TaskCheckpointer(
+      TaskSetup setup,
+      InputGate gate,
+      OperatorChain chain,
+      BackgroundPacing pacing,
+      ActivityTracker activity) {
+    this.activity = activity;
     this.pacing = pacing;
     this.setup = setup;
     this.gate = gate;
@@ -199,15 +203,11 @@ final class TaskCheckpointer {
     long channelBytes =
         snapshot.outputBytes()
             + ChannelSnapshots.writeStates(writer, ChannelSnapshots.INPUTS, snapshot.inputs());
-    SourceOperator source = chain.source;
-    long recordCount = source == null ? 0 : source.getRecordCount();
     var summary =
         CheckpointSummary.describeTask(
             snapshot.finished() && channelBytes == 0,
-            recordCount - previousRecordCount,
-            source == null ? 0 : source.getLag(),
+            activity.finishInterval(writer.getCheckpointId(), channelBytes > 0),
             channelBytes);
-    previousRecordCount = recordCount;
     setup
         .host()
         .acceptSnapshot(

@@ -17,6 +17,7 @@ import io.weir.runtime.checkpoint.CheckpointContext;
 import io.weir.runtime.checkpoint.CheckpointNode;
 import io.weir.runtime.checkpoint.CheckpointRoot;
 import io.weir.runtime.checkpoint.CheckpointSummary;
+import io.weir.runtime.checkpoint.TreeMessage;
 import io.weir.runtime.plan.StoreReadLimit;
 import io.weir.runtime.task.Failures;
 import io.weir.runtime.task.TaskActor;
@@ -213,6 +214,11 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   @Override
   public @Nullable EdgeLog getEdgeLog(int edgeIndex) {
     return links.getEdgeLog(edgeIndex);
+  }
+
+  @Override
+  public void requestCheckpoint(TreeMessage.Request request) {
+    executeInMailbox(() -> checkpointNode.forwardRequest(request));
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.weir.protocol.net.NodeAddress;
 import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.channel.ChannelId;
 import io.weir.runtime.checkpoint.CheckpointSummary;
+import io.weir.runtime.checkpoint.TreeMessage;
 import io.weir.runtime.plan.Planner;
 import io.weir.runtime.task.TaskHost;
 import io.weir.state.JobStorage;
@@ -46,6 +47,9 @@ final class WarmUp {
         long checkpointId, TaskSnapshot snapshot, CheckpointSummary summary) {
       snapshot.releaseBlobs();
     }
+
+    @Override
+    public void requestCheckpoint(TreeMessage.Request request) {}
 
     @Override
     public void reportFailure(JobError error) {

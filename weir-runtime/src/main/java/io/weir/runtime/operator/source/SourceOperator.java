@@ -161,6 +161,10 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     return emitter.getRecordCount();
   }
 
+  public long getMaxLogTime() {
+    return partitions.stream().mapToLong(partition -> partition.logTime).max().orElseThrow();
+  }
+
   public long getLag() {
     return reader.getLag();
   }

@@ -132,7 +132,7 @@ final class KnownFaultsTest {
     assertThat(commits.getCommittedId()).isGreaterThan(2000);
   }
 
-  /** RisingWave 17646. The records are about 3 s apart. */
+  /** RisingWave 17646. The records are about 3 s apart, and the source task drops them. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void checkpointsRarelyWhileIdleAndPromptlyAfterARecord(long seed) {
@@ -141,7 +141,7 @@ final class KnownFaultsTest {
         seed,
         4,
         new Input(20, 60_000, 0),
-        items -> items.filter(_ -> processedCount.incrementAndGet() > 0));
+        items -> items.filter(_ -> processedCount.incrementAndGet() < 0));
     long totalDelayMillis = 0;
     for (int index = 0; index < 15; index++) {
       long previousCount = processedCount.get();

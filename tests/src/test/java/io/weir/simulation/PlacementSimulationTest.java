@@ -41,9 +41,11 @@ final class PlacementSimulationTest {
             this.fenced |= entry instanceof LogEntry.Fence;
             if (entry instanceof LogEntry.Put(JobRecord record)) {
               attempt = record.deployment().attempt();
+              lastRecord = record;
             }
           });
   private int attempt;
+  private JobRecord lastRecord;
   private boolean fenced;
 
   @BeforeEach
@@ -169,9 +171,22 @@ final class PlacementSimulationTest {
   }
 
   @Test
-  void backsOffAndRepairsJobThatNeverCommitted() {
-    var _ = callLeader(leader -> CompletableFuture.completedFuture(leader.cancelJob("job")));
+  void recordsNoBaseForJobCancelledBeforeItsFirstCommit() {
+    cancelJob();
+    assertThat(lastRecord.deployment().base()).isNull();
+  }
+
+  @Test
+  void recordsLastCommitOfCancelledJob() {
+    workers.getFirst().proposeCommit(1);
     advanceClock(1000);
+    cancelJob();
+    assertThat(lastRecord.deployment().base().checkpointId()).isEqualTo(1);
+  }
+
+  @Test
+  void backsOffAndRepairsJobThatNeverCommitted() {
+    cancelJob();
     var _ =
         callLeader(
             leader ->
@@ -223,6 +238,12 @@ final class PlacementSimulationTest {
     }
     advanceClock(MINUTE_MILLIS);
     assertThat(attempt).isEqualTo(1);
+  }
+
+  private void cancelJob() {
+    var _ = callLeader(leader -> CompletableFuture.completedFuture(leader.cancelJob("job")));
+    advanceClock(1000);
+    assertThat(lastRecord.state()).isEqualTo(JobRecord.State.CANCELLED);
   }
 
   private void setDrained(boolean drained) {

@@ -186,9 +186,8 @@ final class JobSupervisor {
   }
 
   private boolean hasCommitted() {
-    long checkpointId = getState().committedCheckpointId();
-    return checkpointId != 0
-        && CheckpointIds.getAttempt(checkpointId) == record.deployment().attempt();
+    return CheckpointIds.getAttempt(getState().committedCheckpointId())
+        == record.deployment().attempt();
   }
 
   private void reconcileAttempt() {

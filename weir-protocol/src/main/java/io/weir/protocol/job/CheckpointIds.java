@@ -10,7 +10,8 @@ public final class CheckpointIds {
     return (attempt - 1) * IDS_PER_ATTEMPT + 1;
   }
 
+  /** Returns 0, which no attempt has, for the id 0. */
   public static int getAttempt(long checkpointId) {
-    return (int) (checkpointId / IDS_PER_ATTEMPT) + 1;
+    return (int) Math.ceilDiv(checkpointId, IDS_PER_ATTEMPT);
   }
 }

@@ -40,6 +40,7 @@ final class JobSupervisor {
   private final JobPlanning planning;
   private final String jobId;
   private final HaltController halts;
+  private final CommitProgress progress;
 
   /** See {@link RecordAdoption.Adopted}. */
   private final long durableCheckpointId;
@@ -51,14 +52,6 @@ final class JobSupervisor {
   private boolean inTransition;
   private int updateCount;
   private long proposedCheckpointId;
-  private long lastCommitMillis;
-
-  /** The time of the attempt's first commit, or of this leader's adoption of the job. */
-  private long firstCommitMillis;
-
-  /** The consecutive attempts that lost a worker before their first commit. */
-  private int lostStartCount;
-
   private long restartMillis;
 
   /** Why the attempt must be replaced. */
@@ -71,8 +64,7 @@ final class JobSupervisor {
     this.context = context;
     this.jobId = record.getJobId();
     halts = new HaltController(context, record.deployment().job(), this::sendDirective);
-    lastCommitMillis = context.workers.getMillis();
-    firstCommitMillis = lastCommitMillis;
+    progress = new CommitProgress(context.workers.getMillis());
     activateRecord(record);
     if (record.state() == JobRecord.State.RUNNING && getState().fenced()) {
       recordFailure(new JobError("a change of leader interrupted a transition", "", "", "", false));
@@ -108,7 +100,7 @@ final class JobSupervisor {
   /** Returns true if the job should commit and has not for several seconds. */
   boolean isStalled() {
     return record.state() == JobRecord.State.RUNNING
-        && context.workers.getMillis() - lastCommitMillis
+        && progress.getLastCommitAgeMillis(context.workers.getMillis())
             > STALL_MILLIS + record.deployment().plan().checkpointIntervalMillis();
   }
 
@@ -118,7 +110,7 @@ final class JobSupervisor {
         new JobRecord(record.version(), record.state(), deployment, listErrors()),
         failure == null && !inTransition && deployer.isRunningOnAllMembers(),
         getReportedCheckpointId(),
-        context.workers.getMillis() - lastCommitMillis,
+        progress.getLastCommitAgeMillis(context.workers.getMillis()),
         context.workers.listReports(deployment));
   }
 
@@ -191,21 +183,13 @@ final class JobSupervisor {
   }
 
   private void reconcileAttempt() {
-    if (!hasCommitted()) {
-      firstCommitMillis = context.workers.getMillis();
-    }
+    progress.observeAttempt(hasCommitted(), context.workers.getMillis());
     String loss =
         failure == null
-            ? context.workers.findLoss(
-                record.deployment(),
-                migration.getAttemptMillis(),
-                hasCommitted(),
-                context.workers.getMillis() - lastCommitMillis,
-                context.workers.getMillis() - firstCommitMillis,
-                lostStartCount)
+            ? context.workers.findLoss(record.deployment(), migration.getAttemptMillis(), progress)
             : null;
     if (loss != null) {
-      lostStartCount += hasCommitted() ? 0 : 1;
+      progress.recordWorkerLoss();
       recordFailure(new JobError(loss, "", "", "", false));
     }
     if (failure != null) {
@@ -240,8 +224,7 @@ final class JobSupervisor {
       context.continueAfter(
           context.services.log().appendEntry(new LogEntry.Commit(jobId, proposal.checkpointId())),
           _ -> {
-            lastCommitMillis = context.workers.getMillis();
-            lostStartCount = 0;
+            progress.recordCommit(context.workers.getMillis());
             sendDirective();
           });
     } else if (proposal.finished()

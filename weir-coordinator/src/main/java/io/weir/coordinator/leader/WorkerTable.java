@@ -198,13 +198,7 @@ public final class WorkerTable {
    * reason, since the job may be healthy; a responsive peer must have lost the worker too. The root
    * is the exception, because nothing commits without it.
    */
-  @Nullable String findLoss(
-      Deployment deployment,
-      long attemptMillis,
-      boolean committed,
-      long commitAgeMillis,
-      long firstCommitAgeMillis,
-      int lostStartCount) {
+  @Nullable String findLoss(Deployment deployment, long attemptMillis, CommitProgress progress) {
     List<NodeAddress> members = deployment.placement().workers();
     var silenceMillis = new HashMap<NodeAddress, Long>();
     var conflictCounts = new LinkedHashMap<Worker, Integer>();
@@ -238,13 +232,15 @@ public final class WorkerTable {
                 });
       }
     }
+    int lostStartCount = progress.getLostStartCount();
     long startSilenceMillis =
         Math.max(
             START_SILENCE_MILLIS_PER_WORKER * members.size(),
             lostStartCount == 0
                 ? 0
                 : SILENCE_MILLIS << Math.min(lostStartCount, MAX_DOUBLING_COUNT));
-    boolean starting = !committed && attemptMillis < START_TIMEOUT_SILENCES * startSilenceMillis;
+    boolean starting =
+        !progress.hasCommitted() && attemptMillis < START_TIMEOUT_SILENCES * startSilenceMillis;
     long timeoutMillis = Math.max(SILENCE_MILLIS, starting ? startSilenceMillis : 0);
     for (NodeAddress member : members) {
       boolean confirmed =
@@ -266,8 +262,9 @@ public final class WorkerTable {
     }
     // Reports from a slow start can outlive its first commit. Later ones count despite commits,
     // which continue even if a sink's worker receives no notice of them.
-    if (firstCommitAgeMillis < STALE_REPORT_MILLIS
-        && commitAgeMillis < PARTITION_MILLIS - RECONNECT_MARGIN_MILLIS) {
+    if (progress.getFirstCommitAgeMillis(getMillis()) < STALE_REPORT_MILLIS
+        && progress.getLastCommitAgeMillis(getMillis())
+            < PARTITION_MILLIS - RECONNECT_MARGIN_MILLIS) {
       return null;
     }
     return conflictCounts.entrySet().stream()

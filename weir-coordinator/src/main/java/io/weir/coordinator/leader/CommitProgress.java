@@ -1,0 +1,54 @@
+package io.weir.coordinator.leader;
+
+/**
+ * When a job has committed, as one leader has seen it. Times are those of {@link
+ * WorkerTable#getMillis}.
+ */
+final class CommitProgress {
+  private boolean committed;
+  private long lastCommitMillis;
+
+  /** The time of the attempt's first commit, or of this leader's adoption of the job. */
+  private long firstCommitMillis;
+
+  private int lostStartCount;
+
+  CommitProgress(long nowMillis) {
+    lastCommitMillis = nowMillis;
+    firstCommitMillis = nowMillis;
+  }
+
+  /** Records whether the log has a commit of the current attempt. */
+  void observeAttempt(boolean attemptCommitted, long nowMillis) {
+    committed = attemptCommitted;
+    if (!committed) {
+      firstCommitMillis = nowMillis;
+    }
+  }
+
+  void recordCommit(long nowMillis) {
+    lastCommitMillis = nowMillis;
+    lostStartCount = 0;
+  }
+
+  void recordWorkerLoss() {
+    lostStartCount += committed ? 0 : 1;
+  }
+
+  boolean hasCommitted() {
+    return committed;
+  }
+
+  long getLastCommitAgeMillis(long nowMillis) {
+    return nowMillis - lastCommitMillis;
+  }
+
+  long getFirstCommitAgeMillis(long nowMillis) {
+    return nowMillis - firstCommitMillis;
+  }
+
+  /** Returns the number of consecutive attempts that lost a worker before their first commit. */
+  int getLostStartCount() {
+    return lostStartCount;
+  }
+}

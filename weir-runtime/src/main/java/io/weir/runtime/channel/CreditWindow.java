@@ -26,7 +26,7 @@ public final class CreditWindow {
   private int windowBytes;
 
   /** Like {@code windowBytes}, without its lower bound. */
-  private long targetBytes;
+  private int targetBytes;
 
   private long reserveBytes;
   private long reservedBytes;
@@ -52,10 +52,8 @@ public final class CreditWindow {
     sampleNanos += nanos;
     if (sampleNanos >= SAMPLE_NANOS) {
       long sampledBytes = sampleBytes * queueNanos / sampleNanos / channelCount;
-      targetBytes = Math.min(maxBytes, (targetBytes + sampledBytes) / 2);
-      windowBytes =
-          Math.clamp(
-              (windowBytes + sampledBytes) / 2, Math.min(SLOW_CONSUMER_BYTES, maxBytes), maxBytes);
+      targetBytes = computeAverageBytes(targetBytes, sampledBytes, 0);
+      windowBytes = computeAverageBytes(windowBytes, sampledBytes, SLOW_CONSUMER_BYTES);
       sampleBytes = 0;
       sampleNanos = 0;
     } else {
@@ -81,6 +79,11 @@ public final class CreditWindow {
     boolean reserved = reservedBytes + creditBytes <= reserveBytes;
     reservedBytes += reserved ? creditBytes : 0;
     return reserved;
+  }
+
+  /** Returns the next value of a moving average. {@code maxBytes} overrides {@code minBytes}. */
+  private int computeAverageBytes(int averageBytes, long sampledBytes, int minBytes) {
+    return Math.clamp((averageBytes + sampledBytes) / 2, Math.min(minBytes, maxBytes), maxBytes);
   }
 
   /**

@@ -100,8 +100,9 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
               + FORMAT_VERSION);
     }
     Checksums.verifyChecksum(bytes, 0, HEADER_CHECKSUM, Bytes.getInt(bytes, HEADER_CHECKSUM), name);
-    return INDEX_CODEC.fromBytes(
-        readVerified(store, name, header.readLong(), header.readInt(), header.readInt()));
+    byte[] index = readRange(store, name, header.readLong(), header.readInt());
+    Checksums.verifyChecksum(index, 0, index.length, header.readInt(), name);
+    return INDEX_CODEC.fromBytes(index);
   }
 
   /** Returns the index of an object in memory. */
@@ -117,7 +118,7 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
     return ByteBuffer.wrap(object, HEADER_BYTES, indexOffset - HEADER_BYTES);
   }
 
-  static byte[] readVerified(ObjectStore store, String name, long offset, int length, int checksum)
+  static byte[] readRange(ObjectStore store, String name, long offset, int length)
       throws IOException {
     var bytes = new byte[length];
     for (int position = 0; position < length; position += READ_BYTES) {
@@ -126,7 +127,6 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
           offset + position,
           ByteBuffer.wrap(bytes, position, Math.min(READ_BYTES, length - position)));
     }
-    Checksums.verifyChecksum(bytes, 0, length, checksum, name);
     return bytes;
   }
 

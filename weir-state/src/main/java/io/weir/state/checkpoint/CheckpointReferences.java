@@ -2,10 +2,8 @@ package io.weir.state.checkpoint;
 
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.StoreLayout;
-import io.weir.state.file.Checksums;
 import io.weir.state.keyed.Manifest;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -54,8 +52,7 @@ public record CheckpointReferences(
   private void visitFiles(List<BlobLocation> manifests, Consumer<String> visitor)
       throws IOException {
     for (int start = 0, end; start < manifests.size(); start = end) {
-      BlobLocation first = manifests.get(start);
-      int byteCount = first.length();
+      int byteCount = manifests.get(start).length();
       for (end = start + 1;
           end < manifests.size()
               && byteCount < MAX_READ_BYTES
@@ -63,14 +60,8 @@ public record CheckpointReferences(
           end++) {
         byteCount += manifests.get(end).length();
       }
-      String name = first.getObjectName(jobId);
-      var buffer = ByteBuffer.allocate(byteCount);
-      store.readRange(name, first.offset(), buffer);
-      buffer.flip();
-      for (BlobLocation location : manifests.subList(start, end)) {
-        var bytes = new byte[location.length()];
-        buffer.get(bytes);
-        Checksums.verifyChecksum(bytes, 0, bytes.length, location.checksum(), name);
+      for (byte[] bytes :
+          BlobLocation.readAdjacentBlobs(store, jobId, manifests.subList(start, end))) {
         Manifest.readFrom(bytes).listFiles().forEach(visitor);
       }
     }

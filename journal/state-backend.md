@@ -48,7 +48,7 @@ Rejected: a still larger reserve, which takes memory from every worker for a pea
 | Flush to the store during the load | Rejected: a loading task takes part in checkpoints that do not announce those files, so the collector would delete them. |
 | Spill to runs on local disk | Chosen. The deltas stay the durable form, so no format changes, and a damaged spill file only repeats the restore. |
 
-`TieredStateTest` restores 9.6 MB of deltas within a budget of 1 MiB. The spills of a namespace merge like a binary counter, because each run costs a reader one segment of heap.
+`StateEvictionTest` restores 9.6 MB of deltas within a budget of 1 MiB. The spills of a namespace merge like a binary counter, because each run costs a reader one segment of heap.
 
 ## The cost of a rescaling
 

@@ -1,0 +1,77 @@
+package io.weir.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weir.api.store.ObjectContent;
+import io.weir.api.store.ObjectInfo;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** How cold state survives or reports damaged disks and objects. */
+final class StateDamageTest extends TieredStateFixture {
+  @Test
+  void answersFromTheStoreWhenTheDiskIsDamagedOrGone() throws IOException {
+    startColdWorker(AMPLE_CACHE_BYTES);
+    checkKeys(0);
+    long readBytes = storage.getReadBytes();
+    var random = new Random(1);
+    for (int count = 0; count < 20; count++) {
+      LocalFiles.damageFile(directory, random);
+    }
+    checkKeys(0);
+    assertThat(storage.getReadBytes()).isGreaterThan(readBytes);
+
+    startWorker(AMPLE_CACHE_BYTES);
+    Files.delete(directory);
+    checkKeys(0);
+  }
+
+  @Test
+  void finishesAFlushOnceTheDiskAcceptsWritesAgain() throws IOException {
+    startWorker(AMPLE_CACHE_BYTES);
+    Files.delete(directory);
+    for (int key = 0; !store.isOverBudget(); key++) {
+      writeKey(key, 0);
+    }
+    for (int count = 0; count < 10; count++) {
+      store.takeSnapshot(++checkpointId);
+      scheduler.runActions(2);
+    }
+    assertThat(store.isOverBudget()).isTrue();
+    Files.createDirectory(directory);
+    writeKeys(1);
+    checkKeys(1);
+  }
+
+  @Test
+  void reportsACorruptObjectOfTheStore() throws IOException {
+    startColdWorker(AMPLE_CACHE_BYTES);
+    for (ObjectInfo file : listFiles()) {
+      byte[] bytes = objects.readObject(file.name());
+      bytes[0] ^= 1;
+      objects.putObject(file.name(), ObjectContent.wrapBytes(bytes));
+    }
+    assertThatThrownBy(() -> checkKeys(0))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("is corrupt");
+  }
+
+  @Test
+  void reportsADamagedSpillFileAndRestoresAgain() throws IOException {
+    writeDeltasOnALargeWorker(1);
+    startWorker(AMPLE_CACHE_BYTES);
+    for (Path file : LocalFiles.listUncachedFiles(directory)) {
+      Files.write(file, new byte[(int) Files.size(file)]);
+    }
+    assertThatThrownBy(() -> checkKeys(1))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("cannot read");
+    startWorker(AMPLE_CACHE_BYTES);
+    checkKeys(1);
+  }
+}

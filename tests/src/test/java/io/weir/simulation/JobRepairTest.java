@@ -8,23 +8,32 @@ import io.weir.api.Graph;
 import io.weir.api.Parameters;
 import io.weir.api.SourceStream;
 import io.weir.api.Windows;
+import io.weir.coordinator.session.ControlMessage;
 import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.store.MemoryStore;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Updates a job that a rejected record keeps from reaching a checkpoint with empty channels. */
+/**
+ * Updates a job that fails at a rejected record. That usually precedes the requested checkpoint
+ * with empty channels, without which a rescale must be refused.
+ */
 final class JobRepairTest {
   private static final String REJECTS_PARAMETER = "rejects";
   private static final long WINDOW_MILLIS = 3_600_000;
@@ -124,18 +133,28 @@ final class JobRepairTest {
     }
   }
 
+  private static int repairCount;
+
+  private final Set<Long> alignedCheckpointIds = new HashSet<>();
   private EventQueue queue;
   private SimulatedCluster cluster;
 
+  @AfterAll
+  static void checkRepairCoverage() {
+    assertThat(repairCount)
+        .as("runs that refused the rescale and accepted the repair")
+        .isPositive();
+  }
+
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-  void acceptsAStatelessOperatorAndRefusesAnotherParallelism(long seed, @TempDir Path directory) {
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 11, 25})
+  void acceptsAStatelessOperatorAndRescalesOnlyIfAligned(long seed, @TempDir Path directory) {
     repairJob(seed, directory, "discard");
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-  void acceptsASinkAndRefusesAnotherParallelism(long seed, @TempDir Path directory) {
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 11, 25})
+  void acceptsASinkAndRescalesOnlyIfAligned(long seed, @TempDir Path directory) {
     repairJob(seed, directory, "sink");
     ((LateRecordJob) cluster.job).expectedRejects.checkCompleteness();
   }
@@ -152,10 +171,33 @@ final class JobRepairTest {
     assertThat(cluster.getLastRecord().errors().getLast().error().message())
         .contains("getRejects().discard()");
 
-    assertThat(updateJob(rejects, 4).exceptionNow()).hasMessageContaining("is failing");
-    assertThat(updateJob(rejects, 3)).isCompleted();
+    SimulatedCluster.COORDINATOR_IDS.forEach(
+        id -> cluster.nodes.get(id).messageListener = this::recordAlignedProposal);
+    CompletableFuture<?> rescale = updateJob(rejects, 4);
+    if (rescale.state() == Future.State.SUCCESS) {
+      Deployment rescaled = cluster.getLastRecord().deployment();
+      assertThat(alignedCheckpointIds)
+          .as("aligned checkpoints")
+          .contains(rescaled.base().checkpointId());
+      assertThat(rescaled.job().parallelism()).isEqualTo(4);
+    } else {
+      assertThat(rescale.exceptionNow()).hasMessageContaining("is failing");
+      assertThat(cluster.getLastRecord().deployment().job().parallelism()).isEqualTo(3);
+      assertThat(updateJob(rejects, 3)).isCompleted();
+      repairCount++;
+    }
     waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.FINISHED);
     cluster.job.checkCompleteness();
+  }
+
+  private void recordAlignedProposal(byte[] message) {
+    if (ControlMessage.decodeMessage(message) instanceof ControlMessage.Heartbeat heartbeat) {
+      for (ControlMessage.AttemptStatus status : heartbeat.attempts()) {
+        if (status.proposal() != null && status.proposal().aligned() != null) {
+          alignedCheckpointIds.add(status.proposal().aligned().checkpointId());
+        }
+      }
+    }
   }
 
   private CompletableFuture<?> updateJob(String rejects, int parallelism) {

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** One simulated process: its scheduler and its links, which can be paused, cut and killed. */
 final class SimulatedNode implements Scheduler, Network {
@@ -30,6 +31,9 @@ final class SimulatedNode implements Scheduler, Network {
 
   /** Until when what this node sends to another, by id, is held back. */
   final Map<String, Long> cutUntilNanos = new HashMap<>();
+
+  /** Observes each message that this node receives. */
+  Consumer<byte[]> messageListener = _ -> {};
 
   long pausedUntilNanos;
   long slowUntilNanos;
@@ -230,6 +234,7 @@ final class SimulatedNode implements Scheduler, Network {
         if (Arrays.hashCode(bytes) != messages.getFirst().checksum()) {
           queue.reportViolation("a message of " + address.id() + " was modified after it was sent");
         }
+        target.messageListener.accept(bytes);
         target.receivers.get(bytes[0]).receiveMessage(address, bytes);
         messages.removeFirst();
       }

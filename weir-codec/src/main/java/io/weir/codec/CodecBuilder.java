@@ -67,12 +67,7 @@ final class CodecBuilder {
                 .toList());
       }
       case "enum" -> findMethod("writeEnum");
-      case "union" ->
-          MethodHandles.insertArguments(
-              findMethod("writeUnion"),
-              0,
-              shape.children().stream().map(Shape::getType).toList(),
-              shape.children().stream().map(CodecBuilder::compileWriter).toList());
+      case "union" -> createUnionWriter(shape.children());
       case "list", "set", "map" ->
           findMethod("writeElements")
               .bindTo(
@@ -81,6 +76,28 @@ final class CodecBuilder {
                       .toList());
       default -> Scalars.findMethod("write", shape.getUnboxedKind());
     };
+  }
+
+  /** Writes the index of the value's subtype, and then the value. */
+  private static MethodHandle createUnionWriter(List<Shape> subtypes) {
+    MethodHandle result = createSubtypeWriter(subtypes, subtypes.size() - 1);
+    for (int index = subtypes.size() - 2; index >= 0; index--) {
+      result =
+          MethodHandles.guardWithTest(
+              Handles.findMethod(MethodHandles.lookup(), Class.class, "isInstance")
+                  .bindTo(subtypes.get(index).getType()),
+              createSubtypeWriter(subtypes, index),
+              result);
+    }
+    return result;
+  }
+
+  private static MethodHandle createSubtypeWriter(List<Shape> subtypes, int index) {
+    return MethodHandles.foldArguments(
+        createWriter(subtypes.get(index)).asType(WRITER),
+        1,
+        MethodHandles.insertArguments(
+            Handles.findMethod(MethodHandles.lookup(), ByteWriter.class, "writeVarInt"), 1, index));
   }
 
   private static MethodHandle createNullableWriter(Shape shape) {
@@ -118,22 +135,7 @@ final class CodecBuilder {
                                   : target.getType()
                                       .getEnumConstants()[findMember(stored, index, target, path)])
                       .toArray());
-      case "union" ->
-          findMethod("readUnion")
-              .bindTo(
-                  indexes.stream()
-                      .map(
-                          index ->
-                              compileReader(
-                                  createReader(
-                                      stored.children().get(index),
-                                      target == null
-                                          ? null
-                                          : target
-                                              .children()
-                                              .get(findMember(stored, index, target, path)),
-                                      stored.names().get(index))))
-                      .toList());
+      case "union" -> createUnionReader(stored, target, path);
       case "list", "set", "map" ->
           MethodHandles.insertArguments(
               findMethod("readElements"),
@@ -153,6 +155,20 @@ final class CodecBuilder {
         yield widened ? reader.asType(READER.changeReturnType(long.class)) : reader;
       }
     };
+  }
+
+  private static MethodHandle createUnionReader(Shape stored, @Nullable Shape target, String path) {
+    var cases = new MethodHandle[stored.names().size()];
+    for (int index = 0; index < cases.length; index++) {
+      Shape subtype =
+          target == null ? null : target.children().get(findMember(stored, index, target, path));
+      MethodHandle reader =
+          createReader(stored.children().get(index), subtype, stored.names().get(index));
+      cases[index] = MethodHandles.dropArguments(reader.asType(READER), 0, int.class);
+    }
+    return MethodHandles.foldArguments(
+        MethodHandles.tableSwitch(findMethod("rejectSubtype"), cases),
+        Handles.findMethod(MethodHandles.lookup(), ByteReader.class, "readVarInt"));
   }
 
   private static MethodHandle createNullableReader(
@@ -267,22 +283,13 @@ final class CodecBuilder {
     return constants[input.readVarInt()];
   }
 
-  private static void writeUnion(
-      List<Class<?>> subtypes,
-      List<BiFunction<Object, ByteWriter, Object>> writers,
-      Object value,
-      ByteWriter output) {
-    int index = 0;
-    while (!subtypes.get(index).isInstance(value)) {
-      index++;
-    }
-    output.writeVarInt(index);
-    var _ = writers.get(index).apply(value, output);
-  }
-
-  private static Object readUnion(
-      List<BiFunction<ByteReader, Object, Object>> readers, ByteReader input) {
-    return readers.get(input.readVarInt()).apply(input, input);
+  private static Object rejectSubtype(int index, ByteReader input) {
+    throw new IndexOutOfBoundsException(
+        "subtypeIndex="
+            + index
+            + " before position="
+            + input.getPosition()
+            + " is not in the schema");
   }
 
   private static void writeElements(

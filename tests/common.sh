@@ -14,6 +14,6 @@ find "$weir_root/tests/src/test/java/io/weir/simulation" -name '*.java' ! -name 
 # run_seeds CLASS_DIRECTORY FIRST_SEED SEED_COUNT MAX_FAILURE_COUNT, where the directory's classes take precedence.
 run_seeds() {
   "$JAVA_HOME/bin/java" -ea -Xms2g -Xmx2g -XX:+UseParallelGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
-    --add-opens=java.base/java.lang=ALL-UNNAMED -Djava.io.tmpdir="$work_directory" -Djava.util.logging.config.file="$work_directory/logging.properties" \
+    --add-opens=java.base/{java.lang,jdk.internal.misc}=ALL-UNNAMED -Djava.io.tmpdir="$work_directory" -Djava.util.logging.config.file="$work_directory/logging.properties" \
     -cp "${1:+$1:}$class_path" io.weir.simulation.SeedRunner "${@:2}"
 }

@@ -6,7 +6,9 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.UnsafeApi;
 
 /**
  * Allocates and accounts for a worker's off-heap state memory. It uses the C allocator, because
@@ -15,6 +17,17 @@ import java.util.concurrent.atomic.AtomicLong;
 @SuppressWarnings("restricted")
 public final class NativeMemory {
   private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+  /**
+   * True in a node. An access to a segment inlines hundreds of bytecodes, which slows compilation
+   * and exhausts the inlining budget (journal/nexmark.md). A JVM that runs a job's tests needs no
+   * option.
+   */
+  private static final boolean UNCHECKED =
+      Object.class.getModule().isOpen("jdk.internal.misc", NativeMemory.class.getModule());
+
+  private static final long ARRAY_BASE_OFFSET =
+      UNCHECKED ? UnsafeApi.arrayBaseOffset(byte[].class) : 0;
   private static final MethodHandle MALLOC =
       findFunction("malloc", FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
   private static final MethodHandle FREE =
@@ -103,46 +116,79 @@ public final class NativeMemory {
   }
 
   static long getLong(long address) {
-    return ADDRESS_SPACE.get(ValueLayout.JAVA_LONG_UNALIGNED, address);
-  }
-
-  static int getInt(long address) {
-    return ADDRESS_SPACE.get(ValueLayout.JAVA_INT_UNALIGNED, address);
-  }
-
-  static byte getByte(long address) {
-    return ADDRESS_SPACE.get(ValueLayout.JAVA_BYTE, address);
+    return UNCHECKED
+        ? UnsafeApi.getLongUnaligned(null, address)
+        : ADDRESS_SPACE.get(ValueLayout.JAVA_LONG_UNALIGNED, address);
   }
 
   static void putLong(long address, long value) {
-    ADDRESS_SPACE.set(ValueLayout.JAVA_LONG_UNALIGNED, address, value);
+    if (UNCHECKED) {
+      UnsafeApi.putLongUnaligned(null, address, value);
+    } else {
+      ADDRESS_SPACE.set(ValueLayout.JAVA_LONG_UNALIGNED, address, value);
+    }
+  }
+
+  static int getInt(long address) {
+    return UNCHECKED
+        ? UnsafeApi.getIntUnaligned(null, address)
+        : ADDRESS_SPACE.get(ValueLayout.JAVA_INT_UNALIGNED, address);
   }
 
   static void putInt(long address, int value) {
-    ADDRESS_SPACE.set(ValueLayout.JAVA_INT_UNALIGNED, address, value);
+    if (UNCHECKED) {
+      UnsafeApi.putIntUnaligned(null, address, value);
+    } else {
+      ADDRESS_SPACE.set(ValueLayout.JAVA_INT_UNALIGNED, address, value);
+    }
+  }
+
+  static byte getByte(long address) {
+    return UNCHECKED
+        ? UnsafeApi.getByte(null, address)
+        : ADDRESS_SPACE.get(ValueLayout.JAVA_BYTE, address);
   }
 
   static void putByte(long address, byte value) {
-    ADDRESS_SPACE.set(ValueLayout.JAVA_BYTE, address, value);
+    if (UNCHECKED) {
+      UnsafeApi.putByte(null, address, value);
+    } else {
+      ADDRESS_SPACE.set(ValueLayout.JAVA_BYTE, address, value);
+    }
   }
 
   static void writeBytes(byte[] array, int offset, int length, long address) {
-    MemorySegment.copy(array, offset, ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, length);
+    if (UNCHECKED) {
+      UnsafeApi.copyMemory(
+          array, computeObjectOffset(array, offset, length), null, address, length);
+    } else {
+      MemorySegment.copy(array, offset, ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, length);
+    }
   }
 
   static void copyBytes(long source, int length, long target) {
-    MemorySegment.copy(ADDRESS_SPACE, source, ADDRESS_SPACE, target, length);
+    if (UNCHECKED) {
+      UnsafeApi.copyMemory(source, target, length);
+    } else {
+      MemorySegment.copy(ADDRESS_SPACE, source, ADDRESS_SPACE, target, length);
+    }
   }
 
   static void readBytes(long address, int length, ByteWriter output) {
-    MemorySegment.copy(
-        ADDRESS_SPACE,
-        ValueLayout.JAVA_BYTE,
-        address,
-        output.reserveBytes(length),
-        output.getPosition(),
-        length);
-    output.setPosition(output.getPosition() + length);
+    byte[] array = output.reserveBytes(length);
+    int offset = output.getPosition();
+    if (UNCHECKED) {
+      UnsafeApi.copyMemory(
+          null, address, array, computeObjectOffset(array, offset, length), length);
+    } else {
+      MemorySegment.copy(ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, array, offset, length);
+    }
+    output.setPosition(offset + length);
+  }
+
+  /** Checks a range of {@code array}, and returns its distance from the object's header. */
+  private static long computeObjectOffset(byte[] array, int offset, int length) {
+    return ARRAY_BASE_OFFSET + Objects.checkFromIndexSize(offset, length, array.length);
   }
 
   private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {

@@ -71,10 +71,18 @@ public final class MemoryTable {
     for (int position = 0; position < count; position++) {
       sum += index.getAddress(index.getHomeSlot(Entry.toOrder(hashes[position])));
     }
+    var addresses = new long[count];
+    int addressCount = 0;
     for (int position = 0; position < count; position++) {
-      sum += loadEntry(index.getAddress(index.findSlot(Entry.toOrder(hashes[position]))));
+      long order = Entry.toOrder(hashes[position]);
+      long slot = index.findSlot(order);
+      long address = index.getAddress(slot);
+      if (address != 0 && index.getOrder(slot) == order) {
+        addresses[addressCount++] = address;
+      }
     }
-    loadedSum = sum;
+    loadEntries(addresses, addressCount);
+    loadedSum += sum;
   }
 
   /** Returns the entry's address, or {@link #NO_ENTRY}. */

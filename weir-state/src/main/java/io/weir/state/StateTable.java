@@ -20,6 +20,9 @@ public interface StateTable {
    */
   boolean prefetchEntries(long namespace, long[] hashes, int count);
 
+  /** Like {@link #prefetchEntries}, but only loads what is in memory into the CPU's cache. */
+  void prefetchMemory(long namespace, long[] hashes, int count);
+
   /** Starts to download the runs of {@code namespace} into the disk cache. Nothing waits for it. */
   void prefetchNamespace(long namespace);
 

@@ -106,15 +106,20 @@ final class OperatorChain {
           source = new SourceOperator(context, (Operation.Read<Object>) read, targets);
       case Operation.Write<?> write ->
           sink = new SinkOperator(context, write.sink(), setup.graph().needsReordering(node));
-      case Operation.ProcessKeys<?, ?, ?> _ ->
-          new ProcessOperator(context, node, getLateness(node), getStore(), targets);
+      case Operation.ProcessKeys<?, ?, ?> process ->
+          new ProcessOperator(
+              createKeyedSetup(node, targets),
+              (Operation.ProcessKeys<Object, Object, Object>) process);
       case Operation.Combining combining ->
-          CombiningOperators.createOperator(
-              combining, new KeyedSetup(context, node, listLateness(node), getStore(), targets));
+          CombiningOperators.createOperator(combining, createKeyedSetup(node, targets));
       case Operation.TemporalJoin<?, ?, ?> _ -> createJoin(node, targets);
       case Operation.Stateless _ ->
           throw new IllegalStateException("stateless operator " + node.name() + " heads a vertex");
     };
+  }
+
+  private KeyedSetup createKeyedSetup(Node node, Emitter.Targets targets) {
+    return new KeyedSetup(setup.context(), node, listLateness(node), getStore(), targets);
   }
 
   private TemporalJoinOperator createJoin(Node node, Emitter.Targets targets) {

@@ -259,7 +259,7 @@ final class Layers {
     frozen = null;
   }
 
-  private void prefetchTables(long[] hashes, int count) {
+  void prefetchTables(long[] hashes, int count) {
     if (active != null) {
       active.prefetchEntries(hashes, count);
     }

@@ -37,6 +37,14 @@ final class NamespaceTable implements StateTable {
   }
 
   @Override
+  public void prefetchMemory(long namespace, long[] hashes, int count) {
+    Namespace found = lookUpNamespace(namespace);
+    if (found != null) {
+      found.layers.prefetchTables(hashes, count);
+    }
+  }
+
+  @Override
   public void prefetchNamespace(long namespace) {
     Namespace found = lookUpNamespace(namespace);
     if (found != null) {

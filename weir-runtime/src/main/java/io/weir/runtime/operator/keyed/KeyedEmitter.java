@@ -62,6 +62,13 @@ public class KeyedEmitter extends Emitter implements KeyedContext<Object, Object
     return ready;
   }
 
+  /** Calls {@link StateTable#prefetchMemory} for each state. */
+  final void prefetchMemory(long[] hashes, int count) {
+    for (StateAccess<?> access : accesses) {
+      access.table.prefetchMemory(0, hashes, count);
+    }
+  }
+
   /** Calls {@link StateTable#prefetchNamespace} for each state. */
   public final void prefetchNamespace(long namespace) {
     accesses.forEach(access -> access.table.prefetchNamespace(namespace));

@@ -7,9 +7,6 @@ import io.weir.api.io.ByteWriter;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
 import io.weir.state.StateTable;
-import java.util.Arrays;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,31 +17,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class NearTimers {
   private static final long MAX_HEAP_BYTES = 1024 * 1024;
-  private static final int TIMER_OVERHEAD_BYTES = 88;
-  private static final int TIMESTAMP_OVERHEAD_BYTES = 216;
+  private static final int CACHE_SIZE = 256;
   private static final byte[] NO_VALUE = new byte[0];
 
-  /** A timer's key, which ends with its timestamp. Comparable, which bounds hash collisions. */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Timer(long hash, byte[] key) implements Comparable<Timer> {
-    @Override
-    public boolean equals(Object other) {
-      return other instanceof Timer timer && hash == timer.hash && Arrays.equals(key, timer.key);
-    }
-
-    @Override
-    public int hashCode() {
-      return (int) hash;
-    }
-
-    @Override
-    public int compareTo(Timer other) {
-      return Arrays.compare(key, other.key);
-    }
-  }
-
   /** By timestamp. Many timers share one, so this tree is far smaller than one of all timers. */
-  private final TreeMap<Long, SequencedSet<Timer>> heapTimers = new TreeMap<>();
+  private final TreeMap<Long, TimerSet> heapTimers = new TreeMap<>();
+
+  /** A direct-mapped cache of {@code heapTimers}, which covers a bucket of the wheel. */
+  private final @Nullable TimerSet[] cachedSets = new TimerSet[CACHE_SIZE];
 
   private final long maxHeapBytes;
   private final StateTable table;
@@ -81,42 +61,48 @@ final class NearTimers {
       return;
     }
     long time = limitTime(timestamp);
-    Timer timer = createTimer(timerKey);
-    SequencedSet<Timer> timers = heapTimers.get(time);
+    TimerSet timers = findSet(time);
     if (heapBytes >= maxHeapBytes) {
-      if (timers == null || !timers.contains(timer)) {
+      if (timers == null || !timers.containsKey(timerKey)) {
         storeTimer(timerKey, timestamp);
       }
       return;
     }
     if (timers == null) {
-      timers = new LinkedHashSet<>();
+      timers = new TimerSet(time);
       heapTimers.put(time, timers);
-      heapBytes += TIMESTAMP_OVERHEAD_BYTES;
+      heapBytes += timers.getSizeBytes();
       firstHeapTime = Math.min(firstHeapTime, time);
     }
-    if (timers.add(timer)) {
-      heapBytes += TIMER_OVERHEAD_BYTES + timer.key().length;
-    }
+    long previousBytes = timers.getSizeBytes();
+    timers.addKey(timerKey);
+    heapBytes += timers.getSizeBytes() - previousBytes;
   }
 
   void deleteTimer(StateKey timerKey, long timestamp) {
     table.removeEntry(selectNamespace(timestamp), timerKey);
-    long time = limitTime(timestamp);
-    SequencedSet<Timer> timers = heapTimers.get(time);
-    if (timers != null && timers.remove(createTimer(timerKey))) {
-      accountForRemoval(time, timers, timerKey.length);
+    TimerSet timers = findSet(limitTime(timestamp));
+    if (timers != null) {
+      timers.removeKey(timerKey);
+      removeIfEmpty(timers);
     }
+  }
+
+  /** Calls {@link TimerSet#peekRecordKeyHashes} if the earliest timer is on the heap. */
+  int peekRecordKeyHashes(long[] hashes) {
+    return firstHeapTime <= firstStoredTime
+        ? requireNonNull(findSet(firstHeapTime)).peekRecordKeyHashes(hashes)
+        : 0;
   }
 
   /** Removes the earliest timer. Returns a view of it, or null at the end of a millisecond. */
   @Nullable StateKey pollTimer() {
     // The heap goes first in a tie: once a namespace is polled, no timer can be stored in it.
     if (firstHeapTime <= firstStoredTime) {
-      SequencedSet<Timer> timers = requireNonNull(heapTimers.get(firstHeapTime));
-      Timer timer = timers.removeFirst();
-      accountForRemoval(firstHeapTime, timers, timer.key().length);
-      return viewTimer(timer);
+      TimerSet timers = requireNonNull(findSet(firstHeapTime));
+      StateKey timerKey = timers.pollKey(timerView);
+      removeIfEmpty(timers);
+      return timerKey;
     }
     polledTime = Math.max(polledTime, firstStoredTime);
     if (table.pollEntry(firstStoredTime, polledKey, polledValue)) {
@@ -128,8 +114,12 @@ final class NearTimers {
 
   /** Moves the timers from the heap into keyed state. */
   void storeHeapTimers() {
-    heapTimers.forEach(
-        (time, timers) -> timers.forEach(timer -> storeTimer(viewTimer(timer), time)));
+    for (TimerSet timers : heapTimers.values()) {
+      cachedSets[computeCacheIndex(timers.time)] = null;
+      while (!timers.isEmpty()) {
+        storeTimer(timers.pollKey(timerView), timers.time);
+      }
+    }
     heapTimers.clear();
     heapBytes = 0;
     firstHeapTime = StateTable.NO_NAMESPACE;
@@ -141,11 +131,21 @@ final class NearTimers {
     table.putValue(namespace, timerKey, NO_VALUE, 0, 0);
   }
 
-  private void accountForRemoval(long time, SequencedSet<Timer> remaining, int keyLength) {
-    heapBytes -= TIMER_OVERHEAD_BYTES + keyLength;
-    if (remaining.isEmpty()) {
-      heapTimers.remove(time);
-      heapBytes -= TIMESTAMP_OVERHEAD_BYTES;
+  private @Nullable TimerSet findSet(long time) {
+    int index = computeCacheIndex(time);
+    TimerSet timers = cachedSets[index];
+    if (timers == null || timers.time != time) {
+      timers = heapTimers.get(time);
+      cachedSets[index] = timers;
+    }
+    return timers;
+  }
+
+  private void removeIfEmpty(TimerSet timers) {
+    if (timers.isEmpty()) {
+      heapTimers.remove(timers.time);
+      cachedSets[computeCacheIndex(timers.time)] = null;
+      heapBytes -= timers.getSizeBytes();
       firstHeapTime = heapTimers.isEmpty() ? StateTable.NO_NAMESPACE : heapTimers.firstKey();
     }
   }
@@ -154,15 +154,11 @@ final class NearTimers {
     return limitTime(Math.max(timestamp, polledTime + 1));
   }
 
-  private StateKey viewTimer(Timer timer) {
-    return timerView.wrapRange(timer.hash(), timer.key(), 0, timer.key().length);
-  }
-
   private static long limitTime(long timestamp) {
     return Math.min(timestamp, StateTable.NO_NAMESPACE - 1);
   }
 
-  private static Timer createTimer(StateKey key) {
-    return new Timer(key.hash, Arrays.copyOfRange(key.array, key.offset, key.offset + key.length));
+  private static int computeCacheIndex(long time) {
+    return (int) time & (CACHE_SIZE - 1);
   }
 }

@@ -10,7 +10,6 @@ import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
 
 /**
@@ -22,6 +21,15 @@ public final class TimerQueue {
   private static final String SECTION = "timer-wheel";
   private static final int STEPS_PER_CALL = 64;
 
+  /** Receives the timers that fire. */
+  public interface Handler {
+    /** Hints that timers near {@code timestamp} are about to fire for keys with these hashes. */
+    void prefetchTimerState(long timestamp, long[] keyHashes, int count);
+
+    /** {@code key} is a view that is valid during the call. */
+    void handleTimer(StateKey key, long timestamp);
+  }
+
   /** The stored form. */
   record State(long watermark, long wheelTime, long polledTime) {}
 
@@ -30,6 +38,7 @@ public final class TimerQueue {
   private final NearTimers nearTimers;
   private final DerivedKey derivedKey = new DerivedKey();
   private final StateKey firedKey = new StateKey();
+  private final long[] keyHashes = new long[STEPS_PER_CALL];
   private long watermark;
 
   public TimerQueue(OperatorContext context, KeyedStore store) {
@@ -70,11 +79,8 @@ public final class TimerQueue {
     nearTimers.deleteTimer(timerKey, timestamp);
   }
 
-  /**
-   * Performs a small part of the due work. {@code handler} receives a view of each fired timer's
-   * key, and its timestamp.
-   */
-  public void fireTimers(ObjLongConsumer<StateKey> handler) {
+  /** Performs a small part of the due work. */
+  public void fireTimers(Handler handler) {
     int stepCount = 0;
     do {
       if (wheel.getFirstStart() <= nearTimers.getFirstTime()) {
@@ -87,6 +93,7 @@ public final class TimerQueue {
 
   /** Must precede the snapshot of the store. */
   public void writeSnapshot(SnapshotWriter snapshot) {
+    wheel.storePendingTimers();
     nearTimers.storeHeapTimers();
     snapshot.putSection(
         SECTION, State.class, new State(watermark, wheel.getTime(), nearTimers.getPolledTime()));
@@ -99,12 +106,16 @@ public final class TimerQueue {
     }
   }
 
-  private void fireTimer(ObjLongConsumer<StateKey> handler) {
+  private void fireTimer(Handler handler) {
+    int count = nearTimers.peekRecordKeyHashes(keyHashes);
+    if (count > 1) {
+      handler.prefetchTimerState(nearTimers.getFirstTime(), keyHashes, count);
+    }
     StateKey timerKey = nearTimers.pollTimer();
     if (timerKey != null) {
       int keyLength = timerKey.length - Long.BYTES;
       long hash = KeyHash.computeHash(timerKey.array, timerKey.offset, keyLength);
-      handler.accept(
+      handler.handleTimer(
           firedKey.wrapRange(hash, timerKey.array, timerKey.offset, keyLength),
           getTimestamp(timerKey));
     }

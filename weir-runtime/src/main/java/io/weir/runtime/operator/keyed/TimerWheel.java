@@ -1,9 +1,11 @@
 package io.weir.runtime.operator.keyed;
 
 import io.weir.api.io.ByteReader;
+import io.weir.api.io.ByteWriter;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
 import io.weir.state.StateTable;
+import io.weir.state.memory.Entry;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +17,22 @@ final class TimerWheel {
   /** Of 4.7 hours, 66 seconds and 256 ms. Part of the stored format. */
   private static final int[] BUCKET_BITS = {24, 16, 8};
 
+  private static final int MAX_PENDING_COUNT = 32;
   private static final byte[] NO_VALUE = new byte[0];
 
   private final StateTable[] tables = new StateTable[BUCKET_BITS.length];
   private final long[] firstStarts = new long[BUCKET_BITS.length];
   private final StateKey polledKey = new StateKey();
   private final ByteReader ignoredValue = new ByteReader();
+
+  /** The latest timers of one bucket. They are stored together, so that cache misses overlap. */
+  private final ByteWriter pendingEntries = new ByteWriter();
+
+  private final long[] pendingHashes = new long[MAX_PENDING_COUNT];
+  private final Entry pendingView = new Entry();
+  private int pendingCount;
+  private int pendingLevel;
+  private long pendingStart;
 
   /** The start of the latest bucket that has been polled. */
   private long time;
@@ -49,7 +61,7 @@ final class TimerWheel {
     for (int level = 0; level < tables.length; level++) {
       long start = computeStart(timestamp, level);
       if (start > time) {
-        tables[level].putValue(start, timerKey, NO_VALUE, 0, 0);
+        addPendingTimer(level, start, timerKey);
         if (start < firstStarts[level]) {
           firstStarts[level] = start;
           selectFirstLevel();
@@ -65,6 +77,7 @@ final class TimerWheel {
     for (int level = 0; level < tables.length; level++) {
       long start = computeStart(timestamp, level);
       if (start > time) {
+        storePendingTimers();
         tables[level].removeEntry(start, timerKey);
       }
     }
@@ -72,6 +85,7 @@ final class TimerWheel {
 
   /** Removes a timer of the earliest bucket. Returns a view of it, or null at the bucket's end. */
   @Nullable StateKey pollTimer() {
+    storePendingTimers();
     long start = getFirstStart();
     time = Math.max(time, start);
     if (tables[firstLevel].pollEntry(start, polledKey, ignoredValue)) {
@@ -80,6 +94,30 @@ final class TimerWheel {
     firstStarts[firstLevel] = tables[firstLevel].findNamespace(start);
     selectFirstLevel();
     return null;
+  }
+
+  /** Must precede a snapshot, and any other use of the tables. */
+  void storePendingTimers() {
+    StateTable table = tables[pendingLevel];
+    if (pendingCount > 1) {
+      table.prefetchMemory(pendingStart, pendingHashes, pendingCount);
+    }
+    for (int position = 0; position < pendingEntries.getPosition(); ) {
+      position = pendingView.wrapEntry(pendingEntries.getArray(), position);
+      table.putValue(pendingStart, pendingView.key, NO_VALUE, 0, 0);
+    }
+    pendingEntries.setPosition(0);
+    pendingCount = 0;
+  }
+
+  private void addPendingTimer(int level, long start, StateKey timerKey) {
+    if (pendingCount == MAX_PENDING_COUNT || level != pendingLevel || start != pendingStart) {
+      storePendingTimers();
+      pendingLevel = level;
+      pendingStart = start;
+    }
+    pendingHashes[pendingCount++] = timerKey.hash;
+    Entry.writeEntry(timerKey, Entry.PUT, NO_VALUE, 0, 0, pendingEntries);
   }
 
   private void selectFirstLevel() {

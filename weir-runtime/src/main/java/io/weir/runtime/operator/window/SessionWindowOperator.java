@@ -9,16 +9,10 @@ import io.weir.api.graph.Operation;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
-import io.weir.runtime.channel.TaskSignals;
-import io.weir.runtime.operator.Operator;
-import io.weir.runtime.operator.keyed.InputWatermarks;
 import io.weir.runtime.operator.keyed.KeyedEmitter;
 import io.weir.runtime.operator.keyed.KeyedSetup;
-import io.weir.runtime.operator.keyed.TimerQueue;
-import io.weir.runtime.record.CurrentRecord;
-import io.weir.runtime.record.RecordCursor;
+import io.weir.runtime.operator.keyed.TimerOperator;
 import io.weir.runtime.record.Times;
-import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
 import io.weir.state.StateTable;
@@ -30,101 +24,62 @@ import org.jspecify.annotations.Nullable;
  * session, so a record touches one entry however many sessions are open. An entry has one timer.
  * Once the watermark is a gap past its last record, it joins the next pane's entry or is emitted.
  */
-final class SessionWindowOperator implements Operator {
-  private static final int RECORDS_PER_CALL = 64;
-
+final class SessionWindowOperator extends TimerOperator {
   /** The part of a session through one pane. Stored as two longs and the accumulator. */
   private record Part(long firstTimestamp, long lastTimestamp, Object accumulator) {}
 
-  private final CurrentRecord current;
-  private final TaskSignals signals;
   private final long gapMillis;
   private final PaneAssigner assigner;
   private final BinaryOperator<Object> mergeAccumulators;
   private final WindowFunction<Object, Object, Object> function;
   private final Codec<Object> codec;
   private final StateTable table;
-  private final TimerQueue timers;
-  private final InputWatermarks watermarks;
   private final KeyedEmitter functionContext;
-  private final long[] hashes = new long[RECORDS_PER_CALL];
   private final ByteWriter buffer = new ByteWriter();
   private final ByteReader reader = new ByteReader();
-  private long outputTime = Times.UNKNOWN;
 
   SessionWindowOperator(
       KeyedSetup setup,
       Windows.Session windows,
       Operation.AggregateWindows<Object, Object, Object> operation) {
-    current = setup.context().record();
-    signals = setup.context().signals();
+    super(setup);
     gapMillis = windows.gapMillis();
     assigner = new PaneAssigner(gapMillis);
     mergeAccumulators = operation.aggregation().mergeAccumulators();
     function = operation.function();
     codec = setup.createValueCodec(0);
     table = setup.store().getTable("sessions", KeyedStore.NO_LIST);
-    timers = new TimerQueue(setup.context(), setup.store());
-    watermarks = new InputWatermarks(setup);
     functionContext = setup.createEmitter(operation.states());
   }
 
   @Override
-  public boolean acceptsInput(int port) {
-    return !timers.hasDueTimers();
+  protected boolean prefetchRecordState(long timestamp, long[] keyHashes, int count) {
+    return table.prefetchEntries(assigner.findPane(timestamp), keyHashes, count);
   }
 
   @Override
-  public void processRecords(int port, RecordCursor cursor) {
-    int count = cursor.peekKeyHashes(hashes);
-    if (!table.prefetchEntries(assigner.findPane(cursor.peekTimestamp()), hashes, count)) {
-      return;
+  protected boolean processRecord(StateKey key, ByteReader value) {
+    long pane = assigner.findPane(current.timestamp);
+    Part addition = readAddition(value);
+    Part stored = readPart(pane, key);
+    writePart(pane, key, stored == null ? addition : mergeParts(stored, addition));
+    if (stored == null) {
+      timers.registerTimer(key, getEnd(addition) - 1);
     }
-    for (int index = 0; index < count && cursor.advance(); index++) {
-      long pane = assigner.findPane(current.timestamp);
-      StateKey key = cursor.getKey(hashes[index]);
-      Part addition = readAddition(cursor.getValue());
-      Part stored = readPart(pane, key);
-      writePart(pane, key, stored == null ? addition : mergeParts(stored, addition));
-      if (stored == null) {
-        timers.registerTimer(key, getEnd(addition) - 1);
-      }
-      if (signals.isUrgent()) {
-        return;
-      }
-    }
+    return !signals.isUrgent();
   }
 
   @Override
-  public void advanceTime(int port, long time) {
-    watermarks.advanceTime(port, time);
-    timers.advanceWatermark(watermarks.getMinimum());
-    updateOutputTime();
-  }
-
-  @Override
-  public boolean runPendingWork() {
-    if (!timers.hasDueTimers()) {
-      return false;
-    }
-    timers.fireTimers(this::handleTimer);
-    updateOutputTime();
-    return true;
-  }
-
-  @Override
-  public long getOutputTime() {
-    return outputTime;
-  }
-
-  @Override
-  public void writeSnapshot(SnapshotWriter snapshot) {
-    timers.writeSnapshot(snapshot);
+  public void prefetchTimerState(long timestamp, long[] keyHashes, int count) {
+    long pane = findTimerPane(timestamp);
+    table.prefetchMemory(pane, keyHashes, count);
+    table.prefetchMemory(pane + gapMillis, keyHashes, count);
   }
 
   /** A timer is at the last millisecond of the gap that follows one of its entry's records. */
-  private void handleTimer(StateKey key, long timestamp) {
-    long pane = assigner.findPane(timestamp + 1 - gapMillis);
+  @Override
+  public void handleTimer(StateKey key, long timestamp) {
+    long pane = findTimerPane(timestamp);
     Part part = requireNonNull(readPart(pane, key));
     long end = getEnd(part);
     if (end > timers.getWatermark()) {
@@ -143,7 +98,8 @@ final class SessionWindowOperator implements Operator {
   }
 
   /** Also removes the panes without timers. A pane's timers lie in that pane and the next. */
-  private void updateOutputTime() {
+  @Override
+  protected void updateOutputTime() {
     outputTime = timers.getMinDueTime();
     table.removeNamespacesBelow(
         Times.subtractMillis(outputTime, Times.addMillis(gapMillis, gapMillis)));
@@ -158,6 +114,10 @@ final class SessionWindowOperator implements Operator {
           "timestamp=" + timestamp + " plus session gapMillis=" + gapMillis + " overflows");
     }
     return new Part(current.timestamp, timestamp, accumulator);
+  }
+
+  private long findTimerPane(long timestamp) {
+    return assigner.findPane(timestamp + 1 - gapMillis);
   }
 
   private long getEnd(Part part) {

@@ -1,0 +1,83 @@
+package io.weir.runtime.operator.keyed;
+
+import io.weir.api.io.ByteReader;
+import io.weir.runtime.channel.TaskSignals;
+import io.weir.runtime.operator.Operator;
+import io.weir.runtime.record.CurrentRecord;
+import io.weir.runtime.record.RecordCursor;
+import io.weir.runtime.record.Times;
+import io.weir.runtime.snapshot.SnapshotWriter;
+import io.weir.state.StateKey;
+
+/** A keyed operator with one input, which fires its due timers before it takes more records. */
+public abstract class TimerOperator implements Operator, TimerQueue.Handler {
+  private static final int RECORDS_PER_CALL = 64;
+
+  protected final CurrentRecord current;
+  protected final TaskSignals signals;
+  protected final TimerQueue timers;
+  protected final long latenessMillis;
+  protected long inputTime = Times.UNKNOWN;
+  protected long outputTime = Times.UNKNOWN;
+  private final long[] hashes = new long[RECORDS_PER_CALL];
+
+  protected TimerOperator(KeyedSetup setup) {
+    current = setup.context().record();
+    signals = setup.context().signals();
+    timers = new TimerQueue(setup.context(), setup.store());
+    latenessMillis = setup.latenessMillis().getFirst();
+  }
+
+  /**
+   * Calls {@link io.weir.state.StateTable#prefetchEntries} for the next records, the first of which
+   * has {@code timestamp}.
+   */
+  protected abstract boolean prefetchRecordState(long timestamp, long[] keyHashes, int count);
+
+  /** Processes the current record. Returns false if the operator must return before the next. */
+  protected abstract boolean processRecord(StateKey key, ByteReader value);
+
+  /** Runs after the input's time has advanced, and after timers have fired. */
+  protected abstract void updateOutputTime();
+
+  @Override
+  public boolean acceptsInput(int port) {
+    return !timers.hasDueTimers();
+  }
+
+  @Override
+  public final void processRecords(int port, RecordCursor cursor) {
+    int count = cursor.peekKeyHashes(hashes);
+    boolean accepting = prefetchRecordState(cursor.peekTimestamp(), hashes, count);
+    for (int index = 0; accepting && index < count && cursor.advance(); index++) {
+      accepting = processRecord(cursor.getKey(hashes[index]), cursor.getValue());
+    }
+  }
+
+  @Override
+  public final void advanceTime(int port, long time) {
+    inputTime = time;
+    timers.advanceWatermark(Times.subtractMillis(time, latenessMillis));
+    updateOutputTime();
+  }
+
+  @Override
+  public final boolean runPendingWork() {
+    if (!timers.hasDueTimers()) {
+      return false;
+    }
+    timers.fireTimers(this);
+    updateOutputTime();
+    return true;
+  }
+
+  @Override
+  public final long getOutputTime() {
+    return outputTime;
+  }
+
+  @Override
+  public void writeSnapshot(SnapshotWriter snapshot) {
+    timers.writeSnapshot(snapshot);
+  }
+}

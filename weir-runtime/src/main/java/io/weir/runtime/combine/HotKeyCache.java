@@ -1,26 +1,32 @@
 package io.weir.runtime.combine;
 
-import static java.util.Objects.requireNonNull;
-
 import io.weir.api.Aggregation;
+import io.weir.api.NoKey;
+import io.weir.api.Windows;
+import io.weir.api.function.RecordContext;
 import io.weir.codec.Codecs;
 import io.weir.runtime.operator.ClassCopies;
+import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.operator.window.PaneAssigner;
 import io.weir.runtime.record.CurrentRecord;
 import java.lang.invoke.MethodHandles;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Merges the accumulators of recent keys as objects, in a direct-mapped cache, so that a hit
- * encodes nothing. It turns itself off for a while if hits are rare or entries are large.
+ * Merges the accumulators of recent keys as objects, so that a hit encodes nothing. It turns itself
+ * off for a while if hits are rare or entries are large. Its subclasses are templates for {@link
+ * ClassCopies}, and have every call of user code for a record.
  */
-public abstract class HotKeyCache {
-  private static final ClassCopies COPIES =
-      new ClassCopies(MethodHandles.lookup(), InlinedKeyCache.class);
+public abstract class HotKeyCache implements Consumer<Object> {
+  private static final ClassCopies DIRECT_MAPPED_CACHES =
+      new ClassCopies(MethodHandles.lookup(), DirectMappedKeyCache.class);
+  private static final ClassCopies SINGLE_KEY_CACHES =
+      new ClassCopies(MethodHandles.lookup(), SingleKeyCache.class);
 
-  private static final int SLOT_COUNT = 2048;
   private static final int SAMPLE_RECORD_COUNT = 8192;
   private static final int MAX_MISS_COUNT = SAMPLE_RECORD_COUNT * 3 / 4;
   private static final int BYPASSED_RECORD_COUNT = 128 * SAMPLE_RECORD_COUNT;
@@ -30,57 +36,69 @@ public abstract class HotKeyCache {
 
   /** Receives an entry that leaves the cache, with the range of its records' timestamps. */
   public interface Output {
+    /** For aligned windows, the timestamps may be any of the records' pane. */
     void writeEntry(Object key, Object accumulator, long firstTimestamp, long lastTimestamp);
   }
 
-  /** What a cache aggregates, and where its entries go. */
+  /**
+   * What a cache aggregates, and where its entries go.
+   *
+   * @param bypass takes the records while the cache is off
+   */
   public record Setup(
+      String operatorName,
       Class<Object> keyType,
       Function<Object, Object> keyFunction,
       Aggregation<Object, Object> aggregation,
+      Windows windows,
       CurrentRecord record,
-      long paneMillis,
-      Output output) {}
+      Output output,
+      Consumer<Object> bypass) {}
 
-  // The fields of a slot in the array of numbers.
-  private static final int HASH = 0;
-  private static final int PANE = 1;
-  private static final int FIRST_TIMESTAMP = 2;
-  private static final int LAST_TIMESTAMP = 3;
-  private static final int FIELD_COUNT = 4;
-
-  private final Class<Object> keyType;
-  private final Class<Object> accumulatorType;
-  private final PaneAssigner assigner;
-  private final Output output;
-
-  // Parallel arrays, since an object for each slot would add a dependent cache miss to a lookup.
-  private final long[] numbers = new long[SLOT_COUNT * FIELD_COUNT];
-  final @Nullable Object[] keys = new Object[SLOT_COUNT];
-  final @Nullable Object[] accumulators = new Object[SLOT_COUNT];
-
-  /** The indexes of the slots that have an entry. */
-  private final short[] usedIndexes = new short[SLOT_COUNT];
-
-  private int usedCount;
+  final BiFunction<Object, RecordContext, Object> createAccumulator;
+  final BinaryOperator<Object> mergeAccumulators;
+  final CurrentRecord record;
+  final long paneMillis;
+  final PaneAssigner assigner;
+  final Output output;
+  private final Consumer<Object> bypass;
+  private final Setup setup;
   private boolean enabled = true;
 
-  /** The records until the sample or the bypass ends. */
-  private long remainingCount = 1;
+  /** The records that have not bypassed the cache. */
+  private long recordCount;
 
-  private int missCount;
+  private long sampleEndCount = 1;
+  private long remainingBypassCount;
+  int missCount;
 
   HotKeyCache(Setup setup) {
-    this.keyType = setup.keyType();
-    this.accumulatorType = setup.aggregation().type();
-    this.assigner = new PaneAssigner(setup.paneMillis());
-    this.output = setup.output();
+    this.setup = setup;
+    createAccumulator = setup.aggregation().createAccumulator();
+    mergeAccumulators = setup.aggregation().mergeAccumulators();
+    record = setup.record();
+    paneMillis =
+        switch (setup.windows()) {
+          case Windows.Aligned aligned -> aligned.paneMillis();
+          case Windows.Session session -> session.gapMillis();
+        };
+    assigner = new PaneAssigner(paneMillis);
+    output = setup.output();
+    bypass = setup.bypass();
   }
 
   public static HotKeyCache createCache(Setup setup) {
+    boolean singleKey =
+        NoKey.class.equals(setup.keyType()) && setup.windows() instanceof Windows.Aligned;
+    Aggregation<Object, Object> aggregation = setup.aggregation();
+    List<Class<?>> calledClasses =
+        List.of(
+            setup.keyFunction().getClass(),
+            aggregation.type(),
+            aggregation.createAccumulator().getClass(),
+            aggregation.mergeAccumulators().getClass());
     return (HotKeyCache)
-        COPIES.createInstance(
-            List.of(setup.keyFunction().getClass(), setup.aggregation().type()), setup);
+        (singleKey ? SINGLE_KEY_CACHES : DIRECT_MAPPED_CACHES).createInstance(calledClasses, setup);
   }
 
   /** Returns true if objects of these types can be held and compared in place of their bytes. */
@@ -88,80 +106,51 @@ public abstract class HotKeyCache {
     return Codecs.hasValueEquality(keyType) && Codecs.isImmutable(accumulatorType);
   }
 
-  /** Counts a record. Returns true if it is for {@link #addRecord}, and false if it bypasses. */
-  public final boolean admitRecord() {
-    remainingCount--;
+  @Override
+  public final void accept(Object value) {
+    if (!enabled) {
+      remainingBypassCount--;
+      bypass.accept(value);
+      return;
+    }
+    recordCount++;
+    try {
+      addRecord(value);
+    } catch (RuntimeException failure) {
+      throw OperatorException.attribute(setup.operatorName(), failure);
+    }
+  }
+
+  public final long getRecordCount() {
+    return recordCount;
+  }
+
+  /** Writes all entries. Returns true if the cache can hold entries again before the next call. */
+  public final boolean flushEntries() {
+    evictEntries();
+    if (!enabled && remainingBypassCount <= 0) {
+      enabled = true;
+      sampleEndCount = recordCount + 1;
+    }
     return enabled;
   }
 
   /** Adds the current record to its key's accumulator. */
-  public abstract void addRecord(Object value);
+  abstract void addRecord(Object value);
 
-  /** Writes all entries. Returns true if the cache can hold entries again before the next call. */
-  public final boolean flushEntries() {
-    for (int position = 0; position < usedCount; position++) {
-      evictEntry(usedIndexes[position]);
-    }
-    usedCount = 0;
-    if (!enabled && remainingCount <= 0) {
-      enabled = true;
-      remainingCount = 1;
-    }
-    return enabled;
-  }
-
-  static int selectSlot(int hash) {
-    return (hash ^ hash >>> 16) & (SLOT_COUNT - 1);
-  }
-
-  /** Returns false if the slot's entry is of another pane or certainly of another key. */
-  final boolean mayMatch(int index, int hash, long timestamp) {
-    return numbers[index * FIELD_COUNT + HASH] == hash
-        && numbers[index * FIELD_COUNT + PANE] == assigner.findPane(timestamp);
-  }
-
-  final void addTimestamp(int index, long timestamp) {
-    int base = index * FIELD_COUNT;
-    numbers[base + FIRST_TIMESTAMP] = Math.min(numbers[base + FIRST_TIMESTAMP], timestamp);
-    numbers[base + LAST_TIMESTAMP] = Math.max(numbers[base + LAST_TIMESTAMP], timestamp);
-  }
+  abstract void evictEntries();
 
   final boolean isSampleComplete() {
-    return remainingCount == 0;
-  }
-
-  final void replaceEntry(int index, int hash, Object key, Object accumulator, long timestamp) {
-    if (keys[index] == null) {
-      usedIndexes[usedCount++] = (short) index;
-    } else {
-      evictEntry(index);
-    }
-    missCount++;
-    keys[index] = key;
-    accumulators[index] = accumulator;
-    int base = index * FIELD_COUNT;
-    numbers[base + HASH] = hash;
-    numbers[base + PANE] = assigner.findPane(timestamp);
-    numbers[base + FIRST_TIMESTAMP] = timestamp;
-    numbers[base + LAST_TIMESTAMP] = timestamp;
-  }
-
-  private void evictEntry(int index) {
-    output.writeEntry(
-        requireNonNull(keys[index]),
-        requireNonNull(accumulators[index]),
-        numbers[index * FIELD_COUNT + FIRST_TIMESTAMP],
-        numbers[index * FIELD_COUNT + LAST_TIMESTAMP]);
-    keys[index] = null;
-    accumulators[index] = null;
+    return recordCount == sampleEndCount;
   }
 
   final void finishSample(Object key, Object accumulator) {
     int entryBytes =
-        Codecs.forType(keyType).toBytes(key).length
-            + Codecs.forType(accumulatorType).toBytes(accumulator).length;
+        Codecs.forType(setup.keyType()).toBytes(key).length
+            + Codecs.forType(setup.aggregation().type()).toBytes(accumulator).length;
     enabled = missCount <= MAX_MISS_COUNT && entryBytes <= MAX_ENTRY_BYTES;
-    remainingCount = enabled ? SAMPLE_RECORD_COUNT : BYPASSED_RECORD_COUNT;
+    sampleEndCount += SAMPLE_RECORD_COUNT;
+    remainingBypassCount = BYPASSED_RECORD_COUNT;
     missCount = 0;
   }
 }

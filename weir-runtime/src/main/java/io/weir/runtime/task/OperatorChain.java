@@ -155,7 +155,8 @@ final class OperatorChain {
         .forEach(
             index ->
                 connect.accept(
-                    edges.get(index).input(), () -> createOutputEdge(index, operatorCount)));
+                    edges.get(index).input(),
+                    () -> createOutputEdge(index, operatorCount).getInput()));
     var sideOutputs = new HashMap<OutputTag<?>, Consumer<Object>>();
     consumers.forEach(
         (tag, list) ->

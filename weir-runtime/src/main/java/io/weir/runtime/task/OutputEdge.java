@@ -40,7 +40,7 @@ abstract class OutputEdge implements Consumer<Object> {
   private final Map<Link, BundlingLink> links = new LinkedHashMap<>();
   private final int edgeIndex;
   private final JobPlan.Edge plan;
-  private final String consumerName;
+  final String consumerName;
   private final boolean carriesFrontier;
   final boolean hasLog;
 
@@ -90,6 +90,15 @@ abstract class OutputEdge implements Consumer<Object> {
   }
 
   abstract void writeRecord(Object value);
+
+  /** Returns the consumer that the operator before this edge calls. */
+  Consumer<Object> getInput() {
+    return this;
+  }
+
+  long getRecordCount() {
+    return recordCount;
+  }
 
   /** Moves held records into batches: all of them if {@code emptyChannels} is set. */
   void prepareSnapshot(boolean emptyChannels) {}
@@ -203,7 +212,7 @@ abstract class OutputEdge implements Consumer<Object> {
     return new AttemptReport.EdgeReport(
         edgeIndex,
         List.copyOf(transports),
-        recordCount,
+        getRecordCount(),
         byteCount,
         usedCreditBytes,
         creditBytes,

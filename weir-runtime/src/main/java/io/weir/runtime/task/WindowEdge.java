@@ -20,6 +20,7 @@ import io.weir.state.StateKey;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends accumulators to the windows of their keys, combining them where that pays. */
@@ -90,11 +91,17 @@ final class WindowEdge extends OutputEdge {
 
   @Override
   void writeRecord(Object value) {
-    if (cache != null && cache.admitRecord()) {
-      cache.addRecord(value);
-    } else {
-      sendAccumulator(encoder.selectKey(value), createAccumulator.apply(value, record));
-    }
+    sendAccumulator(encoder.selectKey(value), createAccumulator.apply(value, record));
+  }
+
+  @Override
+  Consumer<Object> getInput() {
+    return cache == null ? this : cache;
+  }
+
+  @Override
+  long getRecordCount() {
+    return super.getRecordCount() + (cache == null ? 0 : cache.getRecordCount());
   }
 
   private void sendAccumulator(Object selectedKey, Object accumulator) {
@@ -141,16 +148,18 @@ final class WindowEdge extends OutputEdge {
 
   private HotKeyCache createCache(
       Class<Object> keyType, Aggregation<Object, Object> aggregation, Windows windows) {
-    long paneMillis =
-        switch (windows) {
-          case Windows.Aligned aligned -> aligned.paneMillis();
-          case Windows.Session session -> session.gapMillis();
-        };
     HotKeyCache.Output output =
         windows instanceof Windows.Session ? this::writeSessionPart : this::writePanePart;
     return HotKeyCache.createCache(
         new HotKeyCache.Setup(
-            keyType, encoder.getKeyFunction(), aggregation, record, paneMillis, output));
+            consumerName,
+            keyType,
+            encoder.getKeyFunction(),
+            aggregation,
+            windows,
+            record,
+            output,
+            this));
   }
 
   private void writePanePart(

@@ -23,8 +23,7 @@ import java.util.List;
 /** The context of a keyed function: its outputs, its current key and that key's declared state. */
 public class KeyedEmitter extends Emitter implements KeyedContext<Object, Object> {
   private final Codec<?> keyCodec;
-  private final List<StateSpec> specs;
-  private final List<StateAccess<?>> accesses;
+  private final StateAccess<?>[] accesses;
   private final ByteReader keyReader = new ByteReader();
   private StateKey key = new StateKey();
 
@@ -36,9 +35,10 @@ public class KeyedEmitter extends Emitter implements KeyedContext<Object, Object
       Targets targets) {
     super(context.record(), targets);
     this.keyCodec = Codecs.forType(StateCatalog.getKey(node, 0).type());
-    this.specs = specs;
     this.accesses =
-        specs.stream().<StateAccess<?>>map(spec -> createAccess(context, store, spec)).toList();
+        specs.stream()
+            .map(spec -> createAccess(context, store, spec))
+            .toArray(StateAccess<?>[]::new);
     for (String name : StateCatalog.listDroppedStates(context.vertex())) {
       store.getTable(name, KeyedStore.NO_LIST).removeNamespacesBelow(StateTable.NO_NAMESPACE);
     }
@@ -71,7 +71,9 @@ public class KeyedEmitter extends Emitter implements KeyedContext<Object, Object
 
   /** Calls {@link StateTable#prefetchNamespace} for each state. */
   public final void prefetchNamespace(long namespace) {
-    accesses.forEach(access -> access.table.prefetchNamespace(namespace));
+    for (StateAccess<?> access : accesses) {
+      access.table.prefetchNamespace(namespace);
+    }
   }
 
   @Override
@@ -91,33 +93,33 @@ public class KeyedEmitter extends Emitter implements KeyedContext<Object, Object
 
   @Override
   public final <M, V> MapState<M, V> getState(MapSpec<M, V> spec, long namespace) {
-    return new AdaptiveMapState<>(
-        this.<V>getAccess(spec, namespace), Codecs.forType(spec.keyType()), namespace, key);
+    return this.<V>getAccess(spec, namespace).createMapState(namespace, key);
   }
 
   @SuppressWarnings("unchecked")
   private <V> StateAccess<V> getAccess(StateSpec spec, long namespace) {
-    int index = findSpec(spec);
-    if (index < 0) {
-      throw new IllegalArgumentException(
-          "state " + spec.name() + " is not declared: pass it to process() after the function");
-    }
     if (namespace == StateTable.NO_NAMESPACE) {
       throw new IllegalArgumentException(
           "namespace=" + namespace + " of state " + spec.name() + " is reserved");
     }
-    return (StateAccess<V>) accesses.get(index);
+    return (StateAccess<V>) findAccess(spec);
   }
 
   /** Specs are usually constants, which spares the comparison of their components. */
   @SuppressWarnings("ReferenceEquality")
-  private int findSpec(StateSpec spec) {
-    for (int index = 0; index < specs.size(); index++) {
-      if (specs.get(index) == spec) {
-        return index;
+  private StateAccess<?> findAccess(StateSpec spec) {
+    for (StateAccess<?> access : accesses) {
+      if (access.spec == spec) {
+        return access;
       }
     }
-    return specs.indexOf(spec);
+    for (StateAccess<?> access : accesses) {
+      if (access.spec.equals(spec)) {
+        return access;
+      }
+    }
+    throw new IllegalArgumentException(
+        "state " + spec.name() + " is not declared: pass it to process() after the function");
   }
 
   private static StateAccess<?> createAccess(

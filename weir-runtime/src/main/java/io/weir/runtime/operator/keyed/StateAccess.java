@@ -6,8 +6,11 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
 import io.weir.api.state.ListState;
+import io.weir.api.state.MapSpec;
+import io.weir.api.state.MapState;
 import io.weir.api.state.StateSpec;
 import io.weir.api.state.ValueState;
+import io.weir.codec.Codecs;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Times;
 import io.weir.state.StateKey;
@@ -18,12 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the typed entries of one declared state. */
 final class StateAccess<V> {
+  final StateSpec spec;
   final StateTable table;
   final Codec<V> codec;
 
   /** Scratch space for one mapping of a map. */
   final ByteWriter mapping = new ByteWriter();
 
+  private final @Nullable Codec<?> mapKeyCodec;
   private final CurrentRecord record;
 
   /** 0 if values do not expire. */
@@ -34,8 +39,10 @@ final class StateAccess<V> {
 
   /** Opens {@code spec}, whose values expire relative to the timestamp of {@code record}. */
   StateAccess(StateTable table, Codec<V> codec, StateSpec spec, CurrentRecord record) {
+    this.spec = spec;
     this.table = table;
     this.codec = codec;
+    this.mapKeyCodec = spec instanceof MapSpec<?, ?> map ? Codecs.forType(map.keyType()) : null;
     this.record = record;
     this.timeToLiveMillis = spec.timeToLive() == null ? 0 : spec.timeToLive().toMillis();
     if (timeToLiveMillis > 0) {
@@ -111,6 +118,11 @@ final class StateAccess<V> {
         table.removeEntry(namespace, key);
       }
     };
+  }
+
+  @SuppressWarnings("unchecked")
+  <M> MapState<M, V> createMapState(long namespace, StateKey key) {
+    return new AdaptiveMapState<>(this, (Codec<M>) requireNonNull(mapKeyCodec), namespace, key);
   }
 
   /** Returns the buffer for a value, which holds its expiry time if it has one. */

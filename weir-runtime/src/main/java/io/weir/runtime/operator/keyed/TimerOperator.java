@@ -20,6 +20,10 @@ public abstract class TimerOperator implements Operator, TimerQueue.Handler {
   protected long inputTime = Times.UNKNOWN;
   protected long outputTime = Times.UNKNOWN;
   private final long[] hashes = new long[RECORDS_PER_CALL];
+  private final long[] distinctHashes = new long[RECORDS_PER_CALL];
+
+  /** By the lowest byte of a hash, the index in {@code hashes} of one that has it. */
+  private final byte[] hashIndexes = new byte[256];
 
   protected TimerOperator(KeyedSetup setup) {
     current = setup.context().record();
@@ -48,7 +52,8 @@ public abstract class TimerOperator implements Operator, TimerQueue.Handler {
   @Override
   public final void processRecords(int port, RecordCursor cursor) {
     int count = cursor.peekKeyHashes(hashes);
-    boolean accepting = prefetchRecordState(cursor.peekTimestamp(), hashes, count);
+    boolean accepting =
+        prefetchRecordState(cursor.peekTimestamp(), distinctHashes, selectDistinctHashes(count));
     for (int index = 0; accepting && index < count && cursor.advance(); index++) {
       accepting = processRecord(cursor.getKey(hashes[index]), cursor.getValue());
     }
@@ -79,5 +84,19 @@ public abstract class TimerOperator implements Operator, TimerQueue.Handler {
   @Override
   public void writeSnapshot(SnapshotWriter snapshot) {
     timers.writeSnapshot(snapshot);
+  }
+
+  /** Copies {@code hashes} without most repetitions of hot keys, and returns the copied count. */
+  private int selectDistinctHashes(int count) {
+    for (int index = 0; index < count; index++) {
+      hashIndexes[(int) hashes[index] & 0xFF] = (byte) index;
+    }
+    int distinctCount = 0;
+    for (int index = 0; index < count; index++) {
+      int lastIndex = hashIndexes[(int) hashes[index] & 0xFF];
+      distinctHashes[distinctCount] = hashes[index];
+      distinctCount += (lastIndex == index ? 1 : 0) + (hashes[lastIndex] != hashes[index] ? 1 : 0);
+    }
+    return distinctCount;
   }
 }

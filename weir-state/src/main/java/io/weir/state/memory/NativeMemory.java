@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandle;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Allocates and accounts for a worker's off-heap state memory. It uses the C allocator, because
@@ -28,6 +29,7 @@ public final class NativeMemory {
 
   private static final long ARRAY_BASE_OFFSET =
       UNCHECKED ? UnsafeApi.arrayBaseOffset(byte[].class) : 0;
+  private static final int MAX_WORD_COPY_BYTES = 64;
   private static final MethodHandle MALLOC =
       findFunction("malloc", FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
   private static final MethodHandle FREE =
@@ -159,8 +161,7 @@ public final class NativeMemory {
 
   static void writeBytes(byte[] array, int offset, int length, long address) {
     if (UNCHECKED) {
-      UnsafeApi.copyMemory(
-          array, computeObjectOffset(array, offset, length), null, address, length);
+      copyRange(array, computeObjectOffset(array, offset, length), null, address, length);
     } else {
       MemorySegment.copy(array, offset, ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, length);
     }
@@ -168,7 +169,7 @@ public final class NativeMemory {
 
   static void copyBytes(long source, int length, long target) {
     if (UNCHECKED) {
-      UnsafeApi.copyMemory(source, target, length);
+      copyRange(null, source, null, target, length);
     } else {
       MemorySegment.copy(ADDRESS_SPACE, source, ADDRESS_SPACE, target, length);
     }
@@ -178,12 +179,33 @@ public final class NativeMemory {
     byte[] array = output.reserveBytes(length);
     int offset = output.getPosition();
     if (UNCHECKED) {
-      UnsafeApi.copyMemory(
-          null, address, array, computeObjectOffset(array, offset, length), length);
+      copyRange(null, address, array, computeObjectOffset(array, offset, length), length);
     } else {
       MemorySegment.copy(ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, array, offset, length);
     }
     output.setPosition(offset + length);
+  }
+
+  /** Copies between ranges that do not overlap. The offset in a null array is an address. */
+  private static void copyRange(
+      byte @Nullable [] source,
+      long sourceOffset,
+      byte @Nullable [] target,
+      long targetOffset,
+      int length) {
+    if (length < Long.BYTES || length > MAX_WORD_COPY_BYTES) {
+      UnsafeApi.copyMemory(source, sourceOffset, target, targetOffset, length);
+      return;
+    }
+    long last = length - Long.BYTES;
+    for (long position = 0; position < last; position += Long.BYTES) {
+      UnsafeApi.putLongUnaligned(
+          target,
+          targetOffset + position,
+          UnsafeApi.getLongUnaligned(source, sourceOffset + position));
+    }
+    UnsafeApi.putLongUnaligned(
+        target, targetOffset + last, UnsafeApi.getLongUnaligned(source, sourceOffset + last));
   }
 
   /** Checks a range of {@code array}, and returns its distance from the object's header. */

@@ -125,6 +125,8 @@ public record MemoryPlan(long totalBytes) {
               "-XX:Tier4MinInvocationThreshold=10000",
               "-XX:Tier4CompileThreshold=200000",
               "-XX:Tier4BackEdgeThreshold=200000",
+              // Keeps those counts from also delaying the use of an inlined method's profile.
+              "-XX:ProfileMaturityPercentage=2",
               "-XX:InlineSmallCode=6000",
               "-XX:FreqInlineSize=600",
               "-XX:MaxInlineLevel=30",

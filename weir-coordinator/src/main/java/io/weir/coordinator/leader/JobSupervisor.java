@@ -226,6 +226,12 @@ final class JobSupervisor {
           _ -> {
             progress.recordCommit(context.workers.getMillis());
             sendDirective();
+            // The root repeats its last proposal only with its next heartbeat.
+            if (proposal.finished()
+                && proposal.checkpointId() == proposedCheckpointId
+                && !inTransition) {
+              handleProposal(proposal);
+            }
           });
     } else if (proposal.finished()
         && getState().committedCheckpointId() == proposal.checkpointId()) {

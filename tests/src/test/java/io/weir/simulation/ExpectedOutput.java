@@ -66,6 +66,10 @@ final class ExpectedOutput {
     }
   }
 
+  boolean isPublished(String text) {
+    return lines.get(text).remainingCount == 0;
+  }
+
   boolean isComplete() {
     return missingCount == 0;
   }

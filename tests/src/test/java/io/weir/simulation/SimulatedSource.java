@@ -72,6 +72,12 @@ final class SimulatedSource<T> implements Source<T> {
     return partitions.stream().flatMap(List::stream).toList();
   }
 
+  List<Entry<T>> listAcknowledgedEntries(int partition) {
+    return partitions
+        .get(partition)
+        .subList(0, acknowledgedOffsets.getOrDefault(partition, 0L).intValue());
+  }
+
   boolean isFullyRead() {
     return readOffsets.values().stream()
         .anyMatch(

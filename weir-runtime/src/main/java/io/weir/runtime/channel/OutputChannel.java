@@ -65,11 +65,14 @@ public final class OutputChannel {
                 >= Math.min(
                     Frames.getCost(batch.getPosition() + (frontierChanged ? frontier.length : 0)),
                     Math.max(1, windowBytes / 2));
-    if (hasRecords()
-        ? force || hasCredit
-        : hasCredit && !blocked && (frontierChanged || time > sentTime)) {
+    if (hasRecords() ? force || hasCredit : hasCredit && !blocked && hasNewProgress(time)) {
       flushBatch(time);
     }
+  }
+
+  /** Returns true if no queued frame has carried {@code time} and the current frontier. */
+  public boolean hasNewProgress(long time) {
+    return frontierChanged || time > sentTime;
   }
 
   public boolean hasRecords() {

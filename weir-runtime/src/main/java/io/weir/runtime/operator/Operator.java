@@ -48,6 +48,8 @@ public interface Operator {
 
   /**
    * Returns true if the coming snapshot should wait, within its alignment time, for pending work.
+   * That time can be unlimited, so {@link #runPendingWork} must finish the work without further
+   * input, and it must not be background work.
    */
   default boolean prepareSnapshot() {
     return false;

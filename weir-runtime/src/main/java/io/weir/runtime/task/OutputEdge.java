@@ -169,10 +169,22 @@ abstract class OutputEdge implements Consumer<Object> {
     }
   }
 
-  /** Queues everything that precedes {@code marker}. */
+  /**
+   * Queues everything that precedes {@code marker}. One that requires empty channels can be the
+   * attempt's last, so progress is then queued even without credit: consumers hold records until it
+   * arrives.
+   */
   final void flushBefore(Marker marker) {
     releaseHeldRecords(marker);
     flushChannels(true);
+    if (marker.requiresEmptyChannels()) {
+      long time = getTime();
+      for (OutputChannel channel : channels) {
+        if (channel.hasNewProgress(time)) {
+          channel.flushBatch(time);
+        }
+      }
+    }
   }
 
   /** Sends {@code marker} and what precedes it, and adds each channel's unsent frames. */

@@ -127,13 +127,14 @@ final class TaskCheckpointer {
       return true;
     }
     if (openSnapshot == null && (timedOut || gate.isAligned())) {
+      if (chain.operators.getLast().prepareSnapshot() && !timedOut) {
+        return true;
+      }
       if (current.requiresEmptyChannels()) {
         flushOutputs(current);
         if (chain.isLoading() || outputChannels.stream().anyMatch(OutputChannel::hasUnsentFrames)) {
           return false;
         }
-      } else if (chain.operators.getLast().prepareSnapshot() && !timedOut) {
-        return true;
       } else if (hasLogOutput && !timedOut) {
         // A marker that overtakes an append delays its records by a whole checkpoint.
         flushOutputs(current);

@@ -107,7 +107,7 @@ public final class OrderedOperator implements Operator {
       releaseRecords();
       feedDelegate();
     }
-    return released.hasNext();
+    return released.hasNext() || canReleaseSpilledRecords();
   }
 
   @Override
@@ -176,10 +176,11 @@ public final class OrderedOperator implements Operator {
   private void releaseRecords() {
     var output = new ByteWriter(buffer.getHeldRecords().getPosition());
     releasedLogTime = getMinHeldLogTime();
+    if (canReleaseSpilledRecords()) {
+      awaitedOrigins = spilled.releaseRecords(inputFrontier, buffer, output);
+    }
     if (spilled.isEmpty()) {
       awaitedOrigins = buffer.releaseRecords(inputFrontier, output);
-    } else if (canReleaseSpilledRecords()) {
-      awaitedOrigins = spilled.releaseRecords(inputFrontier, buffer, output);
     }
     released.wrapRange(output.getArray(), 0, output.getPosition());
     spillIfFull();

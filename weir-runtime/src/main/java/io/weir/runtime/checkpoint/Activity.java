@@ -3,7 +3,7 @@ package io.weir.runtime.checkpoint;
 /**
  * What tasks have done between two snapshots.
  *
- * @param idle true if no task has worked or holds records
+ * @param idle true if no task has worked, holds records or waits for its store
  * @param recordCount source records
  * @param sourceLag unread source offsets
  * @param replayingTaskCount source tasks with a backlog of records that are over a minute old

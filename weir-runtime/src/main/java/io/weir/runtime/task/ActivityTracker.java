@@ -4,6 +4,7 @@ import io.weir.runtime.checkpoint.Activity;
 import io.weir.runtime.checkpoint.TreeMessage;
 import io.weir.runtime.operator.source.SourceOperator;
 import io.weir.runtime.record.Times;
+import io.weir.state.KeyedStore;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -42,6 +43,7 @@ final class ActivityTracker {
         !worked
             && !hasChannelState
             && !hasSourceAdvanced()
+            && !isWaitingForStore()
             && chain.operators.getLast().getBufferedBytes() == 0;
     worked = false;
     SourceOperator source = chain.source;
@@ -73,6 +75,14 @@ final class ActivityTracker {
       reportedIdle = false;
       setup.host().requestCheckpoint(new TreeMessage.Request(checkpointId, false));
     }
+  }
+
+  /** Such a task can have due timers or closed windows, which continue without a new record. */
+  private boolean isWaitingForStore() {
+    KeyedStore store = chain.store;
+    return store == null
+        ? chain.isLoading()
+        : store.isOverBudget() || store.isPrefetching() || store.isReadingAhead();
   }
 
   private boolean hasSourceAdvanced() {

@@ -71,3 +71,15 @@ A separate program computed the joins from the broker's segment files, with the 
 
 In all 4,829 cases, the log held the sent timestamp and the confirmation held the batch's largest. The traces of the first two audits had been deleted,
 so this cause is inferred for their 5 records. With the corrected trace, neither had a violation: first in 40 and 34 faults, then at full length.
+
+## Unpublished records after a stop
+
+`job stop` could leave acknowledged records in reorder buffers and joins until the job resumed. The simulator missed it, because it resumes every job before it checks completeness.
+`JobStopTest` checks after each stop. The first guess was a single cause; there were three.
+
+| build | failing seeds |
+| --- | --- |
+| before | 37 of 40 |
+| an aligned snapshot waits for `prepareSnapshot` | 118 of 150 |
+| the reorder buffer also releases all spilled chunks, not only the first | 45 of 150 |
+| progress is also queued without credit before an aligned marker | 0 of 200 |

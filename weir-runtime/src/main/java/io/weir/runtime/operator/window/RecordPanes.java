@@ -71,7 +71,10 @@ abstract sealed class RecordPanes implements Panes {
 
   /** Independent of the order of arrival. */
   private static final Comparator<Element> ORDER =
-      Comparator.comparingLong(Element::timestamp).thenComparing(Element::value, Arrays::compare);
+      (left, right) ->
+          left.timestamp() != right.timestamp()
+              ? Long.compare(left.timestamp(), right.timestamp())
+              : Arrays.compare(left.value(), right.value());
 
   private final List<RecordLists> ports;
   private final List<List<Element>> loaded = List.of(new ArrayList<>(), new ArrayList<>());

@@ -36,8 +36,38 @@ Runs of one build differ by up to 30%, so a small gain is given as a share of th
 | The hot key cache is copied for each key function and accumulator type. | query 7: none in a new cluster; after six other queries, the ratio went from 0.91 to 1.26, with other changes in between |
 | `-XX:+UseCondCardMark`, against suspected false sharing of card marks | none; not kept |
 
+## Chains, timers and compilation
+
+Queries 0, 2 and 7 were then level with Flink. The old and the new build ran at the same time on the same four cores, so that other load affected both alike.
+Gains are in events per CPU-second, over the two to six runs after the first. `perf` and a disassembly of the hot methods showed what the compiler had not inlined.
+
+| finding | change | own gain |
+| --- | --- | --- |
+| All sources shared one call of the first stage, and a function's stage was shared by all chains with that function. A rare call of `Math.clamp` lay between an event's creation and its use. | The source loop, the stages and fan-outs are copied for the classes that they call, and a reader hands over a run of records. A bid's `Event` is no longer allocated. | query 0: 3 to 10%; 1: 19%; 2: 12 to 30%; 7: none (on separate cores) |
+| The window edge called every hot key cache from one call site, and `windowAll` looked up its one key. | The stage calls the cache; without a key, it is one field. | query 7: 30 to 34%, measured with the change to state memory, which it hardly uses |
+| A timer cost about 1,400 ns from its registration to its end, mostly in single cache misses. | Timers enter the wheel in batches of 32, near ones lie in flat arrays, and their keys' state is prefetched. | query 4: 8 to 23% |
+| The prefetch of an absent key loaded its neighbor's entry, between mispredicted probes. | Only matching entries, in a loop of their own. | query 4: 8 to 12% |
+| A sealed type took a second indirect call. | One method handle for all subtypes. | query 4: -1 to 16% |
+| A `MemorySegment` access inlines so many bytecodes that `MemoryTable.writeEntry` made a call for each store. | Agrona's `UnsafeApi` in a node; segments remain for a JVM without the option. | query 4: 4 to 15%; 8: 8 to 15% |
+| State code is optimized after 5,000 calls, but with the raised thresholds a callee's profile counted only after 20,000. | `-XX:ProfileMaturityPercentage=2` | query 4: 4 to 15%; 8: -1 to 13%, and -17% in its first run; 5: -15 to 14% |
+| A hot key was prefetched for each of its records. | Once per batch; a map's key codec is looked up once. | query 4: 3 to 8% |
+| Copies of 8 to 64 bytes called the bulk copy. | A loop over words. | query 4: 1 to 7% |
+| The sort of a window's records went through three shared lambdas. | One comparator. | query 8: 1 to 4% from the fourth run on |
+| A finished job waited up to 250 ms for a heartbeat. | It ends with its last commit. | query 2: the idle time at the end went from up to 300 ms to under 80 ms |
+
+Tried and not kept:
+
+| attempt | result |
+| --- | --- |
+| `-XX:-ClipInlining`, also with forced inlining of `Unsafe.copyMemory` and `DirectMethodHandle.allocateInstance` | -9 to 9% on queries 4 and 8 |
+| `-XX:+UseCondCardMark` on query 4, and `-XX:ObjectAlignmentInBytes=64` on query 2, against false sharing | none, and about -10% |
+| Allocation prefetch with `prefetchw`, 512 bytes ahead | none on queries 2 and 4 |
+| No inlining of 15 large state methods and of `TimSort` | 19 to 38% in the first run of query 8, and no steady gain later |
+| Copying by words in `ByteWriter.writeBytes` | none that repeated |
+
 ## Wrong guesses
 
+- The lower ratios of queries 0, 2 and 7 looked like a regression. One build ranges from 21 to 37 million events per CPU-second on query 2, which covers the difference.
 - `Long.valueOf` seemed to cost a quarter of queries 5 and 11, and `lookUpNamespace` a tenth, even where it runs once for 64 records. Both box a `long`.
   The likely cause is that the compiler inlines boxing late and attributes unrelated instructions to it. The namespace cache did not lower that share. Try `-XX:-EliminateAutoBox` when profiling.
 - A pair of new clusters for each query took longer to start and warm up than to run. The queries now share one pair.
@@ -50,7 +80,10 @@ and the merged window's state was then lost. A window subclass that never equals
 
 ## Remaining distance
 
-- Query 4 spends 12% in prefetching state and about a quarter in timers, and has no other large term.
+- In queries 0, 1, 2 and 7, one compiled loop takes 80 to 89% of a worker's time. About half of it is the generator, which Flink runs too, and the runtime adds about 130 instructions:
+  offsets, time bounds, signals and one type check for each function. Code for each task, with its objects as constants, would save about half of those, and would be compiled again after each recovery.
+- Query 4 spends 12% in prefetching state, 17% in timers and a fifth in the shuffle, and has no other large term.
+- Queries 4 and 8 still compile in their second run, since the start and the end of a job take branches that the optimized code lacks.
 - Query 4 shuffles every bid and decodes the auction for each. A cache of decoded values for hot keys has not been tried.
 - A combiner of 16 MiB still spills when it is emptied at once, if its keys do repeat behind the cache.
 - Firing a sliding window reads each pane once for each of its windows, with a cache miss for each entry: 19% of query 5.

@@ -64,6 +64,7 @@ Tried and not kept:
 | Allocation prefetch with `prefetchw`, 512 bytes ahead | none on queries 2 and 4 |
 | No inlining of 15 large state methods and of `TimSort` | 19 to 38% in the first run of query 8, and no steady gain later |
 | Copying by words in `ByteWriter.writeBytes` | none that repeated |
+| Fewer counters in the unkeyed sink's edge; no time checks for a repeated timestamp | 3% and 1% on query 0, within the noise |
 
 ## Wrong guesses
 

@@ -22,41 +22,6 @@ public record MemoryPlan(long totalBytes) {
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData");
 
-  /** The code of a window close, which is optimized early. See journal/alert-delay.md. */
-  private static final List<String> BURST_CLASS_PREFIXES =
-      List.of(
-          "io.weir.codec.ConstantHandle",
-          "io.weir.codec.json.GeneratedEncoder",
-          "io.weir.connector.kafka.Batch",
-          "io.weir.connector.kafka.KafkaSink",
-          "io.weir.runtime.operator.keyed.",
-          "io.weir.runtime.operator.window.",
-          "io.weir.runtime.task.PackingSinkEdge",
-          "io.weir.state.keyed.Namespace",
-          "io.weir.state.memory.");
-
-  /**
-   * Methods that handle a batch per call. Inlining them gains nothing, and would repeat their
-   * compilation in each caller, after each deoptimization.
-   */
-  private static final List<String> BATCH_METHODS =
-      List.of(
-          "advanceCheckpoint",
-          "fillBuffer",
-          "finishSlice",
-          "joinRecords",
-          "mergeBatch",
-          "openBatch",
-          "pollRecords",
-          "processRecords",
-          "runPendingWork",
-          "runSlice",
-          "drainEntries",
-          "sendBuffer",
-          "flushBatch",
-          "writeAppends",
-          "rebuildSlots");
-
   /** Parses a size such as {@code 512m} or {@code 2g}. */
   public static MemoryPlan parseSize(String text) {
     String size = text.strip().toLowerCase(Locale.ROOT);
@@ -111,33 +76,17 @@ public record MemoryPlan(long totalBytes) {
               "-XX:CICompilerCount="
                   + Math.clamp(totalBytes / COMPILER_SHARE_BYTES, 2, threadCount + 1),
               "-Xms" + getHeapBytes(),
+              // Page faults would lengthen the pauses that first promote objects.
+              "-XX:+AlwaysPreTouch",
               "-Xmn" + getHeapBytes() * 2 / 5,
               "-XX:-UseAdaptiveSizePolicy",
               "-XX:SurvivorRatio=4",
-              // What survives twice is a buffer, which would otherwise be copied 15 times.
-              "-XX:MaxTenuringThreshold=1",
+              // What outlives a few checkpoints would otherwise be copied 15 times.
+              "-XX:MaxTenuringThreshold=3",
               // Class metadata would otherwise cause several full collections as it grows.
               "-XX:MetaspaceSize=96m",
-              "-XX:+UseTransparentHugePages",
-              // Optimizes only the data path, which passes these counts within a second, and
-              // inlines more of it. See journal/efficiency.md.
-              "-XX:Tier4InvocationThreshold=100000",
-              "-XX:Tier4MinInvocationThreshold=10000",
-              "-XX:Tier4CompileThreshold=200000",
-              "-XX:Tier4BackEdgeThreshold=200000",
-              // Keeps those counts from also delaying the use of an inlined method's profile.
-              "-XX:ProfileMaturityPercentage=2",
-              "-XX:InlineSmallCode=6000",
-              "-XX:FreqInlineSize=600",
-              "-XX:MaxInlineLevel=30",
-              // Finishes the compilations that one window close has queued before the next.
-              "-XX:TieredCompileTaskTimeout=20000",
-              "-XX:CompileCommand=quiet"));
-      BATCH_METHODS.forEach(
-          name -> options.add("-XX:CompileCommand=dontinline,io.weir.*::" + name));
-      BURST_CLASS_PREFIXES.forEach(
-          prefix ->
-              options.add("-XX:CompileCommand=CompileThresholdScaling," + prefix + "*::*,0.05"));
+              "-XX:+UseTransparentHugePages"));
+      options.addAll(CompilerOptions.listOptions());
     }
     return options;
   }

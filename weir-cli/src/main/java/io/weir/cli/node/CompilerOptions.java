@@ -1,0 +1,84 @@
+package io.weir.cli.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The JIT compiler's options for a worker of ordinary size. Threads contend for the counters of
+ * profiled code, so code that runs for each record is optimized early. Other code is optimized
+ * late, since that costs more than it saves in the first minutes. See journal/efficiency.md.
+ */
+final class CompilerOptions {
+  /** The thresholds of the late classes, and the limits of inlining. */
+  private static final List<String> GLOBAL_OPTIONS =
+      List.of(
+          "-XX:Tier4InvocationThreshold=100000",
+          "-XX:Tier4MinInvocationThreshold=10000",
+          "-XX:Tier4CompileThreshold=200000",
+          "-XX:Tier4BackEdgeThreshold=200000",
+          "-XX:InlineSmallCode=6000",
+          "-XX:FreqInlineSize=600",
+          "-XX:MaxInlineLevel=30",
+          "-XX:CompileCommand=quiet");
+
+  /** Classes with many counters per record, and those of a window close. */
+  private static final List<String> EARLY_CLASS_PREFIXES =
+      List.of(
+          "io.weir.api.io.",
+          "io.weir.codec.",
+          "io.weir.connector.kafka.Batch",
+          "io.weir.connector.kafka.KafkaSink",
+          "io.weir.runtime.combine.",
+          "io.weir.runtime.operator.keyed.",
+          "io.weir.runtime.operator.window.",
+          "io.weir.runtime.record.",
+          "io.weir.runtime.task.PackingSinkEdge",
+          "io.weir.state.keyed.Namespace",
+          "io.weir.state.memory.");
+
+  /**
+   * Methods that handle a batch per call. Inlining them gains nothing, and would repeat their
+   * compilation in each caller, after each deoptimization.
+   */
+  private static final List<String> BATCH_METHODS =
+      List.of(
+          "advanceCheckpoint",
+          "fillBuffer",
+          "finishSlice",
+          "joinRecords",
+          "mergeBatch",
+          "openBatch",
+          "pollRecords",
+          "processRecords",
+          "runPendingWork",
+          "runSlice",
+          "drainEntries",
+          "sendBuffer",
+          "flushBatch",
+          "writeAppends",
+          "rebuildSlots");
+
+  /** Large methods for one record, which each level of a window close would compile again. */
+  private static final List<String> LARGE_METHODS =
+      List.of(
+          "codec.json.GeneratedEncoder*::encodeValue",
+          "runtime.task.PackingSinkEdge::writeRecord",
+          "state.keyed.Drain::pollEntry",
+          "state.keyed.Layers::getValue",
+          "state.keyed.Namespace::appendElements",
+          "state.memory.HashIndex::insertSlot",
+          "state.memory.MemoryTable::writeEntry");
+
+  private CompilerOptions() {}
+
+  static List<String> listOptions() {
+    var options = new ArrayList<>(GLOBAL_OPTIONS);
+    EARLY_CLASS_PREFIXES.forEach(
+        prefix ->
+            options.add("-XX:CompileCommand=CompileThresholdScaling," + prefix + "*::*,0.05"));
+    Stream.concat(BATCH_METHODS.stream().map(name -> "*::" + name), LARGE_METHODS.stream())
+        .forEach(pattern -> options.add("-XX:CompileCommand=dontinline,io.weir." + pattern));
+    return options;
+  }
+}

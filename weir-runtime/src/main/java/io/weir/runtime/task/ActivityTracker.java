@@ -36,6 +36,10 @@ final class ActivityTracker {
     worked = true;
   }
 
+  boolean hasReportedIdle() {
+    return reportedIdle;
+  }
+
   /** Returns the activity since the previous snapshot. */
   Activity finishInterval(long snapshotId, boolean hasChannelState) {
     checkpointId = snapshotId;

@@ -21,9 +21,14 @@ final class BackgroundPacing {
     nextYieldNanos = nowNanos;
   }
 
-  /** An interval that background work may have lengthened counts less. */
-  void recordSnapshot(long nowNanos) {
-    usualIntervalNanos += (nowNanos - snapshotNanos - usualIntervalNanos) / (worked ? 128 : 4);
+  /**
+   * An interval that background work may have lengthened counts less, and a deferred one not at
+   * all.
+   */
+  void recordSnapshot(long nowNanos, boolean followsIdleInterval) {
+    if (!followsIdleInterval) {
+      usualIntervalNanos += (nowNanos - snapshotNanos - usualIntervalNanos) / (worked ? 128 : 4);
+    }
     snapshotNanos = nowNanos;
     worked = false;
   }

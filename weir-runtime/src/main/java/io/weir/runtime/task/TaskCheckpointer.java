@@ -165,7 +165,7 @@ final class TaskCheckpointer {
 
   private OpenSnapshot takeSnapshot(Marker current) {
     aligningCheckpointId = 0;
-    pacing.recordSnapshot(setup.context().scheduler().getNanoTime());
+    pacing.recordSnapshot(setup.context().scheduler().getNanoTime(), activity.hasReportedIdle());
     setup.context().signals().setDraining(false);
     // The markers go first, so that the next tasks do not wait for this task's snapshot.
     var outputs = new ArrayList<ChannelState>(outputChannels.size());

@@ -2,9 +2,7 @@ package io.weir.codec;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
-import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +13,6 @@ public final class Utf8 {
 
   /** Reads a string's own array. Null unless {@code java.lang} is open, as it is in a worker. */
   private static final @Nullable VarHandle STRING_BYTES = findStringBytes();
-
-  /** Creates a string that owns a Latin-1 array. Null if {@link #getLatin1Bytes} returns none. */
-  private static final @Nullable MethodHandle STRING_CONSTRUCTOR = findStringConstructor();
 
   private Utf8() {}
 
@@ -36,24 +31,7 @@ public final class Utf8 {
    */
   @SuppressWarnings("deprecation")
   public static String createLatin1String(byte[] array, int offset, int length) {
-    if (STRING_CONSTRUCTOR == null || length < Integer.BYTES || length > 2 * Long.BYTES) {
-      return new String(array, 0, offset, length);
-    }
-    // Two overlapping moves cost less than the call that copies an array.
-    var bytes = new byte[length];
-    if (length >= Long.BYTES) {
-      Bytes.putLong(bytes, 0, Bytes.getLong(array, offset));
-      Bytes.putLong(bytes, length - Long.BYTES, Bytes.getLong(array, offset + length - Long.BYTES));
-    } else {
-      Bytes.putInt(bytes, 0, Bytes.getInt(array, offset));
-      Bytes.putInt(
-          bytes, length - Integer.BYTES, Bytes.getInt(array, offset + length - Integer.BYTES));
-    }
-    try {
-      return (String) STRING_CONSTRUCTOR.invokeExact(bytes, (byte) 0);
-    } catch (Throwable failure) {
-      throw new AssertionError(failure);
-    }
+    return new String(array, 0, offset, length);
   }
 
   /**
@@ -116,18 +94,6 @@ public final class Utf8 {
     long word = Bytes.getLong(source, index);
     Bytes.putLong(target, position + index, word);
     return word;
-  }
-
-  private static @Nullable MethodHandle findStringConstructor() {
-    try {
-      return getLatin1Bytes("a") == null
-          ? null
-          : MethodHandles.privateLookupIn(String.class, MethodHandles.lookup())
-              .findConstructor(
-                  String.class, MethodType.methodType(void.class, byte[].class, byte.class));
-    } catch (ReflectiveOperationException _) {
-      return null;
-    }
   }
 
   private static @Nullable VarHandle findStringBytes() {

@@ -22,20 +22,23 @@ final class CompilerOptions {
           "-XX:MaxInlineLevel=30",
           "-XX:CompileCommand=quiet");
 
-  /** Classes with many counters per record, and those of a window close. */
-  private static final List<String> EARLY_CLASS_PREFIXES =
+  /** Classes with many counters per record. Still earlier, their profiles would be too short. */
+  private static final List<String> RECORD_CLASS_PREFIXES =
+      List.of("codec.GeneratedInPlaceMerger", "runtime.combine.");
+
+  /** The code of a window close, whose first run must be quick too. */
+  private static final List<String> BURST_CLASS_PREFIXES =
       List.of(
-          "io.weir.api.io.",
-          "io.weir.codec.",
-          "io.weir.connector.kafka.Batch",
-          "io.weir.connector.kafka.KafkaSink",
-          "io.weir.runtime.combine.",
-          "io.weir.runtime.operator.keyed.",
-          "io.weir.runtime.operator.window.",
-          "io.weir.runtime.record.",
-          "io.weir.runtime.task.PackingSinkEdge",
-          "io.weir.state.keyed.Namespace",
-          "io.weir.state.memory.");
+          "codec.ConstantHandle",
+          "codec.json.GeneratedEncoder",
+          "codec.json.JsonWriters",
+          "connector.kafka.Batch",
+          "connector.kafka.KafkaSink",
+          "runtime.operator.keyed.",
+          "runtime.operator.window.",
+          "runtime.task.PackingSinkEdge",
+          "state.keyed.Namespace",
+          "state.memory.");
 
   /**
    * Methods that handle a batch per call. Inlining them gains nothing, and would repeat their
@@ -74,11 +77,15 @@ final class CompilerOptions {
 
   static List<String> listOptions() {
     var options = new ArrayList<>(GLOBAL_OPTIONS);
-    EARLY_CLASS_PREFIXES.forEach(
-        prefix ->
-            options.add("-XX:CompileCommand=CompileThresholdScaling," + prefix + "*::*,0.05"));
+    // The last command that matches a method applies.
+    RECORD_CLASS_PREFIXES.forEach(prefix -> options.add(formatScaling(prefix, "0.25")));
+    BURST_CLASS_PREFIXES.forEach(prefix -> options.add(formatScaling(prefix, "0.05")));
     Stream.concat(BATCH_METHODS.stream().map(name -> "*::" + name), LARGE_METHODS.stream())
         .forEach(pattern -> options.add("-XX:CompileCommand=dontinline,io.weir." + pattern));
     return options;
+  }
+
+  private static String formatScaling(String classPrefix, String factor) {
+    return "-XX:CompileCommand=CompileThresholdScaling,io.weir." + classPrefix + "*::*," + factor;
   }
 }

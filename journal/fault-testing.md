@@ -83,3 +83,14 @@ so this cause is inferred for their 5 records. With the corrected trace, neither
 | an aligned snapshot waits for `prepareSnapshot` | 118 of 150 |
 | the reorder buffer also releases all spilled chunks, not only the first | 45 of 150 |
 | progress is also queued without credit before an aligned marker | 0 of 200 |
+
+## The audit with deferred checkpoints
+
+Two audits ran side by side on 8 cores of a busy machine, with `--faults 100 --rate 5000`.
+
+| seed | option | faults | input records | violations | longest wait for new output after a round |
+| --- | --- | --- | --- | --- | --- |
+| 41 | write groups | 102 | 3,887,035 | 0 | 22 s |
+| 42 | `--backlog-seconds 90` | 100 | 4,522,875 | 0 | 28 s |
+
+The backlog is 90 s, because only input that is over a minute old defers checkpoints. The audit's job has no timers, and its input is never idle.

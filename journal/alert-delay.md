@@ -81,6 +81,23 @@ All changes together, in ms. The first two pairs were not verified and lack the 
 and the first second runs in profiled code. A rehearsal would have to call user functions with invented data. One checkpoint is in flight at a time;
 overlapping the next markers with the write needs a fourth snapshot of before-images, and has not been built.
 
+## The first close
+
+These probes ran at full size on an idle machine, with 15 s windows, so the first close came 16 s into the load. They were not verified. The earlier build took 4,116 to 4,505 ms.
+In the middle of that close the workers used 14.5 cores: the drain and its compression 3.5, records 3.2, the JIT compiler 2.3, fetches 1.65, writing and publishing 1.3, the network 0.8 and the collector 0.4.
+
+| change | result |
+| --- | --- |
+| seven large methods are not inlined | 4,464 and 4,579 to 4,194 and 4,222 ms |
+| the heap is touched at startup | collector 1.8-2.0 to 0.6 s in the close; alert p99 261 and 284 to 222 and 238 ms |
+| `ProfileMaturityPercentage=2` is withdrawn | C2 4.1-6.2 to 3.1-3.5 s in three runs, but 4.9 s in a later one |
+| all three | 3,921 ms, in one run |
+| not kept: early optimization of all code except libraries and control code | 4,882 and 4,907 against 4,106 and 4,134 ms, on another machine |
+| not kept: a drain budget that starts at 2.5 ms, to leave cores to the compiler | 5,074 against 4,130 ms here, and 4,120 and 4,218 against 4,882 and 4,907 there |
+| not kept: fetches up to 16 ms apart while commits are slow | 3,618 and 4,210 against 3,764 and 3,948 ms |
+
+A quarter of the load on machines of 8 cores was meant to give many samples at once. It gave none: the broker and the load generator did not keep up on three cores.
+
 ## A close after a worker's loss
 
 Alerts once stalled for 13 s at the close after a kill. A task needs 171 MB at the end of a close, for two windows and the new history, so six tasks exceed a survivor's budget of 913 MB.

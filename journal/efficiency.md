@@ -53,9 +53,27 @@ Gains come from a shared machine whose speed varied by 10% between runs, unless 
 | small spilled blobs share a file | aimed at 17 ns of file creation, seen when a full combiner is emptied; not timed afterwards |
 | the compact decoder checks without branches, and the metaspace starts at 96 MiB (together) | cold drain 1,330-1,600 to 1,090-1,170 ns; warm about 6 ns slower |
 
-The build with the first five of these later rows reached 1,447,000 to 1,588,000 on an idle machine, 2.05 times Flink's median in alternating runs. The final build reached 1,352,000 to 1,521,000, or 1.85 times,
-and its cold drain rose from 528,000 to 682,000. The two were not timed against each other. If the difference is real, the candidates are the checks without branches and the lower
-compile thresholds of a close (`alert-delay.md`), which both trade warm for cold speed. The keyed join's warm figure has not moved, although its local profile did; that is unexplained.
+The build with the first five of these later rows reached 2.05 times Flink's median in alternating runs, and the build with all of them 1.85 times. The two were not timed against each other.
+
+## Checkpoints and compilation
+
+The roofline above predates this section. A drain of 5 s wrote 1.9 GB in 20 checkpoints, most of them while the interval was still growing or already shrinking, and an empty checkpoint costs about 50 ms of CPU time.
+
+| change | own gain, from single runs on a busy machine |
+| --- | --- |
+| a replay keeps the longest interval until its last source task has caught up | 20 to 14 checkpoints; writing them 19 to 12 ns |
+| an idle job defers its checkpoints until a source asks for one | 40 to 2.5 checkpoints/s; before, an idle grid job used about 3 cores |
+| a tenuring threshold of 3 | collector 30-37 to 23-26 ns. With 1 it was 21, but a close then promotes output that dies soon |
+| the scan of a JSON string steps by a constant | 60 to 56 ns per document, interleaved in one JVM |
+| combiners are optimized after 25,000 calls instead of 100,000 | cold drain 1,698 to 1,399 ns |
+| batch methods are not inlined | C2 34 to 22 ns in a warm drain, together with a longer timeout of queued compilations that was not kept |
+| the heap is touched at startup | collector 100-125 to 27 ns in a cold drain; a cluster starts 0.2 s later |
+
+With these, the ratio was 2.07. **Part of that is a correction of the benchmark:** Weir's measurement ended when gridcheck had exited, and Flink's when it had printed its summary. Both now end at the summary.
+That part was not separated. Weir's median rose by 6%, and Flink's was 5% lower than two days before. The keyed join went from 1.21 to 1.25 times Flink, which is within the noise.
+
+**Profiled code can be hundreds of times slower than optimized code.** After a deoptimization, the generated merger needed 1.5 s for its next 100,000 calls, and took 188 ns per reading of a whole cold drain.
+The likely cause is that each `VarHandle` access has dozens of counters, which four threads share. High thresholds therefore cost more than compile time. Low ones leave the profiles of inlined methods too short to be used.
 
 ## What failed
 
@@ -71,3 +89,11 @@ compile thresholds of a close (`alert-delay.md`), which both trade warm for cold
 | `UseCondCardMark`; other allocation prefetch instructions and distances (in a small loop) | no gain |
 | default inlining limits; less loop unrolling; no on-stack replacement | warm 11 to 33% slower in single runs, and cold no faster |
 | dropping a combiner's snapshot from the heap once it is stored | no gain in the collector's time, and a survivor's rollback would read the store |
+| checkpoints 5 s apart in a replay | writing them took 9 ns instead of 12; not kept, since commits must stay within 1 s behind a slow task |
+| a padded buffer instead of the decoder's second bounds check | no gain: a chain of dependent loads bounds the decoder |
+| short strings copied by words into a private constructor | 6% in a small loop; 12 to 41 ns against 17 in the job |
+| a varint reader without a loop for two bytes | 14 to 12 ns, and no change in its caller's total |
+| a pause of 1 ms between the reads of a large fetch | fetch 46 to 38 ns; not kept, since it limits the throughput of small fetches |
+| the JVM's default thresholds | cold keyed drain 2,526 to 2,065 ns. Thresholds between those and ours added 20 to 40 ns of compilation to a warm drain |
+| thresholds of 5,000 calls for all codecs | decoding 100 to 118 ns when warm |
+| C1 without counters for inlined calls, or without inlining of `Bytes` | cold keyed drain 2,841 and 2,269 ns, against 2,146 to 2,526 |

@@ -49,7 +49,7 @@ Gains are in events per CPU-second, over the two to six runs after the first. `p
 | The prefetch of an absent key loaded its neighbor's entry, between mispredicted probes. | Only matching entries, in a loop of their own. | query 4: 8 to 12% |
 | A sealed type took a second indirect call. | One method handle for all subtypes. | query 4: -1 to 16% |
 | A `MemorySegment` access inlines so many bytecodes that `MemoryTable.writeEntry` made a call for each store. | Agrona's `UnsafeApi` in a node; segments remain for a JVM without the option. | query 4: 4 to 15%; 8: 8 to 15% |
-| State code is optimized after 5,000 calls, but with the raised thresholds a callee's profile counted only after 20,000. | `-XX:ProfileMaturityPercentage=2` | query 4: 4 to 15%; 8: -1 to 13%, and -17% in its first run; 5: -15 to 14% |
+| State code is optimized after 5,000 calls, but with the raised thresholds a callee's profile counted only after 20,000. | `-XX:ProfileMaturityPercentage=2`, later withdrawn for its cost in a first window close (`alert-delay.md`) | query 4: 4 to 15%; 8: -1 to 13%, and -17% in its first run; 5: -15 to 14% |
 | A hot key was prefetched for each of its records. | Once per batch; a map's key codec is looked up once. | query 4: 3 to 8% |
 | Copies of 8 to 64 bytes called the bulk copy. | A loop over words. | query 4: 1 to 7% |
 | The sort of a window's records went through three shared lambdas. | One comparator. | query 8: 1 to 4% from the fourth run on |

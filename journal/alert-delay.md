@@ -96,6 +96,9 @@ In the middle of that close the workers used 14.5 cores: the drain and its compr
 | not kept: a drain budget that starts at 2.5 ms, to leave cores to the compiler | 5,074 against 4,130 ms here, and 4,120 and 4,218 against 4,882 and 4,907 there |
 | not kept: fetches up to 16 ms apart while commits are slow | 3,618 and 4,210 against 3,764 and 3,948 ms |
 
+The published delays of this build are worse than those of the earlier one (alert p99 153 to 201 ms, window p99 2.3 to 2.7 s), which ran on another machine and day.
+One pair of 80 s runs on one contended machine showed no regression: 394 ms and 4,964 ms for the earlier build, 189 ms and 2,982 ms for this one.
+
 A quarter of the load on machines of 8 cores was meant to give many samples at once. It gave none: the broker and the load generator did not keep up on three cores.
 
 ## A close after a worker's loss

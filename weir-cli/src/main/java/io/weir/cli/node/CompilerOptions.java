@@ -6,11 +6,11 @@ import java.util.stream.Stream;
 
 /**
  * The JIT compiler's options for a worker of ordinary size. Threads contend for the counters of
- * profiled code, so code that runs for each record is optimized early. Other code is optimized
- * late, since that costs more than it saves in the first minutes. See journal/efficiency.md.
+ * profiled code, so combiners and window closes are optimized early. Other code is optimized late,
+ * which gives it longer profiles and saves compile time. See journal/efficiency.md.
  */
 final class CompilerOptions {
-  /** The thresholds of the late classes, and the limits of inlining. */
+  /** The thresholds of all classes that no prefix below matches, and the limits of inlining. */
   private static final List<String> GLOBAL_OPTIONS =
       List.of(
           "-XX:Tier4InvocationThreshold=100000",

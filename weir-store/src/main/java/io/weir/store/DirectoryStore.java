@@ -141,7 +141,7 @@ public final class DirectoryStore implements ScanningStore {
     Path temporary = directory.resolve(TEMPORARY_PREFIX + UUID.randomUUID());
     boolean created = true;
     try (var channel = createFile(temporary)) {
-      content.writeTo(channel);
+      DirectFileWriter.writeContent(content, temporary, channel);
       channel.force(false);
       if (replace) {
         Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);

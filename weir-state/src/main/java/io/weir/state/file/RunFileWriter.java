@@ -29,9 +29,6 @@ public final class RunFileWriter implements Closeable, ObjectContent {
   private static final int BLOCK_BYTES = 2048;
   private static final int SEGMENT_BYTES = 256 * 1024;
 
-  /** A checkpoint on the same disk waits behind at most this much of a file. */
-  private static final int SYNC_BYTES = 2 * 1024 * 1024;
-
   private final String name;
   final Path localFile;
   private final DiskCache disk;
@@ -96,7 +93,7 @@ public final class RunFileWriter implements Closeable, ObjectContent {
   public void writeTo(WritableByteChannel target) throws IOException {
     var buffer = ByteBuffer.allocate((int) Math.min(SEGMENT_BYTES, sizeBytes));
     var uploadChecksum = new CRC32C();
-    for (long position = 0, syncedBytes = 0; position < sizeBytes; ) {
+    for (long position = 0; position < sizeBytes; ) {
       int byteCount = channel.read(buffer.clear(), position);
       uploadChecksum.update(buffer.array(), 0, buffer.position());
       position += byteCount;
@@ -106,10 +103,6 @@ public final class RunFileWriter implements Closeable, ObjectContent {
       }
       for (buffer.flip(); buffer.hasRemaining(); ) {
         target.write(buffer);
-      }
-      if (position - syncedBytes >= SYNC_BYTES && target instanceof FileChannel file) {
-        file.force(false);
-        syncedBytes = position;
       }
     }
   }

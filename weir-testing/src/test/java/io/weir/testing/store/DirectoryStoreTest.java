@@ -3,17 +3,23 @@ package io.weir.testing.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
 import io.weir.store.DirectoryStore;
 import io.weir.store.ObjectStores;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryStoreTest extends ObjectStoreContract {
   @TempDir Path root;
@@ -21,6 +27,33 @@ class DirectoryStoreTest extends ObjectStoreContract {
   @Override
   protected ObjectStore openStore() throws IOException {
     return ObjectStores.openStore(root.toUri().toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 1, 4096, 2_097_151, 3_000_001})
+  void storesEveryByteOfAnObjectAroundTheSizeForDirectWrites(int excessBytes) throws IOException {
+    var random = new Random(excessBytes);
+    var bytes = new byte[(4 << 20) + excessBytes];
+    random.nextBytes(bytes);
+    var content =
+        new ObjectContent() {
+          @Override
+          public long getSizeBytes() {
+            return bytes.length;
+          }
+
+          @Override
+          public void writeTo(WritableByteChannel channel) throws IOException {
+            for (int offset = 0; offset < bytes.length; ) {
+              int length = Math.min(bytes.length - offset, random.nextInt(1 << random.nextInt(23)));
+              offset += channel.write(ByteBuffer.wrap(bytes, offset, length));
+            }
+          }
+        };
+
+    getStore().putObject("a", content);
+
+    assertThat(Arrays.mismatch(getStore().readObject("a"), bytes)).isEqualTo(-1);
   }
 
   @Test

@@ -105,6 +105,22 @@ final class StateEvictionTest extends TieredStateFixture {
   }
 
   @Test
+  void defersTheFlushOfALongLogUntilWellAfterADrain() throws IOException {
+    startWorker(0);
+    for (int key = 0; key < 2500; key++) {
+      table.putValue(1, createKey(key), createValue(key, 0).getArray(), 0, VALUE_BYTES);
+    }
+    assertThat(table.pollEntry(1, new StateKey(), new ByteReader())).isTrue();
+    writeCheckpoints(1);
+    table.removeNamespacesBelow(2);
+
+    writeCheckpoints(30);
+    assertThat(snapshot.deltas()).isNotEmpty();
+    writeCheckpoints(110);
+    assertThat(snapshot.deltas()).isEmpty();
+  }
+
+  @Test
   void reclaimsExpiredValuesWithoutFurtherWrites() throws IOException {
     startColdWorker(AMPLE_CACHE_BYTES);
     table.enableExpiry();

@@ -18,6 +18,9 @@ final class FlushPolicy {
   /** A table is cold if its store has this many times more lookups per byte. */
   private static final int COLD_RATIO = 16;
 
+  /** A flush directly after a drain would slow the tasks that are still closing the same window. */
+  private static final int SNAPSHOTS_AFTER_DRAIN = 32;
+
   private final NamespaceDirectory directory;
   private final NativeMemory memory;
   private final long minLogBytes;
@@ -29,6 +32,9 @@ final class FlushPolicy {
 
   /** Of the largest namespace that is being drained. */
   private @Nullable DrainForecast forecast;
+
+  /** The number of snapshots for which the log may still grow beyond its usual limit. */
+  private int deferredSnapshotCount;
 
   private long coldBytes;
   private long reportedBytes;
@@ -69,6 +75,10 @@ final class FlushPolicy {
   boolean isFlushDue() {
     // A window that is being drained is about to disappear, so writing it would be wasted.
     updateForecast();
+    deferredSnapshotCount =
+        forecast == null
+            ? Math.max(0, deferredSnapshotCount - 1)
+            : (int) (SNAPSHOTS_AFTER_DRAIN * stagger * stagger);
     if (memory.isUnderPressure()
         && (forecast == null || forecast.exceedsBudget())
         && directory.holdsMemory()
@@ -79,7 +89,7 @@ final class FlushPolicy {
     if (log.getSizeBytes() < minLogBytes && log.getBlobCount() < MAX_LOG_LENGTH) {
       return false;
     }
-    int deferral = forecast == null ? 1 : 3;
+    int deferral = deferredSnapshotCount == 0 ? 1 : 3;
     return log.getSizeBytes()
             >= deferral * stagger * Math.max(directory.getMemoryBytes(), minLogBytes)
         || log.getBlobCount() >= deferral * MAX_LOG_LENGTH;

@@ -4,15 +4,23 @@ import io.weir.protocol.concurrent.Scheduler;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Limits background work, such as a window's drain, to a time after each snapshot. Without a limit,
- * a slow checkpoint lets more output accumulate, which makes the next one slower still.
+ * Limits the time of background work, such as a window's drain, between two snapshots. Without a
+ * limit, a slow checkpoint lets more output accumulate, which makes the next one slower still.
  */
 final class BackgroundPacing {
-  private static final long MIN_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+  /** Counts only the work itself, so the records that arrive meanwhile do not consume it. */
+  private static final long BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(22);
+
+  /** This long after a snapshot, the rest of the budget expires, to leave the cores to the next. */
+  private static final long EXPIRY_NANOS = 3 * BUDGET_NANOS;
+
+  /** A longer usual interval extends both limits. */
+  private static final long SHORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
   private long usualIntervalNanos;
   private long snapshotNanos;
   private long nextYieldNanos;
+  private long workNanos;
   private boolean worked;
 
   BackgroundPacing(long intervalNanos, long nowNanos) {
@@ -30,11 +38,17 @@ final class BackgroundPacing {
       usualIntervalNanos += (nowNanos - snapshotNanos - usualIntervalNanos) / (worked ? 128 : 4);
     }
     snapshotNanos = nowNanos;
+    workNanos = 0;
     worked = false;
   }
 
-  void recordWork() {
+  void recordWork(long nanos) {
+    workNanos += nanos;
     worked = true;
+  }
+
+  boolean hasWorked() {
+    return worked;
   }
 
   /**
@@ -51,7 +65,8 @@ final class BackgroundPacing {
   }
 
   boolean allowsWork(long nowNanos) {
-    return nowNanos - snapshotNanos
-        < MIN_BUDGET_NANOS + Math.max(0, usualIntervalNanos - MIN_BUDGET_NANOS) * 3 / 2;
+    long extensionNanos = Math.max(0, usualIntervalNanos - SHORT_INTERVAL_NANOS) * 3 / 2;
+    return workNanos < BUDGET_NANOS + extensionNanos
+        && nowNanos - snapshotNanos < EXPIRY_NANOS + extensionNanos;
   }
 }

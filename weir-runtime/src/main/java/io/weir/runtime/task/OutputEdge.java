@@ -103,6 +103,14 @@ abstract class OutputEdge implements Consumer<Object> {
   /** Moves held records into batches: all of them if {@code emptyChannels} is set. */
   void prepareSnapshot(boolean emptyChannels) {}
 
+  /**
+   * Does one step of {@link #prepareSnapshot} early, so that the marker need not wait for it.
+   * Returns false if none was left.
+   */
+  boolean packRecords() {
+    return false;
+  }
+
   /** Stores the records that {@link #prepareSnapshot} has kept. */
   void writeSnapshot(SnapshotWriter snapshot) {}
 

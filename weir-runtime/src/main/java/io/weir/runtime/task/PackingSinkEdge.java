@@ -76,6 +76,17 @@ final class PackingSinkEdge extends OutputEdge {
     }
   }
 
+  @Override
+  boolean packRecords() {
+    for (int shard = 0; shard < buffers.length; shard++) {
+      if (buffers[shard].getPosition() >= MIN_CHUNK_INPUT_BYTES) {
+        sendBuffer(shard);
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void sendBuffer(int shard) {
     ByteWriter buffer = buffers[shard];
     ByteWriter batch = channels[shard].getBatch();

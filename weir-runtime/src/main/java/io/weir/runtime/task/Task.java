@@ -205,17 +205,17 @@ public final class Task {
 
   /** Takes one step for each slice, after which every other ready task gets a whole slice. */
   private boolean runBackgroundStep(long nowNanos) {
-    boolean worked =
-        inputOperator.hasOnlyBackgroundWork()
-            && pacing.allowsWork(nowNanos)
-            && !signals.isBlocked()
-            && !signals.isDraining()
-            && !isOverBudget()
-            && !isReadingAhead()
-            && inputOperator.runPendingWork();
+    if (!inputOperator.hasOnlyBackgroundWork() || signals.isBlocked() || signals.isDraining()) {
+      return false;
+    }
+    if (!pacing.allowsWork(nowNanos)) {
+      return pacing.hasWorked()
+          && chain.outputEdges.values().stream().anyMatch(OutputEdge::packRecords);
+    }
+    boolean worked = !isOverBudget() && !isReadingAhead() && inputOperator.runPendingWork();
     if (worked) {
       activity.recordWork();
-      pacing.recordWork();
+      pacing.recordWork(scheduler.getNanoTime() - nowNanos);
       pacing.yieldProcessor(scheduler);
     }
     return worked;

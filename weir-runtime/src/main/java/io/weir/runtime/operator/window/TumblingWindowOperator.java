@@ -29,6 +29,7 @@ import java.util.function.BinaryOperator;
  */
 public final class TumblingWindowOperator implements Operator {
   private static final int RECORDS_PER_CALL = 64;
+  private static final int WINDOWS_PER_CALL = 128;
 
   private final CurrentRecord current;
   private final TaskSignals signals;
@@ -115,7 +116,7 @@ public final class TumblingWindowOperator implements Operator {
       current.setDerived(window.end() - 1, window.end() - 1);
       functionContext.setKey(polledKey);
       function.processWindow(window, codec.readValue(reader), functionContext);
-    } while (++count < RECORDS_PER_CALL && !signals.mustYield());
+    } while (++count < WINDOWS_PER_CALL && !signals.mustYield());
   }
 
   /**

@@ -47,8 +47,14 @@ final class TopicFetcher {
    * The least time between the starts of two fetches from a broker without a backlog. It adds up to
    * this to the delay, and saves the engine and the broker most requests.
    */
-  private static final long PACING_NANOS =
+  private static final long MIN_PACING_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Long.getLong("weir.fetch-interval-ms", 4));
+
+  private static final long MAX_PACING_NANOS =
+      Math.max(MIN_PACING_NANOS, TimeUnit.MILLISECONDS.toNanos(16));
+
+  /** Output waits for a commit, so further fetches between two would barely make it fresher. */
+  private static final int FETCHES_PER_COMMIT = 3;
 
   private final String topic;
   private final boolean bounded;
@@ -67,6 +73,8 @@ final class TopicFetcher {
   private final Map<Node, Long> lastFetchNanos = new HashMap<>();
   private volatile int partitionCount;
   private volatile @Nullable RuntimeException failure;
+  private volatile long pacingNanos = MIN_PACING_NANOS;
+  private long acknowledgedNanos = System.nanoTime();
   private int rotation;
 
   /** A batch of the response that the task has read last. */
@@ -129,6 +137,13 @@ final class TopicFetcher {
 
   void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {
     committer.acknowledgeOffsets(nextOffsets);
+    long nowNanos = System.nanoTime();
+    pacingNanos =
+        Math.clamp(
+            (nowNanos - acknowledgedNanos) / FETCHES_PER_COMMIT,
+            MIN_PACING_NANOS,
+            MAX_PACING_NANOS);
+    acknowledgedNanos = nowNanos;
   }
 
   /**
@@ -204,12 +219,12 @@ final class TopicFetcher {
     for (Map.Entry<Node, List<PartitionCursor>> entry : selectCursors(leaders).entrySet()) {
       Long lastNanos = lastFetchNanos.get(entry.getKey());
       if (lastNanos == null
-          || nowNanos - lastNanos >= PACING_NANOS
+          || nowNanos - lastNanos >= pacingNanos
           || entry.getValue().stream().anyMatch(PartitionCursor::isInBacklog)) {
         lastFetchNanos.put(entry.getKey(), nowNanos);
         startFetch(client, entry.getKey(), entry.getValue(), maxBytes);
       } else {
-        waitNanos = Math.min(waitNanos, lastNanos + PACING_NANOS - nowNanos);
+        waitNanos = Math.min(waitNanos, lastNanos + pacingNanos - nowNanos);
       }
     }
     return Math.ceilDiv(waitNanos, 1_000_000);

@@ -84,6 +84,10 @@ so this cause is inferred for their 5 records. With the corrected trace, neither
 | the reorder buffer also releases all spilled chunks, not only the first | 45 of 150 |
 | progress is also queued without credit before an aligned marker | 0 of 200 |
 
+A fourth cause remained: one waiting record in the first spilled chunk held back all later chunks, whatever their keys. `OrderedOperatorTest` failed on 99 of 100 seeds.
+An aligned checkpoint now scans the later chunks too, and no seed fails. A set of all waiting keys could exceed the heap, so the scan reads the skipped chunks again for each chunk with a releasable record.
+Its worst case is quadratic in the chunk count, like the search for predecessors, and was not timed. Other checkpoints do not scan.
+
 ## The audit with deferred checkpoints
 
 Two audits ran side by side on 8 cores of a busy machine, with `--faults 100 --rate 5000`.

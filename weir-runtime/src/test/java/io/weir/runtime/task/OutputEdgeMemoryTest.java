@@ -1,5 +1,6 @@
 package io.weir.runtime.task;
 
+import static io.weir.runtime.TestTasks.createStub;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.Aggregation;
@@ -10,28 +11,9 @@ import io.weir.api.Windows;
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
-import io.weir.api.connector.Source;
-import io.weir.protocol.concurrent.Scheduler;
-import io.weir.protocol.job.Deployment;
-import io.weir.protocol.job.JobPlan;
-import io.weir.protocol.job.JobSpec;
-import io.weir.protocol.job.Placement;
-import io.weir.protocol.net.Link;
-import io.weir.protocol.net.NodeAddress;
-import io.weir.protocol.net.TransportScope;
-import io.weir.runtime.channel.TaskSignals;
-import io.weir.runtime.operator.OperatorContext;
-import io.weir.runtime.plan.PhysicalGraph;
-import io.weir.runtime.plan.Planner;
-import io.weir.runtime.record.CurrentRecord;
-import io.weir.runtime.snapshot.RestoredState;
-import io.weir.state.JobStorage;
-import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
+import io.weir.runtime.TestTasks;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -47,7 +29,7 @@ final class OutputEdgeMemoryTest {
 
   /** Each change of the accumulator's length leaves an unused entry in the combiner's array. */
   @Test
-  void flushesAFullCombinerWhoseBatchesNeverFill() throws IOException {
+  void flushesAFullCombinerWhoseBatchesNeverFill() {
     OutputEdge edge = createEdge(WINDOW_EDGE);
     for (int checkpoint = 0; checkpoint < 1000; checkpoint++) {
       edge.accept("x".repeat(400 + checkpoint % 2));
@@ -57,7 +39,7 @@ final class OutputEdgeMemoryTest {
   }
 
   @Test
-  void releasesTheBufferOfALargeSinkRecord() throws IOException {
+  void releasesTheBufferOfALargeSinkRecord() {
     OutputEdge edge = createEdge(SINK_EDGE);
     edge.accept("x".repeat(100 * MEMORY_BYTES));
     edge.accept("x".repeat(MEMORY_BYTES));
@@ -66,43 +48,20 @@ final class OutputEdgeMemoryTest {
   }
 
   /** Edge {@code edgeIndex} starts at the vertex with the same index. */
-  private OutputEdge createEdge(int edgeIndex) throws IOException {
-    var graph = new PhysicalGraph(createJob(), Map.of());
-    var spec = new JobSpec("id", 1, "job", "", Map.of(), List.of(), 1);
-    JobPlan plan = new Planner(graph, spec, null).createPlan(1, (_, _) -> TransportScope.CLUSTER);
-    var placement =
-        new Placement(
-            List.of(new NodeAddress("worker", 1, "host", Map.of())),
-            Collections.nCopies(plan.vertices().size(), List.of(0)));
-    var context =
-        new OperatorContext(
-            new Deployment(spec, 1, plan, placement, null),
-            plan.vertices().get(edgeIndex),
-            new CurrentRecord(0),
-            new TaskSignals(),
-            new RestoredState(List.of(), false),
-            createStub(JobStorage.class, Map.of()),
-            createStub(Scheduler.class, Map.of("getNanoTime", 0L)),
-            Runnable::run,
-            () -> {},
-            MEMORY_BYTES);
-    TaskHost host =
-        createStub(
-            TaskHost.class, Map.of("getLink", createStub(Link.class, Map.of("hashCode", 0))));
+  private OutputEdge createEdge(int edgeIndex) {
     return OutputEdge.createEdge(
-        new TaskSetup(host, graph, edgeIndex, context, MEMORY_BYTES, null, 0),
+        TestTasks.createSetup(createJob(), edgeIndex, null, MEMORY_BYTES),
         edgeIndex,
         createStub(OutputEdge.ProgressSource.class, Map.of("getTime", 0L)));
   }
 
-  @SuppressWarnings("unchecked")
   private Job createJob() {
-    Source<String> source =
-        createStub(Source.class, Map.of("fetchPartitionCount", 1, "getRecordType", String.class));
     return (graph, _) -> {
       SourceStream<String> texts =
           graph.readFrom(
-              "source", source, EventTime.withinLogTime(_ -> 0L, Duration.ZERO, Duration.ZERO));
+              "source",
+              TestTasks.createSource(),
+              EventTime.withinLogTime(_ -> 0L, Duration.ZERO, Duration.ZERO));
       texts.getRejects().discard();
       texts
           .keyBy(Integer.class, _ -> 0)
@@ -143,15 +102,5 @@ final class OutputEdgeMemoryTest {
             encoder,
             "createChunkBuilder",
             builder));
-  }
-
-  /** Its abstract methods return their value in {@code resultsByName}, or null. */
-  private static <T> T createStub(Class<T> type, Map<String, Object> resultsByName) {
-    InvocationHandler handler =
-        (proxy, method, arguments) ->
-            method.isDefault()
-                ? InvocationHandler.invokeDefault(proxy, method, arguments)
-                : resultsByName.get(method.getName());
-    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 }

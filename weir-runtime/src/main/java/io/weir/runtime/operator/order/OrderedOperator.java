@@ -104,6 +104,11 @@ public final class OrderedOperator implements Operator {
   public boolean prepareSnapshot() {
     if (!preparedSnapshot && !released.hasNext()) {
       preparedSnapshot = true;
+      if (context.signals().isDraining() && !spilled.isEmpty()) {
+        // This snapshot can be the job's last, and no input arrives before it.
+        spilled.spillRecords(buffer);
+        spilled.startScan();
+      }
       releaseRecords();
       feedDelegate();
     }
@@ -168,7 +173,8 @@ public final class OrderedOperator implements Operator {
 
   private boolean canReleaseSpilledRecords() {
     return !spilled.isEmpty()
-        && (awaitedOrigins.isEmpty()
+        && (spilled.isScanning()
+            || awaitedOrigins.isEmpty()
             || awaitedOrigins.anyEntryMatches(
                 (origin, offset) -> inputFrontier.applyAsLong(origin) > offset));
   }

@@ -49,13 +49,17 @@ final class ReorderBuffer {
    * frontier holds a record back, with that frontier.
    */
   Frontier releaseRecords(IntToLongFunction frontier, ByteWriter output) {
+    return releaseRecords(frontier, new LongHashSet(), output);
+  }
+
+  /** Also holds the records of {@code blockedKeys}, and adds the hash of each held key to it. */
+  Frontier releaseRecords(IntToLongFunction frontier, LongHashSet blockedKeys, ByteWriter output) {
     byte[] array = takeRecords();
     int[] starts = sortRecords(array);
     var awaitedOrigins = new Frontier();
-    var blockedKeys = new LongHashSet();
     for (int start : starts) {
       int origin = Records.getOrigin(array, start);
-      long limit = origin == Origins.NONE ? Long.MAX_VALUE : frontier.applyAsLong(origin);
+      long limit = getLimit(frontier, origin);
       if (Records.getOffset(array, start) >= limit) {
         awaitedOrigins.lowerOffset(origin, limit);
         blockedKeys.add(Records.computeKeyHash(array, start));
@@ -68,6 +72,22 @@ final class ReorderBuffer {
       }
     }
     return awaitedOrigins;
+  }
+
+  /** Returns the key hashes of the records that {@code frontier} has passed. */
+  LongHashSet findPassedKeys(IntToLongFunction frontier) {
+    var keys = new LongHashSet();
+    byte[] array = held.getArray();
+    for (int start = 0; start < held.getPosition(); start += Records.getLength(array, start)) {
+      if (Records.getOffset(array, start) < getLimit(frontier, Records.getOrigin(array, start))) {
+        keys.add(Records.computeKeyHash(array, start));
+      }
+    }
+    return keys;
+  }
+
+  private static long getLimit(IntToLongFunction frontier, int origin) {
+    return origin == Origins.NONE ? Long.MAX_VALUE : frontier.applyAsLong(origin);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.weir.runtime.operator.order;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.runtime.record.Frontier;
+import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Times;
 import io.weir.state.Blob;
@@ -10,19 +11,33 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import org.agrona.collections.LongHashSet;
 
 /**
  * The oldest records of a reorder buffer, in chunks on local disk. A release holds two chunks in
  * memory: the first, and in turn each later one with a record that must precede one in the first.
+ *
+ * <p>A chunk with a waiting record holds back the later chunks. Only a scan skips it, and treats
+ * the next one as the first.
  */
 final class SpilledRecords {
-  private record Chunk(Blob blob, long minLogTime, Frontier minOffsets) {}
+  private record Chunk(Blob blob, long minLogTime, Frontier minOffsets, boolean hasDerivedRecord) {
+    boolean hasPassedRecord(IntToLongFunction frontier) {
+      return hasDerivedRecord
+          || minOffsets.anyEntryMatches((origin, offset) -> offset < frontier.applyAsLong(origin));
+    }
+  }
 
   private final JobStorage storage;
   private final long chunkBytes;
   private final List<Chunk> chunks = new ArrayList<>();
   private long byteCount;
   private long minLogTime = Times.END;
+  private Frontier awaitedOrigins = new Frontier();
+  private boolean scanning;
+
+  /** The number of leading chunks in which the scan has left only waiting records. */
+  private int skippedCount;
 
   SpilledRecords(JobStorage storage, long chunkBytes) {
     this.chunkBytes = chunkBytes;
@@ -62,27 +77,88 @@ final class SpilledRecords {
   }
 
   /**
-   * Appends the next records in order to {@code output}, and returns the origins that the others
-   * wait for. {@code newest} holds the records behind the spilled ones.
+   * Lets the next releases continue behind waiting records, until no chunk has a releasable one.
+   * The frontier and the set of records must not change until then.
+   */
+  void startScan() {
+    scanning = true;
+  }
+
+  boolean isScanning() {
+    return scanning;
+  }
+
+  /**
+   * Appends the next records in order to {@code output}, and returns the origins that the oldest
+   * chunk waits for. {@code newest} holds the records behind the spilled ones.
    */
   Frontier releaseRecords(IntToLongFunction frontier, ReorderBuffer newest, ByteWriter output) {
-    var first = new FirstChunk(removeChunk(0), 2 * chunkBytes);
-    for (int index = 0; index < chunks.size(); index++) {
+    Blob blob = chunks.get(skippedCount).blob();
+    var first = new FirstChunk(blob.readBytes(), 2 * chunkBytes);
+    boolean moved = movePredecessors(first, newest);
+    ReorderBuffer buffer = first.getBuffer();
+    Frontier awaited = buffer.releaseRecords(frontier, findBlockedKeys(buffer, frontier), output);
+    int heldBytes = buffer.getHeldRecords().getPosition();
+    // Checkpoints upload an unchanged blob only once.
+    if (moved || heldBytes < blob.getLength()) {
+      dropChunk(skippedCount);
+      addChunk(skippedCount, buffer.takeRecords());
+      minLogTime = chunks.stream().mapToLong(Chunk::minLogTime).min().orElse(Times.END);
+    }
+    if (skippedCount == 0) {
+      awaitedOrigins = awaited;
+    }
+    if (scanning) {
+      continueScan(skippedCount + (heldBytes > 0 ? 1 : 0), frontier);
+    }
+    return awaitedOrigins;
+  }
+
+  private void continueScan(int nextIndex, IntToLongFunction frontier) {
+    scanning = chunks.stream().skip(nextIndex).anyMatch(chunk -> chunk.hasPassedRecord(frontier));
+    skippedCount = scanning ? nextIndex : 0;
+  }
+
+  /** Returns true if a later chunk or {@code newest} held a predecessor. */
+  private boolean movePredecessors(FirstChunk first, ReorderBuffer newest) {
+    boolean moved = false;
+    int nextIndex = skippedCount + 1;
+    for (int index = nextIndex; index < chunks.size(); index++) {
       Chunk chunk = chunks.get(index);
       var others = new ReorderBuffer();
       if (first.mayFollow(chunk.minOffsets())
           && first.movePredecessors(chunk.blob().readBytes(), others)) {
+        moved = true;
         dropChunk(index);
         index -= addChunk(index, others.takeRecords()) ? 0 : 1;
-        index += addChunk(0, first.takeOverflow()) ? 1 : 0;
+        index += addChunk(nextIndex, first.takeOverflow()) ? 1 : 0;
       }
     }
-    first.movePredecessors(newest.takeRecords(), newest);
-    addChunk(0, first.takeOverflow());
-    Frontier awaitedOrigins = first.getBuffer().releaseRecords(frontier, output);
-    addChunk(0, first.getBuffer().takeRecords());
-    minLogTime = chunks.stream().mapToLong(Chunk::minLogTime).min().orElse(Times.END);
-    return awaitedOrigins;
+    moved |= first.movePredecessors(newest.takeRecords(), newest);
+    addChunk(nextIndex, first.takeOverflow());
+    return moved;
+  }
+
+  /**
+   * Returns the hashes of the keys that {@code buffer} could release, but that have a record in a
+   * skipped chunk. It reads those chunks again, because all their keys may not fit in memory.
+   */
+  private LongHashSet findBlockedKeys(ReorderBuffer buffer, IntToLongFunction frontier) {
+    var blockedKeys = new LongHashSet();
+    if (skippedCount == 0) {
+      return blockedKeys;
+    }
+    LongHashSet keys = buffer.findPassedKeys(frontier);
+    for (int index = 0; index < skippedCount && blockedKeys.size() < keys.size(); index++) {
+      byte[] records = chunks.get(index).blob().readBytes();
+      for (int start = 0; start < records.length; start += Records.getLength(records, start)) {
+        long keyHash = Records.computeKeyHash(records, start);
+        if (keys.contains(keyHash)) {
+          blockedKeys.add(keyHash);
+        }
+      }
+    }
+    return blockedKeys;
   }
 
   /** Returns false if {@code records} is empty. */
@@ -92,7 +168,12 @@ final class SpilledRecords {
     }
     var minOffsets = new Frontier();
     minOffsets.lowerToRecords(records, 0, records.length);
-    var chunk = new Chunk(storage.createBlob(records), Records.findMinLogTime(records), minOffsets);
+    var chunk =
+        new Chunk(
+            storage.createBlob(records),
+            Records.findMinLogTime(records),
+            minOffsets,
+            containsDerivedRecord(records));
     chunk.blob().spillBytes();
     chunks.add(index, chunk);
     byteCount += records.length;
@@ -106,9 +187,12 @@ final class SpilledRecords {
     blob.releaseBlob();
   }
 
-  private byte[] removeChunk(int index) {
-    byte[] records = chunks.get(index).blob().readBytes();
-    dropChunk(index);
-    return records;
+  private static boolean containsDerivedRecord(byte[] records) {
+    for (int start = 0; start < records.length; start += Records.getLength(records, start)) {
+      if (Records.getOrigin(records, start) == Origins.NONE) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -1,0 +1,115 @@
+package io.weir.runtime;
+
+import io.weir.api.Job;
+import io.weir.api.connector.Sink;
+import io.weir.api.connector.Source;
+import io.weir.protocol.concurrent.Scheduler;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Placement;
+import io.weir.protocol.net.Link;
+import io.weir.protocol.net.NodeAddress;
+import io.weir.protocol.net.TransportScope;
+import io.weir.runtime.channel.TaskSignals;
+import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.plan.PhysicalGraph;
+import io.weir.runtime.plan.Planner;
+import io.weir.runtime.record.CurrentRecord;
+import io.weir.runtime.snapshot.RestoredState;
+import io.weir.runtime.task.TaskHost;
+import io.weir.runtime.task.TaskSetup;
+import io.weir.state.JobStorage;
+import io.weir.state.KeyedStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the surroundings of a single task from stubs. */
+public final class TestTasks {
+  public static final int KEYED_VERTEX = 1;
+
+  private TestTasks() {}
+
+  /** Returns the setup of the only task of vertex {@code vertexIndex}. */
+  public static TaskSetup createSetup(
+      Job job, int vertexIndex, @Nullable KeyedStore store, long memoryBytes) {
+    var graph = new PhysicalGraph(job, Map.of());
+    TaskHost host =
+        createStub(
+            TaskHost.class, Map.of("getLink", createStub(Link.class, Map.of("hashCode", 0))));
+    OperatorContext context =
+        createContext(graph, vertexIndex, createStub(JobStorage.class, Map.of()), memoryBytes);
+    return new TaskSetup(host, graph, vertexIndex, context, memoryBytes, store, 0);
+  }
+
+  /** Returns the context of the process function of {@link #createKeyedJob}. */
+  public static OperatorContext createContext(JobStorage storage, long memoryBytes) {
+    return createContext(
+        new PhysicalGraph(createKeyedJob(), Map.of()), KEYED_VERTEX, storage, memoryBytes);
+  }
+
+  private static OperatorContext createContext(
+      PhysicalGraph graph, int vertexIndex, JobStorage storage, long memoryBytes) {
+    Deployment deployment = createDeployment(graph);
+    return new OperatorContext(
+        deployment,
+        deployment.plan().vertices().get(vertexIndex),
+        new CurrentRecord(0),
+        new TaskSignals(),
+        new RestoredState(List.of(), false),
+        storage,
+        createStub(Scheduler.class, Map.of("getNanoTime", 0L)),
+        Runnable::run,
+        () -> {},
+        memoryBytes);
+  }
+
+  /** Returns a job with a source, and a process function at {@link #KEYED_VERTEX}. */
+  @SuppressWarnings("unchecked")
+  public static Job createKeyedJob() {
+    Sink<String> sink =
+        createStub(Sink.class, Map.of("getShardCount", 1, "fetchPartitionCount", 1));
+    return (graph, _) ->
+        graph
+            .readFrom("source", createSource())
+            .keyBy(String.class, text -> text)
+            .<String>process("forward", String.class, (text, context) -> context.emit(text))
+            .writeTo("sink", sink);
+  }
+
+  @SuppressWarnings("unchecked")
+  public static Source<String> createSource() {
+    return createStub(
+        Source.class, Map.of("fetchPartitionCount", 1, "getRecordType", String.class));
+  }
+
+  /** Its abstract methods return their value in {@code resultsByName}, or null. */
+  public static <T> T createStub(Class<T> type, Map<String, Object> resultsByName) {
+    InvocationHandler handler =
+        (proxy, method, arguments) ->
+            method.isDefault()
+                ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                : resultsByName.get(method.getName());
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  private static Deployment createDeployment(PhysicalGraph graph) {
+    var spec = new JobSpec("id", 1, "job", "", Map.of(), List.of(), 1);
+    try {
+      JobPlan plan = new Planner(graph, spec, null).createPlan(1, (_, _) -> TransportScope.CLUSTER);
+      var placement =
+          new Placement(
+              List.of(new NodeAddress("worker", 1, "host", Map.of())),
+              Collections.nCopies(plan.vertices().size(), List.of(0)));
+      return new Deployment(spec, 1, plan, placement, null);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

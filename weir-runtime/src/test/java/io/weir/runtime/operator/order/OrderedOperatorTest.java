@@ -1,0 +1,123 @@
+package io.weir.runtime.operator.order;
+
+import static io.weir.runtime.operator.order.TestRecords.CHUNK_BYTES;
+import static io.weir.runtime.operator.order.TestRecords.ORIGIN_COUNT;
+import static io.weir.runtime.operator.order.TestRecords.RECORDS_PER_ORIGIN;
+import static io.weir.runtime.operator.order.TestRecords.assertOffsetOrder;
+import static io.weir.runtime.operator.order.TestRecords.createArrivals;
+import static io.weir.runtime.operator.order.TestRecords.createStorage;
+import static io.weir.runtime.operator.order.TestRecords.decodeRecords;
+import static io.weir.runtime.operator.order.TestRecords.encodeRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.io.ByteWriter;
+import io.weir.runtime.TestTasks;
+import io.weir.runtime.operator.Operator;
+import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.order.TestRecords.Input;
+import io.weir.runtime.record.Origins;
+import io.weir.runtime.record.RecordCursor;
+import io.weir.runtime.record.Records;
+import io.weir.runtime.record.Times;
+import io.weir.runtime.snapshot.SnapshotWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Checks what a reorder buffer that has spilled releases before the last snapshot of an attempt.
+ */
+final class OrderedOperatorTest {
+  private final ByteWriter output = new ByteWriter();
+  private final long[] frontier = new long[ORIGIN_COUNT];
+  private final OperatorContext context = TestTasks.createContext(createStorage(), 2 * CHUNK_BYTES);
+  private final OrderedOperator operator =
+      new OrderedOperator(context, new RecordingOperator(), origin -> frontier[origin]);
+
+  private final class RecordingOperator implements Operator {
+    @Override
+    public void processRecords(int port, RecordCursor cursor) {
+      for (int start = cursor.getPosition(); cursor.advance(); start = cursor.getPosition()) {
+        Records.copyRecord(cursor.getArray(), start, output);
+      }
+    }
+
+    @Override
+    public long getOutputTime() {
+      return Times.UNKNOWN;
+    }
+
+    @Override
+    public void writeSnapshot(SnapshotWriter snapshot) {}
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, Origins.NONE})
+  void holdsOnlyTheKeyOfAWaitingRecord(int laterOrigin) {
+    processRecord(new Input(0, 0, (byte) 0, 0));
+    for (int offset = 0; offset < 200; offset++) {
+      processRecord(new Input(laterOrigin, offset, (byte) (offset % 2), 0));
+    }
+    frontier[1] = 200;
+
+    assertThat(drainOperator()).hasSize(100).allMatch(input -> input.key() == 1);
+  }
+
+  @RepeatedTest(100)
+  void releasesEveryRecordThatWaitsForNoOther(RepetitionInfo repetition) {
+    var random = new Random(repetition.getCurrentRepetition());
+    List<Input> arrivals = createArrivals(random);
+    arrivals.forEach(this::processRecord);
+    Arrays.fill(frontier, RECORDS_PER_ORIGIN);
+    int slowOrigin = random.nextInt(ORIGIN_COUNT);
+    frontier[slowOrigin] = 0;
+
+    while (frontier[slowOrigin] < RECORDS_PER_ORIGIN) {
+      frontier[slowOrigin] += random.nextInt(RECORDS_PER_ORIGIN / 2);
+      Set<Byte> waitingKeys =
+          arrivals.stream().filter(this::isWaiting).map(Input::key).collect(Collectors.toSet());
+      Set<Input> released = Set.copyOf(drainOperator());
+      assertThat(released).noneMatch(this::isWaiting);
+      assertThat(arrivals)
+          .filteredOn(
+              input ->
+                  input.origin() == slowOrigin
+                      ? !isWaiting(input)
+                      : !waitingKeys.contains(input.key()))
+          .allMatch(released::contains);
+    }
+
+    assertThat(decodeRecords(output)).hasSameSizeAs(arrivals);
+    assertOffsetOrder(decodeRecords(output));
+    assertThat(operator.getBufferedBytes()).isZero();
+  }
+
+  private boolean isWaiting(Input input) {
+    return input.offset() >= frontier[input.origin()];
+  }
+
+  private void processRecord(Input input) {
+    byte[] bytes = encodeRecord(input);
+    var cursor = new RecordCursor(context.record());
+    cursor.wrapRange(bytes, 0, bytes.length);
+    operator.processRecords(0, cursor);
+    operator.runPendingWork();
+  }
+
+  /** Takes a snapshot that requires empty channels, and returns all output so far. */
+  private List<Input> drainOperator() {
+    context.signals().setDraining(true);
+    while (operator.prepareSnapshot()) {
+      assertThat(operator.runPendingWork()).isTrue();
+    }
+    context.signals().setDraining(false);
+    operator.writeSnapshot(new SnapshotWriter(1, context.storage()));
+    return decodeRecords(output);
+  }
+}

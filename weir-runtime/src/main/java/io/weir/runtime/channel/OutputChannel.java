@@ -15,6 +15,14 @@ public final class OutputChannel {
   private static final byte[] NO_FRONTIER = new byte[0];
   private static final int MIN_BATCH_BYTES = 256;
 
+  /** What {@link #flushProgress} queues without credit. */
+  public enum FlushMode {
+    WITHIN_CREDIT,
+    FORCE_RECORDS,
+    /** Also progress that accompanies no record. */
+    FORCE_ALL
+  }
+
   private final ChannelContext context;
   private final int maxBatchBytes;
   private final FrameQueue unsent;
@@ -54,25 +62,20 @@ public final class OutputChannel {
     frontier = newFrontier;
   }
 
-  /**
-   * Queues the batch and any new progress if credit is available, and records even without credit
-   * if {@code force} is set.
-   */
-  public void flushProgress(long time, boolean force) {
+  /** Queues the batch and any new progress, if credit is available or {@code mode} forces it. */
+  public void flushProgress(long time, FlushMode mode) {
     boolean hasCredit =
         unsent.isEmpty()
             && creditLimit - sentCredit
                 >= Math.min(
                     Frames.getCost(batch.getPosition() + (frontierChanged ? frontier.length : 0)),
                     Math.max(1, windowBytes / 2));
-    if (hasRecords() ? force || hasCredit : hasCredit && !blocked && hasNewProgress(time)) {
+    boolean hasNewProgress = frontierChanged || time > sentTime;
+    if (hasRecords()
+        ? hasCredit || mode != FlushMode.WITHIN_CREDIT
+        : hasNewProgress && ((hasCredit && !blocked) || mode == FlushMode.FORCE_ALL)) {
       flushBatch(time);
     }
-  }
-
-  /** Returns true if no queued frame has carried {@code time} and the current frontier. */
-  public boolean hasNewProgress(long time) {
-    return frontierChanged || time > sentTime;
   }
 
   public boolean hasRecords() {

@@ -11,6 +11,7 @@ import io.weir.runtime.channel.ChannelContext;
 import io.weir.runtime.channel.ChannelState;
 import io.weir.runtime.channel.Marker;
 import io.weir.runtime.channel.OutputChannel;
+import io.weir.runtime.channel.OutputChannel.FlushMode;
 import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.record.Frontier;
@@ -163,6 +164,11 @@ abstract class OutputEdge implements Consumer<Object> {
    * credit.
    */
   final void flushChannels(boolean beforeMarker) {
+    flushChannels(beforeMarker ? FlushMode.FORCE_RECORDS : FlushMode.WITHIN_CREDIT);
+  }
+
+  private void flushChannels(FlushMode mode) {
+    boolean beforeMarker = mode != FlushMode.WITHIN_CREDIT;
     long time = getTime();
     if (carriesFrontier && (beforeMarker || updatesFrontierBetweenMarkers())) {
       byte[] frontier = encodeFrontier();
@@ -172,7 +178,7 @@ abstract class OutputEdge implements Consumer<Object> {
     }
     if (beforeMarker || flushesEagerly) {
       for (OutputChannel channel : channels) {
-        channel.flushProgress(time, beforeMarker);
+        channel.flushProgress(time, mode);
       }
     }
   }
@@ -184,15 +190,7 @@ abstract class OutputEdge implements Consumer<Object> {
    */
   final void flushBefore(Marker marker) {
     releaseHeldRecords(marker);
-    flushChannels(true);
-    if (marker.requiresEmptyChannels()) {
-      long time = getTime();
-      for (OutputChannel channel : channels) {
-        if (channel.hasNewProgress(time)) {
-          channel.flushBatch(time);
-        }
-      }
-    }
+    flushChannels(marker.requiresEmptyChannels() ? FlushMode.FORCE_ALL : FlushMode.FORCE_RECORDS);
   }
 
   /** Sends {@code marker} and what precedes it, and adds each channel's unsent frames. */

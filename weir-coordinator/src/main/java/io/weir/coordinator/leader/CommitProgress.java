@@ -5,7 +5,6 @@ package io.weir.coordinator.leader;
  * WorkerTable#getMillis}.
  */
 final class CommitProgress {
-  private boolean committed;
   private long lastCommitMillis;
 
   /** The time of the attempt's first commit, or of this leader's adoption of the job. */
@@ -18,10 +17,9 @@ final class CommitProgress {
     firstCommitMillis = nowMillis;
   }
 
-  /** Records whether the log has a commit of the current attempt. */
+  /** Keeps the age of the first commit at 0 until the log has a commit of the current attempt. */
   void observeAttempt(boolean attemptCommitted, long nowMillis) {
-    committed = attemptCommitted;
-    if (!committed) {
+    if (!attemptCommitted) {
       firstCommitMillis = nowMillis;
     }
   }
@@ -31,12 +29,8 @@ final class CommitProgress {
     lostStartCount = 0;
   }
 
-  void recordWorkerLoss() {
-    lostStartCount += committed ? 0 : 1;
-  }
-
-  boolean hasCommitted() {
-    return committed;
+  void recordWorkerLoss(boolean attemptCommitted) {
+    lostStartCount += attemptCommitted ? 0 : 1;
   }
 
   long getLastCommitAgeMillis(long nowMillis) {

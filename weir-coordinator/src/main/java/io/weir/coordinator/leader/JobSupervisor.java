@@ -183,13 +183,15 @@ final class JobSupervisor {
   }
 
   private void reconcileAttempt() {
-    progress.observeAttempt(hasCommitted(), context.workers.getMillis());
+    boolean committed = hasCommitted();
+    progress.observeAttempt(committed, context.workers.getMillis());
     String loss =
         failure == null
-            ? context.workers.findLoss(record.deployment(), migration.getAttemptMillis(), progress)
+            ? context.workers.findLoss(
+                record.deployment(), migration.getAttemptMillis(), committed, progress)
             : null;
     if (loss != null) {
-      progress.recordWorkerLoss();
+      progress.recordWorkerLoss(committed);
       recordFailure(new JobError(loss, "", "", "", false));
     }
     if (failure != null) {

@@ -198,7 +198,11 @@ public final class WorkerTable {
    * reason, since the job may be healthy; a responsive peer must have lost the worker too. The root
    * is the exception, because nothing commits without it.
    */
-  @Nullable String findLoss(Deployment deployment, long attemptMillis, CommitProgress progress) {
+  @Nullable String findLoss(
+      Deployment deployment,
+      long attemptMillis,
+      boolean attemptCommitted,
+      CommitProgress progress) {
     List<NodeAddress> members = deployment.placement().workers();
     var silenceMillis = new HashMap<NodeAddress, Long>();
     var conflictCounts = new LinkedHashMap<Worker, Integer>();
@@ -240,7 +244,7 @@ public final class WorkerTable {
                 ? 0
                 : SILENCE_MILLIS << Math.min(lostStartCount, MAX_DOUBLING_COUNT));
     boolean starting =
-        !progress.hasCommitted() && attemptMillis < START_TIMEOUT_SILENCES * startSilenceMillis;
+        !attemptCommitted && attemptMillis < START_TIMEOUT_SILENCES * startSilenceMillis;
     long timeoutMillis = Math.max(SILENCE_MILLIS, starting ? startSilenceMillis : 0);
     for (NodeAddress member : members) {
       boolean confirmed =

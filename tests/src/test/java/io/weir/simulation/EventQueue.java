@@ -24,6 +24,11 @@ final class EventQueue {
   private long nowNanos = 1;
   private long eventCount;
 
+  /** Scrambles {@code seed}, because consecutive seeds give {@link Random} similar first values. */
+  EventQueue(long seed) {
+    this(new Random(seed * 0x9E3779B97F4A7C15L));
+  }
+
   EventQueue(Random random) {
     this.random = random;
   }

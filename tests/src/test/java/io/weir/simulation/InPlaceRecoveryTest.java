@@ -10,14 +10,10 @@ import io.weir.protocol.net.NodeAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /** Removes workers from random jobs, and checks that all other tasks roll back in place. */
 final class InPlaceRecoveryTest {
@@ -27,12 +23,7 @@ final class InPlaceRecoveryTest {
   private EventQueue queue;
   private SimulatedCluster cluster;
 
-  static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("weir.seedCount", 30));
-  }
-
-  @ParameterizedTest(name = "seed {0}")
-  @MethodSource("listSeeds")
+  @SeededTest(seedCount = 30)
   void reloadsOnlyTheTasksOfKilledWorkers(long seed) {
     startJob(seed);
     while (getDeployment().placement().workers().size() > 1 && !cluster.job.isFullyRead()) {
@@ -46,8 +37,7 @@ final class InPlaceRecoveryTest {
   }
 
   /** The old attempt is healthy, and would take further checkpoints during the transition. */
-  @ParameterizedTest(name = "seed {0}")
-  @MethodSource("listSeeds")
+  @SeededTest(seedCount = 30)
   void reloadsOnlyTheTasksOfADrainedWorker(long seed) {
     startJob(seed);
     Deployment before = getDeployment();
@@ -62,7 +52,7 @@ final class InPlaceRecoveryTest {
   }
 
   private void startJob(long seed) {
-    queue = new EventQueue(new Random(seed * 0x9E3779B97F4A7C15L));
+    queue = new EventQueue(seed);
     cluster = new SimulatedCluster(queue, directory, RandomJob::new);
     queue.runUntil(600, () -> false);
     var spec = new JobSpec("", 0, "job", "", Map.of(), List.of(), 3);

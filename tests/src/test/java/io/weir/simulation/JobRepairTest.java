@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -160,7 +159,7 @@ final class JobRepairTest {
   }
 
   private void repairJob(long seed, Path directory, String rejects) {
-    queue = new EventQueue(new Random(seed * 0x9E3779B97F4A7C15L));
+    queue = new EventQueue(seed);
     cluster = new SimulatedCluster(queue, directory, LateRecordJob::new);
     cluster.expectedErrors.add("input record is late");
     queue.runUntil(600, () -> false);

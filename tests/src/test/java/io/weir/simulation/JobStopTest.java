@@ -14,20 +14,13 @@ import io.weir.store.MemoryStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
-/**
- * Stops and resumes a job with reorder buffers until it finishes. {@code -Dweir.stopSeedCount} adds
- * seeds.
- */
+/** Stops and resumes a job with reorder buffers until it finishes. */
 final class JobStopTest {
   private static final int DURATION_MILLIS = 6000;
 
@@ -132,14 +125,9 @@ final class JobStopTest {
   private EventQueue queue;
   private SimulatedCluster cluster;
 
-  static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("weir.stopSeedCount", 20));
-  }
-
-  @ParameterizedTest(name = "seed {0}")
-  @MethodSource("listSeeds")
+  @SeededTest(seedCount = 20)
   void publishesEveryAcknowledgedRecordThatWaitsForNoVersion(long seed, @TempDir Path directory) {
-    queue = new EventQueue(new Random(seed * 0x9E3779B97F4A7C15L));
+    queue = new EventQueue(seed);
     cluster = new SimulatedCluster(queue, directory, ReorderingJob::new);
     queue.runUntil(600, () -> false);
     var spec = new JobSpec("", 0, "job", "", Map.of(), List.of(), 3);

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -165,7 +164,7 @@ final class KnownFaultsTest {
       int parallelism,
       Input input,
       Function<DataStream<Item>, DataStream<Item>> operators) {
-    queue = new EventQueue(new Random(seed * 0x9E3779B97F4A7C15L));
+    queue = new EventQueue(seed);
     cluster =
         new SimulatedCluster(
             queue,

@@ -9,13 +9,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /** Checks that the reported commit never decreases when all replicas lose log entries (P6). */
 final class LogLossTest {
@@ -25,27 +21,21 @@ final class LogLossTest {
   private EventQueue queue;
   private SimulatedCluster cluster;
 
-  static LongStream listSeeds() {
-    return LongStream.range(0, 8);
-  }
-
-  @ParameterizedTest
-  @MethodSource("listSeeds")
+  @SeededTest(seedCount = 8)
   void keepsTheCommitOfAJobWithoutWorkers(long seed) {
     startJob(seed);
     cluster.workerIds.forEach(id -> cluster.restartNode(id, 2 * TIMEOUT_MILLIS));
     checkCommitAfterLogLoss(waitForView(_ -> true));
   }
 
-  @ParameterizedTest
-  @MethodSource("listSeeds")
+  @SeededTest(seedCount = 8)
   void keepsTheCommitOfAFinishedJob(long seed) {
     startJob(seed);
     checkCommitAfterLogLoss(waitForView(view -> view.record().state() == JobRecord.State.FINISHED));
   }
 
   private void startJob(long seed) {
-    queue = new EventQueue(new Random(seed * 0x9E3779B97F4A7C15L));
+    queue = new EventQueue(seed);
     cluster = new SimulatedCluster(queue, directory, RandomJob::new);
     queue.runUntil(600, () -> false);
     CompletableFuture<?> submission =

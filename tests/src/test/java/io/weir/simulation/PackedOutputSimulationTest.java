@@ -11,10 +11,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /** Checks P2 and P3 for bursts of output, which reach a shard as a mix of chunks and records. */
 final class PackedOutputSimulationTest {
@@ -79,12 +76,7 @@ final class PackedOutputSimulationTest {
     return key + "/" + start + " ".repeat((int) paddingLength);
   }
 
-  static LongStream listSeeds() {
-    return LongStream.range(0, 60);
-  }
-
-  @ParameterizedTest
-  @MethodSource("listSeeds")
+  @SeededTest(seedCount = 60)
   void publishesEachLineOnceAndInKeyOrder(long seed) {
     new Simulation(seed, directory, BurstJob::new).runSimulation();
   }

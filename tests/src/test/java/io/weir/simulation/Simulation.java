@@ -7,7 +7,6 @@ import io.weir.store.MemoryStore;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -33,7 +32,7 @@ final class Simulation {
   Simulation(long seed, Path parentDirectory, CheckedJob.Factory jobFactory) {
     this.seed = seed;
     this.directory = parentDirectory.resolve("seed-" + seed);
-    this.queue = new EventQueue(new Random(seed * 0x9E3779B97F4A7C15L));
+    this.queue = new EventQueue(seed);
     this.cluster = new SimulatedCluster(queue, directory, jobFactory);
     this.faults = new FaultSchedule(queue, cluster);
   }

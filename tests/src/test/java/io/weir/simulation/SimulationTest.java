@@ -6,27 +6,17 @@ import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@code -Dweir.firstSeed} and {@code -Dweir.seedCount} choose other seeds. */
+/** Runs random jobs under random faults. */
 final class SimulationTest {
   @TempDir Path directory;
 
-  static LongStream listSeeds() {
-    long firstSeed = Long.getLong("weir.firstSeed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("weir.seedCount", 300));
-  }
-
-  @ParameterizedTest(name = "seed {0}")
-  @MethodSource("listSeeds")
+  @SeededTest(seedCount = 300)
   void keepsPromisesUnderFaults(long seed) {
     new Simulation(seed, directory).runSimulation();
   }
 
-  @ParameterizedTest(name = "seed {0}")
-  @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+  @SeededTest(seedCount = 12)
   void publishesEachRecordOnceToUnkeyedSinks(long seed) {
     CheckedJob.Factory factory =
         (queue, commits, sinkFaults) -> {

@@ -2,23 +2,18 @@ package io.weir.simulation;
 
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/**
- * Checks windows, joins and aggregates against their definitions, under faults and rescaling.
- * {@code -Dweir.firstSeed} and {@code -Dweir.seedCount} choose other seeds.
- */
+/** Checks windows, joins and aggregates against their definitions, under faults and rescaling. */
 final class WindowSimulationTest {
   @TempDir Path directory;
 
   static Stream<Arguments> listCases() {
-    long firstSeed = Long.getLong("weir.firstSeed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("weir.seedCount", 24))
+    return SeedRange.listSeeds(24)
         .boxed()
         .flatMap(
             seed -> Arrays.stream(WindowJob.Kind.values()).map(kind -> Arguments.of(kind, seed)));

@@ -38,33 +38,50 @@ public final class TestTasks {
 
   /** Returns the setup of the only task of vertex {@code vertexIndex}. */
   public static TaskSetup createSetup(
-      Job job, int vertexIndex, @Nullable KeyedStore store, long memoryBytes) {
+      Job job, int vertexIndex, @Nullable KeyedStore store, Scheduler scheduler, long memoryBytes) {
     var graph = new PhysicalGraph(job, Map.of());
     TaskHost host =
         createStub(
             TaskHost.class, Map.of("getLink", createStub(Link.class, Map.of("hashCode", 0))));
     OperatorContext context =
-        createContext(graph, vertexIndex, createStub(JobStorage.class, Map.of()), memoryBytes);
+        createContext(
+            graph,
+            vertexIndex,
+            new RestoredState(List.of(), false),
+            createStub(JobStorage.class, Map.of()),
+            scheduler,
+            memoryBytes);
     return new TaskSetup(host, graph, vertexIndex, context, memoryBytes, store, 0);
   }
 
-  /** Returns the context of the process function of {@link #createKeyedJob}. */
-  public static OperatorContext createContext(JobStorage storage, long memoryBytes) {
+  /** Returns a context for an operator that does not depend on the job's graph. */
+  public static OperatorContext createContext(
+      RestoredState restored, JobStorage storage, Scheduler scheduler, long memoryBytes) {
     return createContext(
-        new PhysicalGraph(createKeyedJob(), Map.of()), KEYED_VERTEX, storage, memoryBytes);
+        new PhysicalGraph(createKeyedJob(), Map.of()),
+        KEYED_VERTEX,
+        restored,
+        storage,
+        scheduler,
+        memoryBytes);
   }
 
   private static OperatorContext createContext(
-      PhysicalGraph graph, int vertexIndex, JobStorage storage, long memoryBytes) {
+      PhysicalGraph graph,
+      int vertexIndex,
+      RestoredState restored,
+      JobStorage storage,
+      Scheduler scheduler,
+      long memoryBytes) {
     Deployment deployment = createDeployment(graph);
     return new OperatorContext(
         deployment,
         deployment.plan().vertices().get(vertexIndex),
         new CurrentRecord(0),
         new TaskSignals(),
-        new RestoredState(List.of(), false),
+        restored,
         storage,
-        createStub(Scheduler.class, Map.of("getNanoTime", 0L)),
+        scheduler,
         Runnable::run,
         () -> {},
         memoryBytes);
@@ -89,13 +106,21 @@ public final class TestTasks {
         Source.class, Map.of("fetchPartitionCount", 1, "getRecordType", String.class));
   }
 
-  /** Its abstract methods return their value in {@code resultsByName}, or null. */
+  /**
+   * Its abstract methods return their value in {@code resultsByName}, or null. A value that is an
+   * {@link InvocationHandler} is called instead.
+   */
   public static <T> T createStub(Class<T> type, Map<String, Object> resultsByName) {
     InvocationHandler handler =
-        (proxy, method, arguments) ->
-            method.isDefault()
-                ? InvocationHandler.invokeDefault(proxy, method, arguments)
-                : resultsByName.get(method.getName());
+        (proxy, method, arguments) -> {
+          if (method.isDefault()) {
+            return InvocationHandler.invokeDefault(proxy, method, arguments);
+          }
+          Object result = resultsByName.get(method.getName());
+          return result instanceof InvocationHandler body
+              ? body.invoke(proxy, method, arguments)
+              : result;
+        };
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 

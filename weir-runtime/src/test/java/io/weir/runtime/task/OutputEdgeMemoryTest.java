@@ -11,6 +11,7 @@ import io.weir.api.Windows;
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
+import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.TestTasks;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,8 +50,9 @@ final class OutputEdgeMemoryTest {
 
   /** Edge {@code edgeIndex} starts at the vertex with the same index. */
   private OutputEdge createEdge(int edgeIndex) {
+    Scheduler scheduler = createStub(Scheduler.class, Map.of("getNanoTime", 0L));
     return OutputEdge.createEdge(
-        TestTasks.createSetup(createJob(), edgeIndex, null, MEMORY_BYTES),
+        TestTasks.createSetup(createJob(), edgeIndex, null, scheduler, MEMORY_BYTES),
         edgeIndex,
         createStub(OutputEdge.ProgressSource.class, Map.of("getTime", 0L)));
   }

@@ -11,6 +11,7 @@ import static io.weir.runtime.operator.order.TestRecords.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.TestTasks;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
@@ -19,9 +20,11 @@ import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Times;
+import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -36,7 +39,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class OrderedOperatorTest {
   private final ByteWriter output = new ByteWriter();
   private final long[] frontier = new long[ORIGIN_COUNT];
-  private final OperatorContext context = TestTasks.createContext(createStorage(), 2 * CHUNK_BYTES);
+  private final OperatorContext context =
+      TestTasks.createContext(
+          new RestoredState(List.of(), false),
+          createStorage(),
+          TestTasks.createStub(Scheduler.class, Map.of()),
+          2 * CHUNK_BYTES);
   private final OrderedOperator operator =
       new OrderedOperator(context, new RecordingOperator(), origin -> frontier[origin]);
 

@@ -47,7 +47,12 @@ final class CompilerOptions {
   private static final List<String> BATCH_METHODS =
       List.of(
           "advanceCheckpoint",
-          "fillBuffer", "bufferMessage", "sendMessage", "flushMessages", "appendFrames", "routeFrame",
+          "fillBuffer",
+          "bufferMessage",
+          "sendMessage",
+          "flushMessages",
+          "appendFrames",
+          "routeFrame",
           "finishSlice",
           "joinRecords",
           "mergeBatch",
@@ -71,7 +76,10 @@ final class CompilerOptions {
           "state.keyed.Layers::getValue",
           "state.keyed.Namespace::appendElements",
           "state.memory.HashIndex::insertSlot",
-          "state.memory.MemoryTable::writeEntry", "state.memory.NativeMemory::allocateBytes", "state.memory.NativeMemory::clearBytes", "state.memory.NativeMemory::freeBytes");
+          "state.memory.MemoryTable::writeEntry",
+          "state.memory.NativeMemory::allocateBytes",
+          "state.memory.NativeMemory::clearBytes",
+          "state.memory.NativeMemory::freeBytes");
 
   private CompilerOptions() {}
 

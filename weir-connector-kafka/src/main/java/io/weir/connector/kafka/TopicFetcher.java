@@ -218,13 +218,12 @@ final class TopicFetcher {
     long nowNanos = System.nanoTime();
     for (Map.Entry<Node, List<PartitionCursor>> entry : selectCursors(leaders).entrySet()) {
       Long lastNanos = lastFetchNanos.get(entry.getKey());
-      if (lastNanos == null
-          || nowNanos - lastNanos >= pacingNanos
-          || entry.getValue().stream().anyMatch(PartitionCursor::isInBacklog)) {
+      long remainingNanos = lastNanos == null ? 0 : lastNanos + pacingNanos - nowNanos;
+      if (remainingNanos <= 0 || entry.getValue().stream().anyMatch(PartitionCursor::isInBacklog)) {
         lastFetchNanos.put(entry.getKey(), nowNanos);
         startFetch(client, entry.getKey(), entry.getValue(), maxBytes);
       } else {
-        waitNanos = Math.min(waitNanos, lastNanos + pacingNanos - nowNanos);
+        waitNanos = Math.min(waitNanos, remainingNanos);
       }
     }
     return Math.ceilDiv(waitNanos, 1_000_000);

@@ -101,6 +101,38 @@ One pair of 80 s runs on one contended machine showed no regression: 394 ms and 
 
 A quarter of the load on machines of 8 cores was meant to give many samples at once. It gave none: the broker and the load generator did not keep up on three cores.
 
+## Idle cores in a close
+
+The first close had hidden another limit. In two runs of the published load, the later closes took 3.8 to 5.9 s, including the flush behind them, and used only 10.5 to 12 of 16 cores.
+The runs of this section were not verified, and had a warm broker.
+
+| cause | change | own effect |
+| --- | --- | --- |
+| The budget was the 30 ms after a snapshot, when the most records wait. The drain got about 12 ms of them. | The budget is 22 ms of the drain's own time, and expires after 66 ms. | not separated |
+| Most compression ran in the snapshot, ahead of the markers, for about 6 ms per task. | A task packs its buffers once its budget is used. | not separated |
+| Buffered writes became slow as the page cache grew. | Direct I/O. | see `write-path.md` |
+| A task flushed as soon as its own drain had ended, and the workers then wrote up to 1.4 GB in a second while other tasks still drained. | The flush waits for 32 to 120 further snapshots. | the largest second had 1.0 GB |
+| A fetch costs up to 0.75 ms of CPU time before Kafka's client is optimized. | Three fetches per commit, 4 to 16 ms apart. | a fixed 12 ms instead of 4: 11.6 to 10.8 cores before the first close |
+
+With the first four and fetches 8 ms apart, warm closes took 2.0 and 2.1 s on 13.2 cores. Their checkpoints were about 60 ms apart instead of 70 to 149, so alerts gained too.
+Slower fetches had been tried before without a gain: the drain could not use the cores that they freed.
+
+A first close 20 s after the start remains bound by CPU. The load then takes 10 to 11 cores between closes instead of 7: 1.7 for the JIT compiler, and 3 in code that is not yet optimized.
+The drain achieves little in its first 0.7 s. Such closes took 3.1 and 3.2 s while the host withheld less than one core, and up to 4.7 s when it withheld more. That noise exceeds the effect of these attempts, with one run each:
+
+| not kept | result |
+| --- | --- |
+| no C2 for network, checkpoint and Kafka client classes | 10.5 instead of 10.8 cores before the close, which took 3.4 s |
+| the JVM's default inlining limits | 3.6 s |
+| a drain that does not yield its core | 4.7 s and an alert p99 of 507 ms, while the host withheld 4.5 cores |
+| `Unsafe` with explicit bounds checks instead of `VarHandle` in `Bytes` | 18.2 against 19.3 s of C2 time in a worker, the latter on a busier host |
+| a budget of 16 ms, with direct I/O from 1 MiB | window p99 2.5 s against 2.1 s, and no better alert delay |
+
+The first version of the fetch pacing read its volatile interval twice, and could pass a negative timeout to Kafka's selector. One benchmark run restarted after a task failure, with an alert p99 of 886 ms.
+Its logs were not kept, so that race is only the probable cause. `benchmarks/grid` now prints the cause of each recovery.
+
+The disk is idle while markers pass, and the drain pauses for over half of each checkpoint. Writing a sink's chunks ahead of the snapshot would overlap them, and has not been built.
+
 ## A close after a worker's loss
 
 Alerts once stalled for 13 s at the close after a kill. A task needs 171 MB at the end of a close, for two windows and the new history, so six tasks exceed a survivor's budget of 913 MB.

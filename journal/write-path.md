@@ -83,6 +83,27 @@ The output was exact, and the largest alert delay was 6.0 s with groups and 8.0 
 
 Uploads of up to 256 KiB now use p75. Larger ones stay at p90, because objects grow when the store's bandwidth is the limit.
 
+## Direct I/O in a directory store
+
+Late in a run, checkpoint writes took 70 to 140 ms instead of 35. That was first blamed on the broker's writeback, but a loop without Kafka reproduced it.
+The loop wrote and synced four files of 10 MiB at once, 300 times. The values are medians of 25 rounds, in ms per round.
+
+| writes | elapsed | CPU |
+| --- | --- | --- |
+| buffered, the first 6 GiB | 28 to 30 | 22 |
+| buffered, afterwards | 66 to 78 | 137 to 206 |
+| direct | 28 to 35 | 15 to 18 |
+
+The likely cause is that a virtual machine's host must first back each new page of the cache. Objects from 4 MiB on are now written directly, in pieces of 2 MiB,
+which also replaces the sync after each 2 MiB of a state file. A recovery reads those objects from the disk instead of the cache.
+
+| variant, one run each | result |
+| --- | --- |
+| direct from 1 MiB, so for every checkpoint | median write 9 ms instead of 8, and a recovery would find no delta in the cache; not kept |
+| pieces of 16 MiB | writes during a first close 53 ms instead of 40; not kept |
+
+Only one piece is in flight, so each waits for the disk's queue. When the kernel wrote back 11 GB of the broker's data during closes 10 s apart, alerts took up to 2.1 s. Buffered writes were not run in that case.
+
 ## Tests
 
 Three in five simulator seeds use groups, and 4,000 seeds pass. Overflow objects are rare there: the planted bug that counts one as a group's object was caught at seed 817.

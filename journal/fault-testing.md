@@ -86,7 +86,8 @@ so this cause is inferred for their 5 records. With the corrected trace, neither
 
 A fourth cause remained: one waiting record in the first spilled chunk held back all later chunks, whatever their keys. `OrderedOperatorTest` failed on 99 of 100 seeds.
 An aligned checkpoint now scans the later chunks too, and no seed fails. A set of all waiting keys could exceed the heap, so the scan reads the skipped chunks again for each chunk with a releasable record.
-Its worst case is quadratic in the chunk count, like the search for predecessors, and was not timed. Other checkpoints do not scan.
+Its worst case is quadratic in the chunk count, like the search for predecessors. Other checkpoints do not scan.
+With every second record waiting and chunks of 4 MiB in memory, single scans of 256, 512 and 1,024 MiB took 4, 14 and 43 s on a busy machine, and read 4, 16 and 65 GiB.
 
 ## The audit with deferred checkpoints
 
@@ -98,3 +99,19 @@ Two audits ran side by side on 8 cores of a busy machine, with `--faults 100 --r
 | 42 | `--backlog-seconds 90` | 100 | 4,522,875 | 0 | 28 s |
 
 The backlog is 90 s, because only input that is over a minute old defers checkpoints. The audit's job has no timers, and its input is never idle.
+
+## The audit with direct I/O
+
+Three audits ran on 8 cores each of a busy machine.
+
+| seed | options | faults | input records | violations | longest wait for new output after a round |
+| --- | --- | --- | --- | --- | --- |
+| 51 | `--rate 5000`, write groups | 70 | 1,859,860 | 0 | 17 s |
+| 52 | `--rate 40000 --backlog-seconds 90` | 16 | 9,466,720 | 0 | 10 s |
+| 53 | as 52, with write groups | 14 | 8,717,600 | 0 | 29 s |
+
+The store of seed 52 was sampled every second: 207 checkpoint objects of up to 19.5 MB and 22 state files reached the 4 MiB for direct I/O.
+`fincore` showed at most one cached page for 58 of them, and a part of each of the others.
+
+None of the 6 outages of the majority was both free of other faults and had tasks on all workers. So the checker skipped two rules of P5: that records keep flowing, and that the next leader
+adopts the attempt. `AuditTest.survivesOutagesOfTheMajorityTheBrokerAndTheStore`, which has an outage without other faults, passed on the same build.

@@ -84,8 +84,10 @@ final class DirectFileWriter implements WritableByteChannel {
           FileChannel.open(file, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)) {
         writeBuffer(direct);
       } catch (IOException | UnsupportedOperationException _) {
-        // The file system lacks direct I/O for this block size, or the write below fails too.
+        // The file system lacks direct I/O for this block size, or this write fails too.
         buffer.position(0);
+        writeBuffer(bufferedChannel);
+        bufferedChannel.force(false);
       }
     }
     buffer.limit(length);

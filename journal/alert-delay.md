@@ -111,7 +111,7 @@ The runs of this section were not verified, and had a warm broker.
 | The budget was the 30 ms after a snapshot, when the most records wait. The drain got about 12 ms of them. | The budget is 22 ms of the drain's own time, and expires after 66 ms. | not separated |
 | Most compression ran in the snapshot, ahead of the markers, for about 6 ms per task. | A task packs its buffers once its budget is used. | not separated |
 | Buffered writes became slow as the page cache grew. | Direct I/O. | see `write-path.md` |
-| A task flushed as soon as its own drain had ended, and the workers then wrote up to 1.4 GB in a second while other tasks still drained. | The flush waits for 32 to 120 further snapshots. | the largest second had 1.0 GB |
+| A task flushed as soon as its own drain had ended, and the workers then wrote up to 1.4 GB in a second while other tasks still drained. | The flush waits for one to four times as many snapshots as the drain took, and at most 120. | the largest second had 1.0 GB |
 | A fetch costs up to 0.75 ms of CPU time before Kafka's client is optimized. | Three fetches per commit, 4 to 16 ms apart. | a fixed 12 ms instead of 4: 11.6 to 10.8 cores before the first close |
 
 With the first four and fetches 8 ms apart, warm closes took 2.0 and 2.1 s on 13.2 cores. Their checkpoints were about 60 ms apart instead of 70 to 149, so alerts gained too.

@@ -104,19 +104,20 @@ final class StateEvictionTest extends TieredStateFixture {
     assertThat(flushed || backend.getMemory().isUnderPressure()).isTrue();
   }
 
-  @Test
-  void defersTheFlushOfALongLogUntilWellAfterADrain() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 31})
+  void defersTheFlushOfALongLogInProportionToADrain(int drainSnapshotCount) throws IOException {
     startWorker(0);
     for (int key = 0; key < 2500; key++) {
       table.putValue(1, createKey(key), createValue(key, 0).getArray(), 0, VALUE_BYTES);
     }
     assertThat(table.pollEntry(1, new StateKey(), new ByteReader())).isTrue();
-    writeCheckpoints(1);
+    writeCheckpoints(drainSnapshotCount);
     table.removeNamespacesBelow(2);
 
-    writeCheckpoints(30);
+    writeCheckpoints(drainSnapshotCount - 1);
     assertThat(snapshot.deltas()).isNotEmpty();
-    writeCheckpoints(110);
+    writeCheckpoints(3 * drainSnapshotCount + 10);
     assertThat(snapshot.deltas()).isEmpty();
   }
 

@@ -19,7 +19,7 @@ final class FlushPolicy {
   private static final int COLD_RATIO = 16;
 
   /** A flush directly after a drain would slow the tasks that are still closing the same window. */
-  private static final int SNAPSHOTS_AFTER_DRAIN = 32;
+  private static final int MAX_DEFERRED_SNAPSHOT_COUNT = 32;
 
   private final NamespaceDirectory directory;
   private final NativeMemory memory;
@@ -33,8 +33,8 @@ final class FlushPolicy {
   /** Of the largest namespace that is being drained. */
   private @Nullable DrainForecast forecast;
 
-  /** The number of snapshots for which the log may still grow beyond its usual limit. */
-  private int deferredSnapshotCount;
+  /** Rises with each snapshot of a drain, and falls more slowly afterwards. */
+  private double deferredSnapshotCount;
 
   private long coldBytes;
   private long reportedBytes;
@@ -76,9 +76,10 @@ final class FlushPolicy {
     // A window that is being drained is about to disappear, so writing it would be wasted.
     updateForecast();
     deferredSnapshotCount =
-        forecast == null
-            ? Math.max(0, deferredSnapshotCount - 1)
-            : (int) (SNAPSHOTS_AFTER_DRAIN * stagger * stagger);
+        Math.clamp(
+            deferredSnapshotCount + (forecast == null ? -1 / (stagger * stagger) : 1),
+            0,
+            MAX_DEFERRED_SNAPSHOT_COUNT);
     if (memory.isUnderPressure()
         && (forecast == null || forecast.exceedsBudget())
         && directory.holdsMemory()

@@ -6,6 +6,7 @@ import io.weir.api.connector.SinkEncoder;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.protocol.job.JobPlan;
+import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Records;
 import java.util.Arrays;
@@ -80,7 +81,11 @@ final class PackingSinkEdge extends OutputEdge {
   boolean packRecords() {
     for (int shard = 0; shard < buffers.length; shard++) {
       if (buffers[shard].getPosition() >= MIN_CHUNK_INPUT_BYTES) {
-        sendBuffer(shard);
+        try {
+          sendBuffer(shard);
+        } catch (RuntimeException failure) {
+          throw OperatorException.attribute(consumerName, failure);
+        }
         return true;
       }
     }

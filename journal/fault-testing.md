@@ -88,6 +88,7 @@ A fourth cause remained: one waiting record in the first spilled chunk held back
 An aligned checkpoint now scans the later chunks too, and no seed fails. A set of all waiting keys could exceed the heap, so the scan reads the skipped chunks again for each chunk with a releasable record.
 Its worst case is quadratic in the chunk count, like the search for predecessors. Other checkpoints do not scan.
 With every second record waiting and chunks of 4 MiB in memory, single scans of 256, 512 and 1,024 MiB took 4, 14 and 43 s on a busy machine, and read 4, 16 and 65 GiB.
+A scan therefore ends after 8 GiB, well within the 60 s that a stop may take.
 
 ## The audit with deferred checkpoints
 

@@ -21,6 +21,9 @@ import org.agrona.collections.LongHashSet;
  * the next one as the first.
  */
 final class SpilledRecords {
+  /** Ends a scan after about 10 s, since its reads grow with the square of the chunk count. */
+  private static final long MAX_REREAD_BYTES = 8L << 30;
+
   private record Chunk(Blob blob, long minLogTime, Frontier minOffsets, boolean hasDerivedRecord) {
     boolean hasPassedRecord(IntToLongFunction frontier) {
       return hasDerivedRecord
@@ -35,6 +38,7 @@ final class SpilledRecords {
   private long minLogTime = Times.END;
   private Frontier awaitedOrigins = new Frontier();
   private boolean scanning;
+  private long rereadBytes;
 
   /** The number of leading chunks in which the scan has left only waiting records. */
   private int skippedCount;
@@ -82,6 +86,7 @@ final class SpilledRecords {
    */
   void startScan() {
     scanning = true;
+    rereadBytes = 0;
   }
 
   boolean isScanning() {
@@ -115,7 +120,9 @@ final class SpilledRecords {
   }
 
   private void continueScan(int nextIndex, IntToLongFunction frontier) {
-    scanning = chunks.stream().skip(nextIndex).anyMatch(chunk -> chunk.hasPassedRecord(frontier));
+    scanning =
+        rereadBytes < MAX_REREAD_BYTES
+            && chunks.stream().skip(nextIndex).anyMatch(chunk -> chunk.hasPassedRecord(frontier));
     skippedCount = scanning ? nextIndex : 0;
   }
 
@@ -151,6 +158,7 @@ final class SpilledRecords {
     LongHashSet keys = buffer.findPassedKeys(frontier);
     for (int index = 0; index < skippedCount && blockedKeys.size() < keys.size(); index++) {
       byte[] records = chunks.get(index).blob().readBytes();
+      rereadBytes += records.length;
       for (int start = 0; start < records.length; start += Records.getLength(records, start)) {
         long keyHash = Records.computeKeyHash(records, start);
         if (keys.contains(keyHash)) {

@@ -128,6 +128,8 @@ The drain achieves little in its first 0.7 s. Such closes took 3.1 and 3.2 s whi
 | `Unsafe` with explicit bounds checks instead of `VarHandle` in `Bytes` | 18.2 against 19.3 s of C2 time in a worker, the latter on a busier host |
 | a budget of 16 ms, with direct I/O from 1 MiB | window p99 2.5 s against 2.1 s, and no better alert delay |
 
+Link calls and native allocation are no longer inlined, since single compilations that included them took 0.2 to 0.4 s. That was not timed by itself, nor were drain steps of 128 windows instead of 64.
+
 The first version of the fetch pacing read its volatile interval twice, and could pass a negative timeout to Kafka's selector. One benchmark run restarted after a task failure, with an alert p99 of 886 ms.
 Its logs were not kept, so that race is only the probable cause. `benchmarks/grid` now prints the cause of each recovery.
 

@@ -72,6 +72,10 @@ The roofline above predates this section. A drain of 5 s wrote 1.9 GB in 20 chec
 With these, the ratio was 2.07. **Part of that is a correction of the benchmark:** Weir's measurement ended when gridcheck had exited, and Flink's when it had printed its summary. Both now end at the summary.
 That part was not separated. Weir's median rose by 6%, and Flink's was 5% lower than two days before. The keyed join went from 1.21 to 1.25 times Flink, which is within the noise.
 
+With direct writes and slower fetches (`alert-delay.md`), the ratio was 2.26. The machine was also quicker: Flink's median rose by 12% and Weir's by 22%, so no gain is attributed to those changes.
+A warm profile then had 484 ns, twice the floor: combiner 86, JSON 82, join and user code 73, decompression and framing 56, fetch 34, JIT compiler 27 and collector 20.
+The keyed join had 899 ns. Its shuffle adds 102 to encode, 52 to decode and hash, and 72 in the network thread.
+
 **Profiled code can be hundreds of times slower than optimized code.** After a deoptimization, the generated merger needed 1.5 s for its next 100,000 calls, and took 188 ns per reading of a whole cold drain.
 The likely cause is that each `VarHandle` access has dozens of counters, which four threads share. High thresholds therefore cost more than compile time. Low ones leave the profiles of inlined methods too short to be used.
 

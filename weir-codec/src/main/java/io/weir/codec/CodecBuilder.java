@@ -1,10 +1,14 @@
 package io.weir.codec;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -215,7 +219,7 @@ final class CodecBuilder {
       if (!stored.names().contains(targetNames.get(index))) {
         constructor =
             MethodHandles.collectArguments(
-                constructor, index, createDefaultSupplier(constructor.type().parameterType(index)));
+                constructor, index, createDefaultSupplier(requireNonNull(target), index));
       }
     }
     Class<?> resultType = constructor.type().returnType();
@@ -239,8 +243,21 @@ final class CodecBuilder {
         new int[storedCount]);
   }
 
-  /** Returns a handle without parameters for the value of an added component of {@code type}. */
-  private static MethodHandle createDefaultSupplier(Class<?> type) {
+  /** Returns a handle without parameters for the value of an added component. */
+  private static MethodHandle createDefaultSupplier(Shape record, int componentIndex) {
+    Class<?> type = record.children().get(componentIndex).getType();
+    for (Field field : record.getType().getDeclaredFields()) {
+      if (field.getAnnotation(DefaultFor.class) instanceof DefaultFor annotation
+          && annotation.value().equals(record.names().get(componentIndex))) {
+        if (!Modifier.isStatic(field.getModifiers()) || !type.isAssignableFrom(field.getType())) {
+          throw new IllegalArgumentException(
+              "field=" + field + " has @DefaultFor, so it must be a static " + type.getName());
+        }
+        return RecordType.of(record.getType())
+            .findGetter(field)
+            .asType(MethodType.methodType(type));
+      }
+    }
     return Shape.COLLECTION_KINDS.containsKey(type)
         ? findMethod("createContainer")
             .bindTo(Shape.COLLECTION_KINDS.get(type))

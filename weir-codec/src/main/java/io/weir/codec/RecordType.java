@@ -2,6 +2,7 @@ package io.weir.codec;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 
@@ -23,6 +24,14 @@ public record RecordType(Class<?> type, List<RecordComponent> components) {
     } catch (IllegalAccessException exception) {
       throw new IllegalArgumentException(
           "cannot access the components of " + type.getName(), exception);
+    }
+  }
+
+  MethodHandle findGetter(Field field) {
+    try {
+      return MethodHandles.privateLookupIn(type, MethodHandles.lookup()).unreflectGetter(field);
+    } catch (IllegalAccessException exception) {
+      throw new IllegalArgumentException("cannot access field=" + field, exception);
     }
   }
 

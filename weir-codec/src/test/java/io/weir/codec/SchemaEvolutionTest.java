@@ -3,6 +3,7 @@ package io.weir.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.io.ByteReader;
+import io.weir.api.io.ByteWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +38,25 @@ class SchemaEvolutionTest {
     record Started(String owner, long count) implements Event {}
 
     record Stopped(State state) implements Event {}
+  }
+
+  record WithDefaults(int id, String unit, long limit) {
+    @DefaultFor("unit")
+    static final String DEFAULT_UNIT = "kW";
+
+    @DefaultFor("limit")
+    static final long NO_LIMIT = -1;
+  }
+
+  @Test
+  void givesAnAddedComponentItsDeclaredDefault() {
+    var output = new ByteWriter();
+    Codecs.forType(Integer.class).writeValue(7, output);
+    assertThat(
+            Codecs.forStoredSchema(WithDefaults.class, "record(id:int)")
+                .readValue(
+                    new ByteReader().wrapRange(output.toByteArray(), 0, output.getPosition())))
+        .isEqualTo(new WithDefaults(7, "kW", -1));
   }
 
   @Test

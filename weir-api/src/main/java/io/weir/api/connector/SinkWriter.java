@@ -7,7 +7,7 @@ import java.util.List;
 public interface SinkWriter extends AutoCloseable {
   /**
    * Returns the number of the last chunk that the destination held for this job id and shard at
-   * opening, or 0.
+   * opening, or 0. The runtime stops the sink if that is less than it has published.
    */
   long getPublishedSequence();
 
@@ -25,10 +25,22 @@ public interface SinkWriter extends AutoCloseable {
    * last one. It must not modify the arrays.
    *
    * @throws FencedException if a later attempt has published
+   * @throws RecordRefusedException if the destination refuses a record, and nothing is published
    * @throws IOException if the outcome is a failure or unknown; the runtime closes this writer and
    *     opens another. An unchecked exception fails the job.
    */
   void publishChunks(List<byte[]> chunks, long lastSequence) throws IOException;
+
+  /**
+   * Publishes one chunk like {@link #publishChunks}, without the records that the destination
+   * refuses. It passes those to {@code diverter}, in one call, before anything becomes visible.
+   * Called only at an operator's request, after a {@link RecordRefusedException} of an earlier
+   * writer, and with no chunks prepared.
+   */
+  default void publishAcceptedRecords(byte[] chunk, long sequence, RecordDiverter diverter)
+      throws IOException {
+    throw new UnsupportedOperationException(getClass().getName() + " cannot divert records");
+  }
 
   /**
    * Called when no publication has followed the last one for a second, for a destination that makes

@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param logTimeFromValues true if the log time is the largest result of {@code timestampFunction},
  *     false if it is the largest of the log's own timestamps
  * @param idleTimeoutMillis 0 for none
+ * @param fixedPartitions true if the job declares that the source gains no partitions
  */
 public record EventTime<T>(
     @Nullable ToLongFunction<? super T> timestampFunction,
     boolean logTimeFromValues,
     long latenessMillis,
     long maxSkewMillis,
-    long idleTimeoutMillis) {
+    long idleTimeoutMillis,
+    boolean fixedPartitions) {
   public EventTime {
     if (latenessMillis < 0 || maxSkewMillis < 0 || idleTimeoutMillis < 0) {
       throw new IllegalArgumentException(
@@ -35,7 +37,7 @@ public record EventTime<T>(
    * late.
    */
   public static <T> EventTime<T> ofLogTime() {
-    return new EventTime<>(null, false, 0, 0, 0);
+    return new EventTime<>(null, false, 0, 0, 0, false);
   }
 
   /**
@@ -44,7 +46,8 @@ public record EventTime<T>(
    */
   public static <T> EventTime<T> withinLogTime(
       ToLongFunction<? super T> timestampFunction, Duration lateness, Duration maxSkew) {
-    return new EventTime<>(timestampFunction, false, lateness.toMillis(), maxSkew.toMillis(), 0);
+    return new EventTime<>(
+        timestampFunction, false, lateness.toMillis(), maxSkew.toMillis(), 0, false);
   }
 
   /**
@@ -53,15 +56,36 @@ public record EventTime<T>(
    */
   public static <T> EventTime<T> withBoundedDisorder(
       ToLongFunction<? super T> timestampFunction, Duration lateness) {
-    return new EventTime<>(timestampFunction, true, lateness.toMillis(), Long.MAX_VALUE, 0);
+    return new EventTime<>(timestampFunction, true, lateness.toMillis(), Long.MAX_VALUE, 0, false);
   }
 
   /**
    * Lets the log time of a partition that has been silent for {@code timeout} follow the wall
-   * clock, {@code timeout} behind it. Which records are late then depends on timing.
+   * clock, {@code timeout} behind it, while the log confirms that it has no unread record. Which
+   * records are late then depends on timing.
    */
   public EventTime<T> withIdleTimeout(Duration timeout) {
     return new EventTime<>(
-        timestampFunction, logTimeFromValues, latenessMillis, maxSkewMillis, timeout.toMillis());
+        timestampFunction,
+        logTimeFromValues,
+        latenessMillis,
+        maxSkewMillis,
+        timeout.toMillis(),
+        fixedPartitions);
+  }
+
+  /**
+   * Declares that the source gains no partitions while the job runs, so that the watermark does not
+   * wait for a check of the partition count. A partition that is added nevertheless is read, with a
+   * log time that starts at the source's at its discovery.
+   */
+  public EventTime<T> withFixedPartitions() {
+    return new EventTime<>(
+        timestampFunction,
+        logTimeFromValues,
+        latenessMillis,
+        maxSkewMillis,
+        idleTimeoutMillis,
+        true);
   }
 }

@@ -2,6 +2,7 @@ package io.weir.api.connector;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads some partitions of a {@link Source}. Calls are serialized but may come from different
@@ -13,6 +14,49 @@ public interface SourceReader<T> extends AutoCloseable {
 
   /** Starts to read {@code partition} at {@code startOffset}, or at {@link #EARLIEST_OFFSET}. */
   void addPartition(int partition, long startOffset);
+
+  /**
+   * Continues {@code partition} at a stored position. If the log before {@code startOffset} is not
+   * the one that {@code logIdentity} describes, this call or {@link #pollRecords} throws an {@link
+   * InvalidPositionException}, before any record of the partition.
+   *
+   * @param logIdentity a result of {@link #getLogIdentity} other than ""
+   */
+  default void restorePartition(int partition, long startOffset, String logIdentity)
+      throws IOException {
+    addPartition(partition, startOffset);
+  }
+
+  /**
+   * Returns what identifies the log of an unfinished partition up to the position that {@link
+   * #pollRecords} last reported, such as a checksum, or "" if that is unknown. Checkpoints store it
+   * with the position. Until the position moves, it describes the log that was restored.
+   */
+  default String getLogIdentity(int partition) throws IOException {
+    return "";
+  }
+
+  /**
+   * Requests the offset after everything that was written to {@code partition} before this call,
+   * uncommitted records included. A partition is idle only once its position has reached it. The
+   * result stays incomplete while the log is unreachable. The runtime repeats a completed request
+   * at once, so the reader limits the rate.
+   *
+   * <p>The default suits only a reader whose {@link #pollRecords} reads the log synchronously.
+   */
+  default CompletableFuture<Long> fetchEndOffset(int partition) {
+    return CompletableFuture.completedFuture(getLag() == 0 ? 0 : Long.MAX_VALUE);
+  }
+
+  /**
+   * Requests a partition count that includes every partition that was added before this call. The
+   * watermark waits for it. Retries and rate are as for {@link #fetchEndOffset}.
+   *
+   * <p>The default suits only a log that never gains partitions.
+   */
+  default CompletableFuture<Integer> fetchPartitionCount() {
+    return CompletableFuture.completedFuture(0);
+  }
 
   /**
    * Returns what a partition number stands for, such as a file name, or "" if that cannot change.
@@ -28,7 +72,7 @@ public interface SourceReader<T> extends AutoCloseable {
    *
    * @return true if more may be available; after false, the reader calls {@code wakeUp} when there
    *     is more
-   * @throws IOException on a permanent error, such as an offset out of range
+   * @throws IOException on a permanent error, such as an {@link InvalidPositionException}
    */
   boolean pollRecords(SourceOutput<T> output) throws IOException;
 

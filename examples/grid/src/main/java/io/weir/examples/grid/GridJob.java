@@ -41,13 +41,17 @@ public final class GridJob implements Job, Bootstrap {
             parameters.getString("topic-prefix", ""));
     EventTime<Reading> readingTime =
         EventTime.withinLogTime(
-            Reading::ts,
-            Duration.ofMillis(parameters.getLong("lateness-ms", 60_000, 0)),
-            Duration.ofMillis(parameters.getLong("max-skew-ms", 60_000, 0)));
+                Reading::ts,
+                Duration.ofMillis(parameters.getLong("lateness-ms", 60_000, 0)),
+                Duration.ofMillis(parameters.getLong("max-skew-ms", 60_000, 0)))
+            .withFixedPartitions();
     SourceStream<Reading> readings =
         graph.readFrom("readings", topics.createSource("readings", Reading.class), readingTime);
     SourceStream<FeederEvent> events =
-        graph.readFrom("feeder-events", topics.createSource("feeder-events", FeederEvent.class));
+        graph.readFrom(
+            "feeder-events",
+            topics.createSource("feeder-events", FeederEvent.class),
+            EventTime.<FeederEvent>ofLogTime().withFixedPartitions());
 
     KeyedStream<String, Reading> readingsByFeeder = readings.keyBy(String.class, Reading::feeder);
     KeyedStream<String, FeederEvent> eventsByFeeder =

@@ -18,7 +18,6 @@ import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +44,8 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final EventTime<Object> eventTime;
   private final SourceEmitter emitter;
   private final SourceReader<Object> reader;
+  private final IdlenessDetector idleness;
+  private final PartitionDiscovery discovery;
   private final int parallelism;
   private final List<SourcePartition> partitions = new ArrayList<>();
   private final NavigableMap<Long, List<SourcePartition.Position>> positionsByCheckpoint =
@@ -61,6 +62,10 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     this.emitter = SourceEmitter.createEmitter(context, read, targets);
     this.parallelism = context.vertex().parallelism();
     this.reader = read.source().createReader(context.createConnectorContext(), context.wakeUp());
+    this.idleness =
+        new IdlenessDetector(
+            reader, context.scheduler(), context.wakeUp(), eventTime.idleTimeoutMillis());
+    this.discovery = new PartitionDiscovery(reader, context.wakeUp(), this::updatePartitionCount);
     restorePartitions();
     lastPartition = partitions.getFirst();
   }
@@ -81,10 +86,10 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
       hasMore = time != Times.END && reader.pollRecords(this);
     } catch (IOException exception) {
       current.setDerived(0, 0);
-      throw new UncheckedIOException(exception.getMessage(), exception);
+      throw PositionErrors.createFailure(context, exception);
     }
-    if (!hasMore && eventTime.idleTimeoutMillis() > 0 && reader.getLag() == 0) {
-      advanceIdlePartitions();
+    if (!hasMore && eventTime.idleTimeoutMillis() > 0) {
+      idleness.advanceIdlePartitions(partitions);
     }
     updateTime();
     return hasMore;
@@ -120,7 +125,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
       throw new IllegalStateException(
           "partitionCount=" + partitionCount + " exceeds " + Origins.MAX_PARTITION_COUNT);
     }
-    addPartitions(partitionCount, Map.of());
+    addPartitions(partitionCount, Map.of(), Map.of());
   }
 
   @Override
@@ -139,6 +144,11 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     List<SourcePartition.Position> positions = getPositions();
     snapshot.putSection(SECTION, State.class, new State(time, positions));
     PartitionNames.writeNames(reader, partitions, snapshot);
+    try {
+      LogIdentities.writeIdentities(reader, partitions, snapshot);
+    } catch (IOException exception) {
+      throw PositionErrors.createFailure(context, exception);
+    }
     positionsByCheckpoint.put(snapshot.getCheckpointId(), positions);
   }
 
@@ -182,22 +192,19 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
         .toList();
   }
 
-  private void advanceIdlePartitions() {
-    long nowNanos = context.scheduler().getNanoTime();
-    for (SourcePartition partition : partitions) {
-      if (partition.measureSilenceMillis(nowNanos) >= eventTime.idleTimeoutMillis()) {
-        partition.advanceLogTime(
-            context.scheduler().getEpochMillis() - eventTime.idleTimeoutMillis());
-      }
-    }
-  }
-
-  private void updateTime() {
+  private long findMinLogTime() {
     long minimum = Times.END;
     for (SourcePartition partition : partitions) {
       minimum = partition.finished ? minimum : Math.min(minimum, partition.logTime);
     }
-    time = minimum;
+    return minimum;
+  }
+
+  private void updateTime() {
+    long confirmedTime =
+        eventTime.fixedPartitions() ? Times.END : discovery.confirmTime(time, findMinLogTime());
+    // The confirmation can add partitions, which start at the previous time.
+    time = Math.min(confirmedTime, findMinLogTime());
     if (fusedOperator != null) {
       fusedOperator.advanceTime(0, time);
     }
@@ -215,12 +222,18 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
             state.positions().forEach(position -> positions.put(position.partition(), position)));
     int storedCount =
         positions.keySet().stream().mapToInt(partition -> partition + 1).max().orElse(0);
-    addPartitions(Math.max(storedCount, context.vertex().partitionCount()), positions);
+    addPartitions(
+        Math.max(storedCount, context.vertex().partitionCount()),
+        positions,
+        LogIdentities.readIdentities(context.restored()));
     PartitionNames.checkNames(reader, partitions, context.restored());
     acknowledgePositions(getPositions());
   }
 
-  private void addPartitions(int partitionCount, Map<Integer, SourcePartition.Position> stored) {
+  private void addPartitions(
+      int partitionCount,
+      Map<Integer, SourcePartition.Position> stored,
+      Map<Integer, String> logIdentities) {
     int sourceCode = Origins.computeSourceCode(context.vertex().id());
     for (int index = context.getTaskIndex() + partitions.size() * parallelism;
         index < partitionCount;
@@ -232,8 +245,20 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
                   index, SourceReader.EARLIEST_OFFSET, time, time == Times.END));
       partitions.add(new SourcePartition(sourceCode, start, context.scheduler().getNanoTime()));
       if (!start.finished()) {
-        reader.addPartition(index, start.nextOffset());
+        openPartition(index, start.nextOffset(), logIdentities.getOrDefault(index, ""));
       }
+    }
+  }
+
+  private void openPartition(int partition, long startOffset, String logIdentity) {
+    try {
+      if (logIdentity.isEmpty()) {
+        reader.addPartition(partition, startOffset);
+      } else {
+        reader.restorePartition(partition, startOffset, logIdentity);
+      }
+    } catch (IOException exception) {
+      throw PositionErrors.createFailure(context, exception);
     }
   }
 

@@ -39,6 +39,10 @@ final class SourcePartition {
     }
   }
 
+  void restartSilence(long nowNanos) {
+    lastAdvanceNanos = nowNanos;
+  }
+
   /** Returns the time since a call of this method first saw the current offset. */
   long measureSilenceMillis(long nowNanos) {
     if (nextOffset != observedOffset) {

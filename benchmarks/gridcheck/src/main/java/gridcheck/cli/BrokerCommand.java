@@ -4,6 +4,7 @@ import gridcheck.kafka.Broker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -11,7 +12,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "broker",
-    description = "Run a single-node Kafka broker in the foreground, until SIGTERM or SIGINT.")
+    description = "Run a Kafka broker in the foreground, until SIGTERM or SIGINT.")
 final class BrokerCommand implements Callable<Integer> {
   @Option(
       names = "--directory",
@@ -31,19 +32,26 @@ final class BrokerCommand implements Callable<Integer> {
   private Integer controllerPort;
 
   @Option(
+      names = "--members",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "All brokers of a replicated cluster, this one included, in one order for all.")
+  private List<String> members;
+
+  @Option(names = "--kafka-defaults", description = "Omit the tuning for benchmarks.")
+  private boolean kafkaDefaults;
+
+  @Option(
       names = "--setting",
       paramLabel = "NAME=VALUE",
-      description = "A Kafka setting, such as those that join several brokers. Repeatable.")
+      description = "A Kafka setting. Repeatable.")
   private Map<String, String> overrides = new HashMap<>();
 
   @Override
   public Integer call() throws IOException {
-    var settings =
-        new HashMap<>(
-            Broker.createListenerSettings(
-                host, port, controllerPort != null ? controllerPort : port + 1));
+    var settings = new HashMap<>(createSettings());
     settings.putAll(overrides);
-    Broker broker = new Broker(directory, settings);
+    Broker broker = new Broker(directory, settings, !kafkaDefaults);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(
@@ -54,6 +62,18 @@ final class BrokerCommand implements Callable<Integer> {
     printStatus("ready");
     broker.waitForShutdown();
     return 0;
+  }
+
+  private Map<String, String> createSettings() {
+    if (members == null) {
+      return Broker.createListenerSettings(
+          host, port, controllerPort != null ? controllerPort : port + 1);
+    }
+    String address = host + ":" + port;
+    if (!members.contains(address)) {
+      throw new IllegalArgumentException("members=" + members + " lacks address=" + address);
+    }
+    return Broker.createMemberSettings(members, members.indexOf(address));
   }
 
   private void printStatus(String status) {

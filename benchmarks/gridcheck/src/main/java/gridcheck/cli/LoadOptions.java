@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
 
-/** The options that {@code backlog} and {@code live} share. */
+/** The options that describe a load. */
 final class LoadOptions {
   private static final int REPORT_INTERVAL_SECONDS = 4;
 

@@ -21,6 +21,8 @@ import picocli.CommandLine.ScopeType;
       BacklogCommand.class,
       DrainCommand.class,
       LiveCommand.class,
+      LivePartCommand.class,
+      FloorCommand.class,
       WatchCommand.class,
       OffsetsCommand.class,
       VerifyCommand.class

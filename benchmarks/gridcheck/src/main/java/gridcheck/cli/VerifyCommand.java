@@ -1,8 +1,10 @@
 package gridcheck.cli;
 
 import gridcheck.job.JobParameters;
+import gridcheck.job.Topic;
 import gridcheck.kafka.Cluster;
 import gridcheck.kafka.KafkaInputLogs;
+import gridcheck.kafka.Part;
 import gridcheck.load.WallClock;
 import gridcheck.oracle.Oracle;
 import gridcheck.verify.Verifier;
@@ -46,7 +48,12 @@ final class VerifyCommand implements Callable<Integer> {
     long startMs = WallClock.getEpochMs();
     try (Cluster cluster = clusterOptions.connectCluster()) {
       if (partIndex != null) {
-        cluster.selectPart(partIndex);
+        cluster.selectPart(
+            new Part(partIndex, cluster.getPartitionCount(Topic.WINDOWS)),
+            Topic.READINGS,
+            Topic.ALERTS,
+            Topic.WINDOWS,
+            Topic.REJECTS);
       }
       VerifyReport report =
           prefixOk

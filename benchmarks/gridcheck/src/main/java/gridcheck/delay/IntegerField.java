@@ -7,21 +7,21 @@ import gridcheck.json.MalformedValueException;
 import java.util.Arrays;
 
 /**
- * Extracts one non-negative integer from an output value. A full parse would add to the measured
- * window delay.
+ * Extracts one non-negative integer from a value. A full parse would add to the measured window
+ * delay.
  */
-final class IntegerField {
-  static final long ABSENT = -1;
+public final class IntegerField {
+  public static final long ABSENT = -1;
 
   private final String name;
   private final byte[] compactPrefix;
 
-  IntegerField(String name) {
+  public IntegerField(String name) {
     this.name = name;
     this.compactPrefix = ("\"" + name + "\":").getBytes(UTF_8);
   }
 
-  long extractValue(byte[] json) {
+  public long extractValue(byte[] json) {
     int lastStart = json == null ? -1 : json.length - compactPrefix.length - 1;
     for (int start = 0; start <= lastStart; start++) {
       int end = start + compactPrefix.length;

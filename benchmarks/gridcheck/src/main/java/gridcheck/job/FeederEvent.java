@@ -16,4 +16,12 @@ public record FeederEvent(String feeder, boolean closed, int nominalMv) {
         state.equals("closed"),
         (int) object.getInteger("nominal_mv", 1, Integer.MAX_VALUE));
   }
+
+  /** Step 3. Returns null if a reading with {@code voltageMv} raises no alert. */
+  public String getAlertKind(long voltageMv) {
+    if (closed) {
+      return 10 * Math.abs(voltageMv - nominalMv) > nominalMv ? "voltage" : null;
+    }
+    return 2 * voltageMv > nominalMv ? "backfeed" : null;
+  }
 }

@@ -6,8 +6,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
-import java.util.function.IntPredicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -25,7 +25,8 @@ public final class Cluster implements AutoCloseable {
   private final String bootstrapServers;
   private final String topicPrefix;
   private final Admin admin;
-  private IntPredicate partitionFilter = _ -> true;
+  private Part part = Part.ALL;
+  private Set<Topic> dividedTopics = Set.of();
 
   public Cluster(String bootstrapServers, String topicPrefix) {
     this.bootstrapServers = bootstrapServers;
@@ -67,21 +68,14 @@ public final class Cluster implements AutoCloseable {
         admin.deleteTopics(getTopicNames(topics)).all(), "delete topics " + getTopicNames(topics));
   }
 
-  /**
-   * Limits all later reads to the keys of partition {@code partIndex} of the output topics. Only
-   * {@code feeder-events} is still read whole.
-   */
-  public void selectPart(int partIndex) {
-    int partCount = getPartitionCount(Topic.WINDOWS);
-    if (partIndex < 0 || partIndex >= partCount) {
-      throw new IllegalArgumentException(
-          "part=" + partIndex + " is outside [0, " + partCount + ")");
-    }
-    partitionFilter = partition -> partition % partCount == partIndex;
+  /** Limits all later reads and writes of {@code topics} to the partitions of {@code part}. */
+  public void selectPart(Part part, Topic... topics) {
+    this.part = part;
+    dividedTopics = Set.of(topics);
   }
 
   public boolean includesPartition(Topic topic, int partition) {
-    return topic == Topic.FEEDER_EVENTS || partitionFilter.test(partition);
+    return !dividedTopics.contains(topic) || part.containsIndex(partition);
   }
 
   public int getPartitionCount(Topic topic) {

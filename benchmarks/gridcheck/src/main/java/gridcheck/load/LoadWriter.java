@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
@@ -83,12 +84,19 @@ public final class LoadWriter {
     }
     long heartbeatMs =
         topic == Topic.READINGS ? settings.readingsHeartbeatMs() : settings.feederHeartbeatMs();
-    for (int threadIndex = 0; threadIndex < Math.min(threadCount, partitionCount); threadIndex++) {
+    int[] partitions =
+        IntStream.range(0, partitionCount)
+            .filter(partition -> cluster.includesPartition(topic, partition))
+            .toArray();
+    for (int threadIndex = 0;
+        threadIndex < Math.min(threadCount, partitions.length);
+        threadIndex++) {
       var group =
           new WriterGroup(topic, new ProducerPool(createProducerConfig(topic)), new ArrayList<>());
       groups.add(group);
       group.producers().getProducer(Delivery.DEFAULT).partitionsFor(topicName);
-      for (int partition = threadIndex; partition < partitionCount; partition += threadCount) {
+      for (int index = threadIndex; index < partitions.length; index += threadCount) {
+        int partition = partitions[index];
         var schedule =
             new PartitionSchedule(
                 sources.get(partition), context.startMs(), context.getEndMs(), heartbeatMs);

@@ -21,7 +21,7 @@ public final class WallClock {
     return getEpochMicros() / 1000;
   }
 
-  static void sleepUntil(long epochMs) {
+  public static void sleepUntil(long epochMs) {
     for (long now = getEpochMicros(); now < epochMs * 1000; now = getEpochMicros()) {
       LockSupport.parkNanos((epochMs * 1000 - now) * 1000);
     }

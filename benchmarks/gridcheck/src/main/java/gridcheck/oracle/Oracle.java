@@ -74,17 +74,6 @@ public final class Oracle {
     sequences.computeIfAbsent(record.getSequenceId(), _ -> new RecordList()).appendRecord(record);
   }
 
-  /** Step 3. Returns null if the reading raises no alert. */
-  private static String getAlertKind(FeederEvent event, long voltageMv) {
-    if (event == null) {
-      return null;
-    }
-    if (event.closed()) {
-      return 10 * Math.abs(voltageMv - event.nominalMv()) > event.nominalMv() ? "voltage" : null;
-    }
-    return 2 * voltageMv > event.nominalMv() ? "backfeed" : null;
-  }
-
   private final class InputPartition implements InputLogs.PartitionHandler {
     private final Topic topic;
     private final int partition;
@@ -127,7 +116,7 @@ public final class Oracle {
     private void joinReading(Reading reading, long offset) {
       String meter = reading.meter();
       FeederEvent event = feederTable.findEvent(reading.feeder(), Math.min(reading.ts(), logTime));
-      String kind = getAlertKind(event, reading.voltageMv());
+      String kind = event == null ? null : event.getAlertKind(reading.voltageMv());
       if (kind != null) {
         appendRecord(
             alerts,

@@ -1,6 +1,7 @@
 package gridcheck.workload;
 
 import gridcheck.job.JobParameters;
+import java.util.stream.LongStream;
 
 /**
  * The size of a run: {@code readingCount} readings at {@code rate} per second, from epoch time
@@ -34,6 +35,14 @@ public record WorkloadContext(
 
   public long getDurationMs() {
     return Math.ceilDiv(Math.multiplyExact(readingCount, 1000), rate);
+  }
+
+  /** Returns the starts of the windows with readings that close during the load. */
+  public LongStream streamClosingWindowStarts() {
+    return LongStream.iterate(
+        job.getWindowStart(startMs),
+        start -> job.getCloseTime(start) <= getEndMs(),
+        start -> start + job.windowMs());
   }
 
   /** Records scheduled at or after this time are not sent. */

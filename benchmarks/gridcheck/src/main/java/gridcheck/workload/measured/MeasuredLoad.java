@@ -21,7 +21,8 @@ import java.util.stream.LongStream;
  * The measured load of GRID_JOB.md. Records are partitioned by key with Kafka's default
  * partitioner.
  */
-public final class MeasuredLoad implements Workload {
+public class MeasuredLoad implements Workload {
+  private static final double ALERT_PROBABILITY = 1e-3;
   private static final int SENSOR_COUNT = 8;
   private static final double SENSOR_TRAFFIC_SHARE = 0.01;
   private static final double FEEDER_ZIPF_EXPONENT = 0.8;
@@ -31,7 +32,9 @@ public final class MeasuredLoad implements Workload {
     var feederSizes = new ZipfDistribution(context.feederCount(), FEEDER_ZIPF_EXPONENT);
     String[] feederIds = createFeederIds(context);
     return planPartitions(context).parallelStream()
-        .<PartitionSource>map(plan -> new ReadingSource(context, plan, feederSizes, feederIds))
+        .<PartitionSource>map(
+            plan ->
+                new ReadingSource(context, plan, feederSizes, feederIds, this::getAlertProbability))
         .toList();
   }
 
@@ -41,6 +44,11 @@ public final class MeasuredLoad implements Workload {
     return IntStream.range(0, Topic.FEEDER_EVENTS.getPartitionCount())
         .mapToObj(partition -> createFeederEventSource(context, feederIds, partition))
         .toList();
+  }
+
+  /** Returns the share of the readings that raise an alert, {@code elapsedMs} after the start. */
+  double getAlertProbability(long elapsedMs) {
+    return ALERT_PROBABILITY;
   }
 
   private static PartitionSource createFeederEventSource(

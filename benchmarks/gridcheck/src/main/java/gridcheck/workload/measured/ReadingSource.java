@@ -10,6 +10,7 @@ import gridcheck.workload.WorkloadContext;
 import gridcheck.workload.ZipfDistribution;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.LongToDoubleFunction;
 
 /**
  * One {@code readings} partition of the measured load: evenly spaced readings of randomly chosen
@@ -23,7 +24,6 @@ final class ReadingSource implements PartitionSource {
   record Plan(
       int partition, int[] devices, int sensorCount, double sensorProbability, long readingCount) {}
 
-  private static final double ALERT_PROBABILITY = 1e-3;
   private static final double SWITCH_PROBABILITY = 1e-4;
 
   /** The probability of each of malformed, late and future. */
@@ -33,6 +33,7 @@ final class ReadingSource implements PartitionSource {
   private final Plan plan;
   private final ZipfDistribution feederSizes;
   private final String[] feederIds;
+  private final LongToDoubleFunction alertProbability;
   private final SplittableRandom random;
   private final double phase;
   private final int[] feederByDevice;
@@ -43,7 +44,12 @@ final class ReadingSource implements PartitionSource {
   private long readingIndex;
 
   ReadingSource(
-      WorkloadContext context, Plan plan, ZipfDistribution feederSizes, String[] feederIds) {
+      WorkloadContext context,
+      Plan plan,
+      ZipfDistribution feederSizes,
+      String[] feederIds,
+      LongToDoubleFunction alertProbability) {
+    this.alertProbability = alertProbability;
     this.context = context;
     this.plan = plan;
     this.feederSizes = feederSizes;
@@ -86,7 +92,7 @@ final class ReadingSource implements PartitionSource {
             feederIds[feeder],
             sampleTs(timeMs),
             samplePower(device),
-            sampleVoltage(feederStates[feeder]));
+            sampleVoltage(feederStates[feeder], timeMs));
     if (random.nextDouble() < REJECT_PROBABILITY) {
       value = Arrays.copyOf(value, random.nextInt(1, value.length));
     }
@@ -116,8 +122,9 @@ final class ReadingSource implements PartitionSource {
     return Math.floorMod(device * 7919L, 4000) - 500 + random.nextInt(-300, 301);
   }
 
-  private int sampleVoltage(FeederSchedule.Event state) {
-    boolean alert = random.nextDouble() < ALERT_PROBABILITY;
+  private int sampleVoltage(FeederSchedule.Event state, long timeMs) {
+    boolean alert =
+        random.nextDouble() < alertProbability.applyAsDouble(timeMs - context.startMs());
     int nominalMv = state.nominalMv();
     if (!state.closed()) {
       return alert ? random.nextInt(nominalMv / 2 + 1, nominalMv) : random.nextInt(5000);

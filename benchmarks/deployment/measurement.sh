@@ -1,0 +1,106 @@
+# Sourced by node: one run. The machines exchange no commands; each acts at fixed offsets from the start time.
+
+run_name=run-${option[start-time]}
+kafka=(--bootstrap-servers "$bootstrap_servers" --topic-prefix "$run_name.")
+job_options=(--window-ms "${option[window-ms]}" --lateness-ms 5000)
+load_options=("${kafka[@]}" "${job_options[@]}" --rate "${option[rate]}" --seed "${option[start-time]}" --start-ms "${option[start-time]}000"
+  --duration "${option[duration]}" --timeout "${option[timeout]}")
+coordinators=$(tr , '\n' <<<"${option[coordinators]}" | awk '{ printf "%scoordinator-%d=%s:7400", (NR > 1 ? "," : ""), NR, $0 }')
+cluster=(--coordinators "$coordinators" --secret-file "$directory/secret" --allow-plaintext)
+
+sleep_until_offset() { while (($(date +%s) < ${option[start-time]} + $1)); do sleep 0.1; done; }
+
+replace_topics() {
+  if [[ -e $directory/previous-run ]]; then
+    "$gridcheck" topics "${kafka[@]}" --topic-prefix "$(<"$directory/previous-run")." --delete || true
+  fi
+  echo "$run_name" >"$directory/previous-run"
+  "$gridcheck" topics "${kafka[@]}" --replication-factor 3
+}
+
+start_weir() {
+  local index worker store=${option[store]:-s3://weir/RUN?endpoint=$gateway}
+  local node=("${cluster[@]}" --store "${store/RUN/$run_name}")
+  # Not a secret: the deployment is for a private network, like its Kafka and its store.
+  (umask 077 && printf '%032d' "${option[start-time]}" >"$directory/secret")
+  export WEIR_LOG_LEVEL=${WEIR_LOG_LEVEL:-debug} WEIR_JAVA_OPTIONS="${WEIR_JAVA_OPTIONS:-} -Xlog:async -Xlog:safepoint:file=$logs/pauses-%p.log:timemillis"
+  if index=$(find_index coordinators); then
+    start_process coordinator "$weir" coordinator run "${node[@]}" --id "coordinator-$((index + 1))" --data-directory "$directory/engine/coordinator"
+  fi
+  if index=$(find_index workers); then
+    for ((worker = 1; worker <= ${option[worker-count]}; worker++)); do
+      local id=worker-$((index * ${option[worker-count]} + worker))
+      start_process "$id" "$weir" worker run "${node[@]}" --id "$id" --listen "$host:$((7410 + worker))" \
+        --data-directory "$directory/engine/$id" ${option[worker]}
+    done
+  fi
+}
+
+submit_job() {
+  until (($("$weir" worker list "${cluster[@]}" | grep -c '^worker-') == $(count_hosts workers) * ${option[worker-count]})); do sleep 1; done
+  "$weir" job submit "${cluster[@]}" "$weir_root/examples/grid/target/grid.jar" --name "$run_name" --param "bootstrap-servers=$bootstrap_servers" \
+    --param "topic-prefix=$run_name." --param "window-ms=${option[window-ms]}" --param lateness-ms=5000 ${option[submit]}
+  echo "submitted $((${option[start-time]} - $(date +%s))) s before the load"
+  sleep_until_offset $((option[duration] - 5))
+  "$weir" job status "${cluster[@]}" "$run_name"
+  "$weir" job status "${cluster[@]}" "$run_name" --json >"$logs/status.json"
+}
+
+# Prints each second: the time, the machine's busy and stolen CPU ticks, its bytes received and sent, and the engine's CPU ticks.
+sample_machine() {
+  local stat_files=$(cat "$directory"/pids/{worker,coordinator,floor}* 2>/dev/null | sed 's|.*|/proc/&/stat|')
+  while sleep 1; do
+    { cat /proc/stat /proc/net/dev $stat_files 2>/dev/null || true; } | awk -v time="$EPOCHREALTIME" '
+      $1 == "cpu" { busy = $2 + $3 + $4 + $7 + $8; steal = $9 }
+      $1 ~ /:$/ && $1 != "lo:" { if ($2 > received) received = $2; if ($10 > sent) sent = $10 }
+      $2 ~ /^\(/ { engine += $14 + $15 }
+      END { printf "%s %.0f %.0f %.0f %.0f %.0f\n", time, busy, steal, received, sent, engine }'
+  done
+}
+
+start_load_part() {
+  start_process "$1" "$gridcheck" live-part "${load_options[@]}" --warmup "${option[warmup]}" \
+    --part "$(find_index "$1s")" --parts "$(count_hosts "$1s")" "${@:2}" ${option[load]}
+}
+
+# The writer machines divide the 8 output partitions among them.
+verify_output() {
+  local part status=0
+  for ((part = $(find_index writers); part < 8; part += $(count_hosts writers))); do
+    "$gridcheck" verify "${kafka[@]}" "${job_options[@]}" --part "$part" --timeout 20 >"$logs/verify-$part.log" 2>&1 || status=1
+  done
+  return "$status"
+}
+
+stop_run() {
+  local name
+  for name in worker coordinator floor writer reader machine submit; do kill_processes "$name"; done
+  rm -rf "$directory/engine"
+}
+
+run_measurement() {
+  local role
+  trap stop_run EXIT
+  logs=$logs/$run_name
+  mkdir -p "$logs"
+  for role in brokers volumes coordinators workers writers readers; do ! has_role "$role" || echo "$role"; done >"$logs/roles.txt"
+  echo "$((${option[start-time]} + option[warmup])) $((${option[start-time]} + option[duration])) ${option[rate]}" >"$logs/interval.txt"
+  if is_first writers; then replace_topics >"$logs/topics.log" 2>&1; fi
+  sleep_until_offset $((5 - option[lead]))
+  if [[ ${option[engine]} == weir ]]; then
+    start_weir
+    if is_first coordinators; then start_process submit submit_job; fi
+  elif has_role workers; then
+    start_process floor "$gridcheck" floor "${load_options[@]}" --part "$(find_index workers)" --parts "$(count_hosts workers)"
+  fi
+  start_process machine sample_machine
+  if has_role writers; then start_load_part writer --timeline "$logs/timeline.csv"; fi
+  if has_role readers; then start_load_part reader --windows; fi
+  sleep_until_offset $((option[duration] + option[timeout]))
+  for role in writer reader; do [[ ! -e $directory/pids/$role ]] || wait "$(<"$directory/pids/$role")"; done
+  stop_run
+  if [[ ${option[engine]} == weir ]]; then
+    if is_first volumes; then clear_store; fi
+    if has_role writers; then verify_output; fi
+  fi
+}

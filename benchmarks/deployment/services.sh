@@ -1,0 +1,44 @@
+# Sourced by node: Kafka, and SeaweedFS with its master and filer on the first volume host. Each weed process also uses its port + 10000.
+
+master=${option[volumes]%%,*}:5333
+filer=${option[volumes]%%,*}:5888
+gateway=http://$host:5433
+
+send_request() { curl -fs --noproxy '*' --retry 90 --retry-delay 1 --retry-all-errors "$@"; }
+
+start_store() {
+  local address=(-ip="$host" -ip.bind="$host")
+  mkdir -p "$directory"/{master,filer,volume}
+  if is_first volumes; then
+    start_process master weed master "${address[@]}" -port=5333 -mdir="$directory/master" -peers=none -telemetry=false -volumeSizeLimitMB=4096
+    start_process filer weed filer "${address[@]}" -port=5888 -master="$master" -defaultStoreDir="$directory/filer" -localSocket="$directory/filer.sock"
+  fi
+  if has_role volumes; then
+    start_process volume weed volume "${address[@]}" -port=5080 -master="$master" -dir="$directory/volume" -max=64 -concurrentUploadLimitMB=1024
+  fi
+  if is_first volumes || { [[ -z ${option[store]} ]] && { has_role workers || has_role coordinators; }; }; then
+    start_process gateway weed s3 -ip.bind="$host" -port=5433 -filer="$filer" -port.iceberg=0 -iam=false -localSocket="$directory/gateway.sock"
+    send_request "$gateway" >/dev/null
+  fi
+  if is_first volumes; then
+    until (($(send_request "http://$master/dir/status" | grep -o '"Url"' | wc -l) == $(count_hosts volumes))); do sleep 1; done
+    send_request -X PUT "$gateway/weir"
+    # SeaweedFS would keep only 7 volumes writable, and grow them during the first writes.
+    send_request "http://$master/vol/grow?collection=weir&count=$((8 * $(count_hosts volumes)))" >/dev/null
+  fi
+}
+
+# Frees the disk space of the run's objects.
+clear_store() {
+  send_request -X DELETE "http://$filer/buckets/weir/$run_name?recursive=true"
+  sleep 5
+  send_request "http://$master/vol/vacuum?garbageThreshold=0.01" >/dev/null
+}
+
+start_services() {
+  [[ -z ${option[volumes]} ]] || start_store
+  if has_role brokers; then
+    start_process broker "$gridcheck" broker --directory "$directory/kafka" --host "$host" --port 9092 --members "$bootstrap_servers" ${option[kafka]}
+    until grep -q '"ready"' "$logs/broker.log"; do kill -0 "$(<"$directory/pids/broker")" && sleep 0.5 || exit 1; done
+  fi
+}

@@ -1,0 +1,115 @@
+package gridcheck.cli;
+
+import gridcheck.delay.DelayRecorder;
+import gridcheck.delay.IntegerField;
+import gridcheck.job.Topic;
+import gridcheck.kafka.Cluster;
+import gridcheck.kafka.Part;
+import gridcheck.kafka.TopicReader;
+import gridcheck.load.LoadWriter;
+import gridcheck.load.WallClock;
+import gridcheck.workload.WorkloadContext;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.LongAdder;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "live-part", description = "Run one machine's share of a live load.")
+final class LivePartCommand implements Callable<Integer> {
+  private static final IntegerField PARTITION = new IntegerField("partition");
+  private static final long READINGS_PER_SECOND_PER_THREAD = 500_000;
+
+  @Mixin private ClusterOptions clusterOptions;
+  @Mixin private PartOptions partOptions;
+
+  @Option(names = "--windows", description = "Write nothing, and measure the part's windows.")
+  private boolean windows;
+
+  @Option(names = "--warmup", description = "Seconds excluded from the percentiles.")
+  private long warmupSeconds = 10;
+
+  @Option(
+      names = "--timeline",
+      description = "CSV file for the largest delays by scheduled second.")
+  private Path timelineFile;
+
+  @Option(names = "--linger-ms", description = "Producer linger.ms for readings.")
+  private int lingerMs = 5;
+
+  @Mixin private LoadOptions loadOptions;
+  @Mixin private JobOptions jobOptions;
+
+  private final LongAdder receivedCount = new LongAdder();
+
+  @Override
+  public Integer call() throws Exception {
+    Part part = partOptions.createPart();
+    WorkloadContext context = partOptions.createContext(loadOptions, jobOptions.createParameters());
+    var recorder = new DelayRecorder(context, warmupSeconds * 1000, WallClock::getEpochMicros);
+    try (Cluster cluster = clusterOptions.connectCluster()) {
+      cluster.selectPart(part, Topic.READINGS, Topic.FEEDER_EVENTS, Topic.WINDOWS);
+      try (TopicReader reader =
+          windows
+              ? followWindows(cluster, context, recorder)
+              : followAlerts(cluster, part, recorder)) {
+        if (!windows) {
+          long threadCount =
+              Math.ceilDiv(context.rate(), READINGS_PER_SECOND_PER_THREAD * part.count());
+          var settings = loadOptions.createSettings(true, threadCount, lingerMs);
+          LoadWriter.writeWorkload(
+              cluster, loadOptions.loadWorkload(), context, settings, recorder);
+        }
+        WallClock.sleepUntil(partOptions.getExitMs());
+        reader.rethrowFailure();
+      }
+    }
+    if (timelineFile != null) {
+      recorder.getTimeline().writeCsv(timelineFile);
+    }
+    return new Summary(true)
+        .addField("received", receivedCount.sum())
+        .addFields(recorder.createReport())
+        .printLine();
+  }
+
+  /** A part measures only its own readings' alerts, so one clock gives both ends of each delay. */
+  private TopicReader followAlerts(Cluster cluster, Part part, DelayRecorder recorder) {
+    return TopicReader.followTopic(
+        cluster,
+        Topic.ALERTS,
+        1,
+        (_, records) -> {
+          List<byte[]> values =
+              records.stream()
+                  .map(ConsumerRecord::value)
+                  .filter(value -> part.containsIndex(PARTITION.extractValue(value)))
+                  .toList();
+          recorder.recordAlerts(values);
+          receivedCount.add(values.size());
+        });
+  }
+
+  /**
+   * A window's delay starts at its close time, at most one heartbeat before the logs allow the
+   * close.
+   */
+  private TopicReader followWindows(
+      Cluster cluster, WorkloadContext context, DelayRecorder recorder) {
+    context
+        .streamClosingWindowStarts()
+        .map(context.job()::getCloseTime)
+        .forEach(closeTime -> recorder.onLogTimeAdvance(closeTime - 1, closeTime, closeTime));
+    return TopicReader.followTopic(
+        cluster,
+        Topic.WINDOWS,
+        Integer.MAX_VALUE,
+        (_, records) -> {
+          recorder.recordWindows(records.stream().map(ConsumerRecord::value).toList());
+          receivedCount.add(records.size());
+        });
+  }
+}

@@ -6,7 +6,7 @@ job_options=(--window-ms "${option[window-ms]}" --lateness-ms 5000)
 load_options=("${kafka[@]}" "${job_options[@]}" --rate "${option[rate]}" --seed "${option[start-time]}" --start-ms "${option[start-time]}000"
   --duration "${option[duration]}" --timeout "${option[timeout]}")
 coordinators=$(tr , '\n' <<<"${option[coordinators]}" | awk '{ printf "%scoordinator-%d=%s:7400", (NR > 1 ? "," : ""), NR, $0 }')
-cluster=(--coordinators "$coordinators" --secret-file "$directory/secret" --allow-plaintext)
+cluster=(--coordinators "$coordinators" --secret-file "$directory/secret")
 
 sleep_until_offset() { while (($(date +%s) < ${option[start-time]} + $1)); do sleep 0.1; done; }
 
@@ -20,7 +20,7 @@ replace_topics() {
 
 start_weir() {
   local index worker store=${option[store]:-s3://weir/RUN?endpoint=$gateway}
-  local node=("${cluster[@]}" --store "${store/RUN/$run_name}")
+  local node=("${cluster[@]}" --allow-plaintext --store "${store/RUN/$run_name}")
   # Not a secret: the deployment is for a private network, like its Kafka and its store.
   (umask 077 && printf '%032d' "${option[start-time]}" >"$directory/secret")
   export WEIR_LOG_LEVEL=${WEIR_LOG_LEVEL:-debug} WEIR_JAVA_OPTIONS="${WEIR_JAVA_OPTIONS:-} -Xlog:async -Xlog:safepoint:file=$logs/pauses-%p.log:timemillis"

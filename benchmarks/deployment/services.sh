@@ -6,6 +6,9 @@ gateway=http://$host:5433
 
 send_request() { curl -fs --noproxy '*' --retry 90 --retry-delay 1 --retry-all-errors "$@"; }
 
+# SeaweedFS would keep only 7 volumes writable, and create them during the first writes.
+grow_volumes() { send_request "http://$master/vol/grow?collection=weir&count=$((8 * $(count_hosts volumes)))" >/dev/null; }
+
 start_store() {
   local address=(-ip="$host" -ip.bind="$host")
   mkdir -p "$directory"/{master,filer,volume}
@@ -23,16 +26,15 @@ start_store() {
   if is_first volumes; then
     until (($(send_request "http://$master/dir/status" | grep -o '"Url"' | wc -l) == $(count_hosts volumes))); do sleep 1; done
     send_request -X PUT "$gateway/weir"
-    # SeaweedFS would keep only 7 volumes writable, and grow them during the first writes.
-    send_request "http://$master/vol/grow?collection=weir&count=$((8 * $(count_hosts volumes)))" >/dev/null
+    grow_volumes
   fi
 }
 
 # Frees the disk space of the run's objects.
 clear_store() {
   send_request -X DELETE "http://$filer/buckets/weir/$run_name?recursive=true"
-  sleep 5
-  send_request "http://$master/vol/vacuum?garbageThreshold=0.01" >/dev/null
+  send_request "http://$master/col/delete?collection=weir"
+  grow_volumes
 }
 
 start_services() {

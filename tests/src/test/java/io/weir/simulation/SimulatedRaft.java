@@ -82,6 +82,11 @@ final class SimulatedRaft {
     }
 
     @Override
+    public CompletableFuture<Boolean> confirmLeadership(long leaderTerm) {
+      return CompletableFuture.completedFuture(isLeader() && leaderTerm == term);
+    }
+
+    @Override
     public CompletableFuture<?> appendEntry(LogEntry entry) {
       var result = new CompletableFuture<Boolean>();
       long appendTerm = believedTerm;

@@ -7,6 +7,7 @@ import io.weir.cli.job.SavepointCommand;
 import io.weir.cli.job.UiCommand;
 import io.weir.cli.node.CertificateCommand;
 import io.weir.cli.node.CoordinatorCommand;
+import io.weir.cli.node.StoreCommand;
 import io.weir.cli.node.WorkerCommand;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -33,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       SavepointCommand.class,
       UiCommand.class,
       CertificateCommand.class,
+      StoreCommand.class,
       CoordinatorCommand.class,
       WorkerCommand.class
     })

@@ -151,6 +151,11 @@ public final class ApiClient {
     return probePath(url, "/health");
   }
 
+  /** Returns true if some coordinator answers. */
+  public boolean isAnyHealthy() {
+    return urls.stream().anyMatch(this::isHealthy);
+  }
+
   /** Sends a GET, and repeats it across a change of leader. */
   public JsonNode getJson(String path) throws IOException {
     return callLeader(path, null, true);

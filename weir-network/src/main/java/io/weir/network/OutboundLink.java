@@ -289,7 +289,7 @@ final class OutboundLink implements Link {
           Handshake.describeProof(
               Handshake.ACCEPTOR, challenge.nodeId(), challenge.incarnation(), nonce),
           String.valueOf(challenge.proof()))) {
-        throw new IOException("the peer has another cluster secret");
+        throw new IOException("the peer has another cluster secret or store");
       }
       if (!peer.id().equals(challenge.nodeId())
           || (peerIncarnation != 0 && peerIncarnation != challenge.incarnation())) {

@@ -24,12 +24,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 
 /**
  * Stores each object as a file. It is written under a temporary name, synced, and then linked into
- * a directory that is synced too.
+ * a directory that is synced too. Only its owner can read it.
  */
 public final class DirectoryStore implements ScanningStore {
   private static final String TEMPORARY_PREFIX = ".writing-";
@@ -57,12 +58,13 @@ public final class DirectoryStore implements ScanningStore {
   /** Objects are immutable, so a hard link serves as a copy where the file system allows one. */
   @Override
   public void copyObject(ObjectStore source, ObjectInfo object, String name) throws IOException {
-    if (source instanceof DirectoryStore other) {
+    if (source.unwrapStore() instanceof DirectoryStore other) {
       Path file = resolveName(name);
       Path directory = requireNonNull(file.getParent());
       createDirectory(directory);
       try {
         Files.createLink(file, other.resolveName(object.name()));
+        PrivateFiles.restrictTree(file);
         syncDirectory(directory);
         return;
       } catch (FileSystemException _) {
@@ -162,7 +164,10 @@ public final class DirectoryStore implements ScanningStore {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
         createDirectory(requireNonNull(file.getParent()));
-        return FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        return FileChannel.open(
+            file,
+            Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+            PrivateFiles.FILE_MODE);
       } catch (NoSuchFileException | FileAlreadyExistsException exception) {
         if (attemptCount == MAX_CREATE_ATTEMPT_COUNT) {
           throw new IOException("cannot create file=" + file, exception);
@@ -230,7 +235,7 @@ public final class DirectoryStore implements ScanningStore {
     }
     Path parent = requireNonNull(directory.getParent());
     createDirectory(parent);
-    Files.createDirectories(directory);
+    Files.createDirectories(directory, PrivateFiles.DIRECTORY_MODE);
     syncDirectory(parent);
   }
 

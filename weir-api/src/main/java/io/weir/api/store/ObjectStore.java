@@ -32,6 +32,11 @@ public interface ObjectStore extends Closeable {
     putObject(name, ObjectContent.wrapObject(source, object));
   }
 
+  /** Returns the store that this one decorates, or else itself, so that a copy can bypass it. */
+  default ObjectStore unwrapStore() {
+    return this;
+  }
+
   byte[] readObject(String name) throws IOException;
 
   /** Fills the remaining space of {@code target} with the object's bytes from {@code offset}. */

@@ -36,19 +36,26 @@ public final class ClusterCommand {
       name = "start",
       description =
           "Start all nodes that are not running. An existing directory resumes its jobs and keeps the settings that are not given.")
-  void startCluster(@Mixin DirectoryOption directory, @Mixin SettingsOptions options)
-      throws IOException {
+  void startCluster(
+      @Mixin DirectoryOption directory,
+      @Mixin SettingsOptions options,
+      @Option(
+              names = "--adopt-store",
+              description =
+                  "Take over the store and jobs of a stopped cluster. Also permits another --coordinators or --store.")
+          boolean adoptStore)
+      throws IOException, InterruptedException {
     try (var _ = LocalCluster.lockDirectory(directory.path)) {
       ClusterSettings settings;
       if (LocalCluster.exists(directory.path)) {
         LocalCluster existing = directory.openCluster();
         settings = options.overrideSettings(existing.settings);
-        checkChanges(existing, settings);
+        checkChanges(existing, settings, adoptStore);
         removeSurplusWorkers(existing, settings);
       } else {
         settings = options.createSettings();
       }
-      startStoppedNodes(LocalCluster.saveCluster(directory.path, settings));
+      startStoppedNodes(LocalCluster.saveCluster(directory.path, settings, adoptStore));
     }
   }
 
@@ -130,15 +137,21 @@ public final class ClusterCommand {
     System.out.println("the cluster has stopped");
   }
 
-  private static void checkChanges(LocalCluster cluster, ClusterSettings settings) {
+  private static void checkChanges(
+      LocalCluster cluster, ClusterSettings settings, boolean adoptStore) {
     ClusterSettings old = cluster.settings;
-    if (settings.coordinators() != old.coordinators() || !settings.store().equals(old.store())) {
+    if (!adoptStore
+        && (settings.coordinators() != old.coordinators()
+            || !settings.store().equals(old.store()))) {
       throw new IllegalArgumentException(
-          "an existing cluster keeps --coordinators=" + old.coordinators() + " and its --store");
+          "an existing cluster keeps --coordinators="
+              + old.coordinators()
+              + " and its --store, unless --adopt-store is given");
     }
-    if (settings.basePort() != old.basePort()
+    if ((adoptStore || settings.basePort() != old.basePort())
         && cluster.listNodes().stream().anyMatch(node -> node.findProcess().isPresent())) {
-      throw new IllegalArgumentException("stop the cluster before changing --base-port");
+      throw new IllegalArgumentException(
+          "stop the cluster before changing --base-port or passing --adopt-store");
     }
   }
 

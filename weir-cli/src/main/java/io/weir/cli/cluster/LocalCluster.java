@@ -1,12 +1,15 @@
 package io.weir.cli.cluster;
 
+import io.weir.api.store.ObjectStore;
 import io.weir.cli.node.MemoryPlan;
+import io.weir.coordinator.membership.ClusterIdentity;
 import io.weir.http.ApiClient;
 import io.weir.http.ApiServer;
 import io.weir.http.JsonFormat;
 import io.weir.http.Polling;
 import io.weir.network.ClusterSecret;
 import io.weir.network.transport.ShmTransport;
+import io.weir.store.DirectoryStore;
 import io.weir.store.ObjectStores;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -29,6 +32,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
 
 /** A cluster directory and the processes that it describes. */
 public final class LocalCluster {
@@ -84,20 +88,21 @@ public final class LocalCluster {
     return channel;
   }
 
-  /** Stores the settings, and creates the secret and a directory store if the cluster is new. */
-  static LocalCluster saveCluster(Path directory, ClusterSettings settings) throws IOException {
+  /**
+   * Stores the settings. A new cluster gets a secret, and needs an unused store unless {@code
+   * adoptStore} is set.
+   */
+  static LocalCluster saveCluster(Path directory, ClusterSettings settings, boolean adoptStore)
+      throws IOException, InterruptedException {
     var cluster = new LocalCluster(Files.createDirectories(directory).toRealPath(), settings);
+    // A location that cannot be used must fail before it is stored.
+    if (adoptStore || !exists(directory)) {
+      cluster.assignStore(adoptStore);
+    }
     if (!exists(directory)) {
       String secret = ClusterSecret.generateText();
       cluster.writeFile("secret", secret);
       cluster.writeFile("token", new ClusterSecret(secret).createProof(ApiServer.TOKEN_PURPOSE));
-      Optional<Path> store = ObjectStores.findDirectory(settings.store());
-      if (store.isPresent()) {
-        Files.createDirectories(cluster.root.resolve(store.get()));
-      } else {
-        // A stored location cannot be changed, so an invalid one must fail before it is stored.
-        var _ = ObjectStores.openStore(settings.store()).listObjects("coordinator/", "");
-      }
     }
     cluster.writeFile(
         "cluster.json",
@@ -265,14 +270,44 @@ public final class LocalCluster {
         && MemoryPlan.parseSize(settings.workerMemory()).isLean();
   }
 
-  private void checkStoreExists() {
-    Optional<Path> store = ObjectStores.findDirectory(settings.store()).map(root::resolve);
-    if (store.isPresent() && !Files.isDirectory(store.get())) {
+  private void assignStore(boolean adoptStore) throws IOException, InterruptedException {
+    Optional<Path> directory = findStoreDirectory();
+    if (directory.isPresent()) {
+      Files.createDirectories(directory.get());
+    }
+    List<LocalNode> coordinators = listNodes().subList(0, settings.coordinators());
+    List<String> ids = coordinators.stream().map(LocalNode::id).toList();
+    try (ObjectStore store = ObjectStores.openStore(getStoreLocation())) {
+      if (adoptStore) {
+        ClusterIdentity.adoptStore(store, ids, Thread::sleep);
+        for (LocalNode coordinator : coordinators) {
+          FileUtils.deleteDirectory(coordinator.getDataDirectory().toFile());
+        }
+      } else {
+        ClusterIdentity.initializeStore(store, ids);
+      }
+    }
+  }
+
+  /** Coordinators with empty disks would take an empty mount point for a new cluster's store. */
+  private void checkStoreExists() throws IOException {
+    Optional<Path> directory = findStoreDirectory();
+    if (directory.isPresent()
+        && !(Files.isDirectory(directory.get())
+            && ClusterIdentity.isStoreUsed(new DirectoryStore(directory.get())))) {
       throw new IllegalStateException(
           "store="
-              + store.get()
-              + " is missing, and it holds the jobs' state: mount or restore it");
+              + directory.get()
+              + " is missing or empty, and it holds the jobs' state: mount or restore it. If it is lost, run cluster start --adopt-store");
     }
+  }
+
+  private Optional<Path> findStoreDirectory() {
+    return ObjectStores.findDirectory(settings.store()).map(root::resolve);
+  }
+
+  private String getStoreLocation() {
+    return findStoreDirectory().map(Path::toString).orElse(settings.store());
   }
 
   /** A killed process keeps its port for a moment after it has stopped counting as alive. */

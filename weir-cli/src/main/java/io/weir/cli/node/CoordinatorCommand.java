@@ -1,8 +1,11 @@
 package io.weir.cli.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.store.ObjectStore;
 import io.weir.cli.job.NodeOperations;
 import io.weir.coordinator.leader.Coordinator;
+import io.weir.coordinator.membership.Membership;
 import io.weir.coordinator.raft.RatisLog;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.ReplicatedState;
@@ -13,9 +16,11 @@ import io.weir.network.ClusterSecret;
 import io.weir.network.NodeNetwork;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.store.ObjectStores;
+import io.weir.store.PrivateFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import javax.net.ssl.SSLContext;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,6 +31,9 @@ import picocli.CommandLine.Mixin;
     description = "Run a coordinator in the foreground, or list the replicas.",
     subcommands = NodeOperations.ListReplicas.class)
 public final class CoordinatorCommand {
+  private static final List<String> STORE_DIRECTORIES =
+      List.of("coordinator", "jars", "jobs", "savepoints");
+
   @Command(
       name = "run",
       description = "Run the replica --id of --coordinators. It serves HTTP on the next port.")
@@ -37,31 +45,60 @@ public final class CoordinatorCommand {
     NodeOptions.prepareProcess();
     InetSocketAddress address = options.parseListenAddress(options.coordinators.get(options.id));
     ClusterSecret secret = options.readSecret();
-    ObjectStore store = ObjectStores.openStore(options.store);
-    var scheduler = new ThreadScheduler(options.id, 1);
     SSLContext tlsContext = options.loadTlsContext();
-    var network = new NodeNetwork(options.id, options.id, address, secret, false, tlsContext);
+    ApiClient peers = ApiClient.forAddresses(options.coordinators.values(), secret, tlsContext);
+    ProcessUmask.restrictNewFiles();
+    Path logDirectory = PrivateFiles.createDirectory(options.dataDirectory.resolve("raft"));
+    ClusterStore clusterStore = joinCluster(options, secret, peers, logDirectory);
+    ObjectStore store = clusterStore.store();
+    var scheduler = new ThreadScheduler(options.id, 1);
+    var network =
+        new NodeNetwork(
+            options.id,
+            options.id,
+            address,
+            clusterStore.deriveNodeSecret(secret),
+            false,
+            tlsContext);
     var state = new ReplicatedState();
     var log =
-        RatisLog.openLog(
-            scheduler,
-            network,
-            options.getCoordinators(),
-            Files.createDirectories(options.dataDirectory.resolve("raft")),
-            store,
-            state);
+        RatisLog.openLog(scheduler, network, options.getCoordinators(), logDirectory, store, state);
     var coordinator =
         new Coordinator(
             new Coordinator.Services(scheduler, network, log, state, new JobStore(store)));
     network.startNetwork();
     new ApiServer(
-            new LeaderControl(coordinator, log::listReplicas, options.store),
-            store,
-            secret,
-            ApiClient.forAddresses(options.coordinators.values(), secret, tlsContext))
+            new LeaderControl(coordinator, log::listReplicas, options.store), store, secret, peers)
         .startServer(
             new InetSocketAddress(address.getAddress(), address.getPort() + 1), tlsContext);
     options.logStart("coordinator", address);
     LogRotation.rotateUntilExit();
+  }
+
+  private static ClusterStore joinCluster(
+      NodeOptions options, ClusterSecret secret, ApiClient peers, Path logDirectory)
+      throws IOException, InterruptedException {
+    var settings =
+        new Membership.Settings(
+            options.id,
+            options.coordinators.keySet(),
+            requireNonNull(options.coordinators.get(options.id)),
+            secret.createProof("store"),
+            logDirectory);
+    var membership = new Membership(settings, peers::isAnyHealthy, Thread::sleep);
+    ObjectStore store = ObjectStores.openStore(options.store);
+    ClusterStore clusterStore = ClusterStore.bindStore(store, membership.joinCluster(store));
+    clusterStore.startMonitor(
+        Membership.RENEWAL_INTERVAL,
+        verified -> {
+          verified.verifyIdentity();
+          membership.renewRegistration(verified);
+        });
+    // Release 0.1.0 created its files with the default mode.
+    ObjectStores.findDirectory(options.store)
+        .ifPresent(
+            root ->
+                STORE_DIRECTORIES.forEach(name -> PrivateFiles.restrictTree(root.resolve(name))));
+    return clusterStore;
   }
 }

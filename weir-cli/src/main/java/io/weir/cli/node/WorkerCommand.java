@@ -3,15 +3,19 @@ package io.weir.cli.node;
 import io.weir.api.store.ObjectStore;
 import io.weir.cli.job.NodeOperations;
 import io.weir.coordinator.session.CoordinatorSession;
+import io.weir.network.ClusterSecret;
 import io.weir.network.NodeNetwork;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.runtime.worker.JarJobLoader;
 import io.weir.runtime.worker.WorkerRuntime;
 import io.weir.state.StateBackend;
 import io.weir.store.ObjectStores;
+import io.weir.store.PrivateFiles;
+import io.weir.store.VerifiedStore;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,6 +31,8 @@ import picocli.CommandLine.Option;
       NodeOperations.Undrain.class
     })
 public final class WorkerCommand {
+  private static final Duration STORE_CHECK_INTERVAL = Duration.ofSeconds(10);
+
   @Command(name = "run", description = "Run a worker.")
   void runWorker(
       @Mixin NodeOptions options,
@@ -67,19 +73,22 @@ public final class WorkerCommand {
     }
     NodeOptions.prepareProcess();
     InetSocketAddress address = options.parseListenAddress(listen);
-    ObjectStore store = ObjectStores.openStore(options.store);
+    ClusterSecret secret = options.readSecret();
+    ClusterStore clusterStore = ClusterStore.waitForIdentity(ObjectStores.openStore(options.store));
+    clusterStore.startMonitor(STORE_CHECK_INTERVAL, VerifiedStore::verifyIdentity);
+    ObjectStore store = clusterStore.store();
     var scheduler = new ThreadScheduler(options.id, threadCount);
     var network =
         new NodeNetwork(
             options.id,
             hostLabel == null ? address.getHostString() : hostLabel,
             address,
-            options.readSecret(),
+            clusterStore.deriveNodeSecret(secret),
             true,
             options.loadTlsContext());
     var session =
         new CoordinatorSession(scheduler, network, options.getCoordinators(), threadCount, store);
-    Path stateDirectory = options.dataDirectory.resolve("state");
+    Path stateDirectory = PrivateFiles.createDirectory(options.dataDirectory.resolve("state"));
     var backend =
         diskCacheGib == null
             ? new StateBackend(store, stateDirectory, plan.getStateBytes(), scheduler)

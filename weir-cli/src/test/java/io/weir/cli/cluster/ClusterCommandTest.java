@@ -133,6 +133,25 @@ class ClusterCommandTest {
     assertThat(listProcesses()).isEmpty();
   }
 
+  @Test
+  void storeBelongsToOneClusterUntilAnotherAdoptsIt() throws IOException {
+    Path store = directory.resolve("store");
+    startCluster("a", " --store " + store).requireSuccess();
+    assertThat(startCluster("b", " --store " + store).requireFailure())
+        .contains("the store belongs to another cluster");
+    runWeir("a", "cluster stop").requireSuccess();
+    startCluster("b", " --adopt-store --store " + store).requireSuccess();
+    runWeir("b", "cluster stop").requireSuccess();
+    assertThat(runWeir("a", "cluster start").requireFailure())
+        .contains("the store belongs to another cluster");
+
+    Files.move(store, directory.resolve("unmounted"));
+    Files.createDirectory(store);
+    Files.move(directory.resolve("b/nodes"), directory.resolve("lost-disks"));
+    assertThat(runWeir("b", "cluster start").requireFailure()).contains("mount or restore");
+    assertThat(store).isEmptyDirectory();
+  }
+
   private Result startCluster(String name, String moreArguments) throws IOException {
     return runWeir(
         name,

@@ -69,15 +69,26 @@ public final class Coordinator {
   }
 
   /**
-   * Runs an operation. The result is empty if this replica does not lead, and fails if it stops
-   * leading meanwhile. Thread-safe.
+   * Runs an operation. The result is empty unless a majority confirms that this replica leads, and
+   * fails if it stops leading meanwhile. Thread-safe.
    */
   public <T> CompletableFuture<Optional<T>> callLeader(
       Function<Leader, CompletableFuture<T>> operation) {
-    return CompletableFuture.completedFuture(null)
+    long term = services.log().getLeaderTerm();
+    if (term == 0) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return services
+        .log()
+        .confirmLeadership(term)
         .thenComposeAsync(
-            _ -> {
-              if (context == null || leader == null || !leader.isReady() || context.end.isDone()) {
+            confirmed -> {
+              if (!confirmed
+                  || context == null
+                  || context.term != term
+                  || leader == null
+                  || !leader.isReady()
+                  || context.end.isDone()) {
                 return CompletableFuture.completedFuture(Optional.empty());
               }
               CompletableFuture<T> result = operation.apply(leader);

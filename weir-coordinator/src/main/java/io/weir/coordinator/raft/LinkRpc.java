@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.coordinator.raft.PeerCalls.Kind;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.proto.RaftProtos;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.protocol.RaftPeer;
@@ -85,6 +87,33 @@ final class LinkRpc implements RaftServerRpc {
       }
     }
     return entries;
+  }
+
+  /**
+   * Completes with true once enough peers for a majority with this replica have answered that they
+   * are in no term after {@code term}. Each records its term in the witness before it votes.
+   */
+  CompletableFuture<Boolean> confirmTerm(long term) {
+    List<String> peerIds = calls.listPeerIds();
+    if (peerIds.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    var result = new CompletableFuture<Boolean>();
+    var missingCount = new AtomicInteger((peerIds.size() + 1) / 2);
+    CompletableFuture<?>[] replies =
+        peerIds.stream()
+            .map(id -> calls.startCall(id, Kind.TERM, new byte[0], PeerCalls.TIMEOUT_MILLIS))
+            .map(
+                call ->
+                    call.thenAccept(
+                        reply -> {
+                          if (parseTerm(reply) <= term && missingCount.decrementAndGet() == 0) {
+                            result.complete(true);
+                          }
+                        }))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.allOf(replies).whenComplete((_, _) -> result.complete(false));
+    return result;
   }
 
   @Override
@@ -169,6 +198,14 @@ final class LinkRpc implements RaftServerRpc {
         .build();
   }
 
+  private static long parseTerm(byte[] reply) {
+    try {
+      return RaftProtos.TermIndexProto.parseFrom(reply).getTerm();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
   private static TermIndex toTermIndex(RaftProtos.TermIndexProto entry) {
     return TermIndex.valueOf(entry.getTerm(), entry.getIndex());
   }
@@ -225,6 +262,7 @@ final class LinkRpc implements RaftServerRpc {
       case ELECTION ->
           local.startLeaderElection(RaftProtos.StartLeaderElectionRequestProto.parseFrom(body));
       case LAST_ENTRY -> toProto(getLastEntry());
+      case TERM -> toProto(TermIndex.valueOf(witness.getCurrentTerm(), 0));
       case REPLY, ERROR -> throw new IOException("kind=" + kind + " is no request");
     };
   }

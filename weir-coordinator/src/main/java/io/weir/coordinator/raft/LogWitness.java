@@ -17,7 +17,9 @@ import org.apache.ratis.server.protocol.TermIndex;
  * starts behind that position neither stands for election nor supports a candidate that is behind
  * it too. Thread-safe and blocking.
  */
-final class LogWitness {
+public final class LogWitness {
+  public static final String PREFIX = "coordinator/replicas/";
+
   /** The stored form. Its name sorts by its components. */
   record Position(long currentTerm, long appliedTerm, long appliedIndex) {}
 
@@ -29,7 +31,7 @@ final class LogWitness {
 
   LogWitness(ObjectStore store, String replicaId) throws IOException {
     this.store = store;
-    this.prefix = "coordinator/replicas/" + replicaId + "/";
+    this.prefix = PREFIX + replicaId + "/";
     store.listObjects(prefix, "").forEach(object -> objectNames.add(object.name()));
     if (!objectNames.isEmpty()) {
       Position stored =

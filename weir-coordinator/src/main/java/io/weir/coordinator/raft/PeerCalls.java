@@ -18,13 +18,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /** Requests and replies between replicas, over the node's authenticated links. */
 final class PeerCalls {
-  private static final long TIMEOUT_MILLIS = 1000;
+  static final long TIMEOUT_MILLIS = 1000;
   private static final Codec<Envelope> CODEC = Codecs.forType(Envelope.class);
 
   enum Kind {
@@ -33,6 +34,8 @@ final class PeerCalls {
     SNAPSHOT,
     ELECTION,
     LAST_ENTRY,
+    /** Its handler does not block, so it need not wait behind the other requests. */
+    TERM,
     REPLY,
     ERROR
   }
@@ -45,6 +48,7 @@ final class PeerCalls {
   @SuppressWarnings("ArrayRecordComponent")
   record Envelope(Kind kind, long callId, byte[] body) {}
 
+  private final Scheduler scheduler;
   private final Network network;
   private final Map<String, NodeAddress> peers;
   private final Mailbox requests;
@@ -52,6 +56,7 @@ final class PeerCalls {
   private final Map<Long, CompletableFuture<Envelope>> calls = new ConcurrentHashMap<>();
 
   PeerCalls(Scheduler scheduler, Network network, List<NodeAddress> replicas) {
+    this.scheduler = scheduler;
     this.network = network;
     this.peers = replicas.stream().collect(Collectors.toMap(NodeAddress::id, replica -> replica));
     this.requests = new Mailbox(scheduler::executeBlocking);
@@ -75,7 +80,8 @@ final class PeerCalls {
           if (envelope.kind() == Kind.REPLY || envelope.kind() == Kind.ERROR) {
             calls.getOrDefault(envelope.callId(), new CompletableFuture<>()).complete(envelope);
           } else if (peers.containsKey(sender.id())) {
-            requests.execute(() -> sendEnvelope(sender.id(), createReply(handler, envelope)));
+            Executor executor = envelope.kind() == Kind.TERM ? scheduler::executeAction : requests;
+            executor.execute(() -> sendEnvelope(sender.id(), createReply(handler, envelope)));
           }
         });
   }

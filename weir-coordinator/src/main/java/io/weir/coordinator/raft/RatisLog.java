@@ -13,6 +13,8 @@ import io.weir.protocol.net.PeerListener;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
@@ -96,6 +98,23 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     return log;
   }
 
+  /** Returns the replicas of the log in {@code directory}, or none if it has applied no entry. */
+  public static List<String> readReplicaIds(Path directory) throws IOException {
+    Path file = directory.resolve(GROUP_ID.getUuid() + "/current/raft-meta.conf");
+    try {
+      return RaftProtos.LogEntryProto.parseFrom(Files.readAllBytes(file))
+          .getConfigurationEntry()
+          .getPeersList()
+          .stream()
+          .map(peer -> peer.getId().toStringUtf8())
+          .toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    } catch (IOException exception) {
+      throw createOpenException(directory, exception.toString());
+    }
+  }
+
   private RatisLog(
       Scheduler scheduler,
       Network network,
@@ -175,6 +194,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   @Override
   public long getLeaderTerm() {
     return info.isLeaderReady() ? info.getCurrentTerm() : 0;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> confirmLeadership(long term) {
+    return rpc.confirmTerm(term).thenApply(confirmed -> confirmed && getLeaderTerm() == term);
   }
 
   @Override

@@ -8,6 +8,13 @@ public interface ReplicatedLog {
   long getLeaderTerm();
 
   /**
+   * Completes with true if no replica led a term after {@code term} when this call began, and with
+   * false if a majority does not confirm that. {@link #getLeaderTerm} alone may be outdated, as
+   * after a pause.
+   */
+  CompletableFuture<Boolean> confirmLeadership(long term);
+
+  /**
    * Completes once a majority has the entry and this replica has applied it. A failure leaves the
    * outcome unknown.
    */

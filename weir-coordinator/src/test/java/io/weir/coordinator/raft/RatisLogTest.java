@@ -76,6 +76,32 @@ class RatisLogTest {
   }
 
   @Test
+  void confirmsLeadershipOnlyWithMajorityInItsTerm() throws Exception {
+    String leaderId = waitForLeader();
+    RatisLog log = replicas.get(leaderId).log();
+    long term = log.getLeaderTerm();
+    List<String> followerIds = listFollowers();
+    assertThat(log.confirmLeadership(term).join()).isTrue();
+    assertThat(replicas.get(followerIds.getFirst()).log().confirmLeadership(term).join()).isFalse();
+
+    MemoryNetwork isolated = networks.remove(leaderId);
+    assertThat(log.confirmLeadership(term).join()).isFalse();
+    networks.values().forEach(network -> network.reportEndedProcess(leaderId));
+    waitUntil(
+        () -> followerIds.stream().anyMatch(id -> replicas.get(id).log().getLeaderTerm() > term));
+    networks.put(leaderId, isolated);
+    assertThat(log.confirmLeadership(term).join()).isFalse();
+  }
+
+  @Test
+  void readsReplicaIdsOfStoppedLog() throws Exception {
+    stopReplica("a");
+    assertThat(RatisLog.readReplicaIds(directory.resolve("a")))
+        .containsExactlyInAnyOrder("a", "b", "c");
+    assertThat(RatisLog.readReplicaIds(directory.resolve("empty"))).isEmpty();
+  }
+
+  @Test
   void electsNoLeaderWithVoteFromOldDisk() throws Exception {
     stopReplica("c");
     stopReplica("b");

@@ -82,7 +82,7 @@ final class S3Store implements ScanningStore {
   /** Copies on the server if both stores use the same one. */
   @Override
   public void copyObject(ObjectStore source, ObjectInfo object, String name) throws IOException {
-    if (!(source instanceof S3Store other
+    if (!(source.unwrapStore() instanceof S3Store other
         && Objects.equals(other.location.endpoint(), location.endpoint()))) {
       ScanningStore.super.copyObject(source, object, name);
       return;

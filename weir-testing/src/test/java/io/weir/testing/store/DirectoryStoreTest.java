@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.store.ObjectContent;
+import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.store.DirectoryStore;
 import io.weir.store.ObjectStores;
@@ -13,6 +14,7 @@ import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -54,6 +56,22 @@ class DirectoryStoreTest extends ObjectStoreContract {
     getStore().putObject("a", content);
 
     assertThat(Arrays.mismatch(getStore().readObject("a"), bytes)).isEqualTo(-1);
+  }
+
+  @Test
+  void keepsOtherUsersOutOfWrittenAndLinkedObjects(@TempDir Path source) throws IOException {
+    Files.setPosixFilePermissions(
+        Files.write(source.resolve("old"), new byte[1]),
+        PosixFilePermissions.fromString("rw-r--r--"));
+    getStore().copyObject(new DirectoryStore(source), new ObjectInfo("old", 1), "a/linked");
+    getStore().putIfAbsent("a/created", new byte[1]);
+    getStore().putObject("a/written", ObjectContent.wrapBytes(new byte[1]));
+    assertThat(Files.getPosixFilePermissions(root.resolve("a")))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    for (String name : List.of("a/linked", "a/created", "a/written")) {
+      assertThat(Files.getPosixFilePermissions(root.resolve(name)))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
   }
 
   @Test

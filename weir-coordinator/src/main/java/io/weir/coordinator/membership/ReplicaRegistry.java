@@ -1,0 +1,78 @@
+package io.weir.coordinator.membership;
+
+import io.weir.api.store.ObjectContent;
+import io.weir.api.store.ObjectStore;
+import io.weir.protocol.job.StoredFormat;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Records in the store which process holds each replica id. Before another one takes its place, it
+ * writes a challenge, which a running holder answers. That needs no connection between the two.
+ */
+final class ReplicaRegistry {
+  static final String REGISTRATION_PREFIX = "coordinator/registrations/";
+
+  private static final String CHALLENGE_PREFIX = "coordinator/challenges/";
+  private static final Duration CHALLENGE_TIMEOUT = Membership.RENEWAL_INTERVAL.multipliedBy(4);
+  private static final byte[] CHALLENGE = {0};
+  private static final byte[] ANSWER = {1};
+
+  record Registration(String address, String secretProof) {}
+
+  private ReplicaRegistry() {}
+
+  static List<String> listReplicaIds(ObjectStore store) throws IOException {
+    return store.listObjects(REGISTRATION_PREFIX, "").stream()
+        .map(object -> object.name().substring(REGISTRATION_PREFIX.length()))
+        .toList();
+  }
+
+  static Optional<Registration> readRegistration(ObjectStore store, String replicaId)
+      throws IOException {
+    return ClusterIdentity.readIfPresent(store, REGISTRATION_PREFIX + replicaId)
+        .map(bytes -> StoredFormat.decodeValue(Registration.class, bytes));
+  }
+
+  static void writeRegistration(ObjectStore store, String replicaId, Registration registration)
+      throws IOException {
+    store.putObject(
+        REGISTRATION_PREFIX + replicaId,
+        ObjectContent.wrapBytes(StoredFormat.encodeValue(Registration.class, registration)));
+  }
+
+  /** Fails if the holder of one of {@code replicaIds} answers a challenge. */
+  static void checkStopped(ObjectStore store, List<String> replicaIds, Sleeper sleeper)
+      throws IOException, InterruptedException {
+    for (String replicaId : replicaIds) {
+      store.putObject(CHALLENGE_PREFIX + replicaId, ObjectContent.wrapBytes(CHALLENGE));
+    }
+    sleeper.sleepFor(replicaIds.isEmpty() ? Duration.ZERO : CHALLENGE_TIMEOUT);
+    for (String replicaId : replicaIds) {
+      if (!isChallenged(store, replicaId)) {
+        throw new IOException(
+            "coordinator id=%s is running on this store at address=%s: stop it, or choose another --store"
+                .formatted(
+                    replicaId,
+                    readRegistration(store, replicaId)
+                        .map(Registration::address)
+                        .orElse("unknown")));
+      }
+    }
+  }
+
+  static void answerChallenge(ObjectStore store, String replicaId) throws IOException {
+    if (isChallenged(store, replicaId)) {
+      store.putObject(CHALLENGE_PREFIX + replicaId, ObjectContent.wrapBytes(ANSWER));
+    }
+  }
+
+  private static boolean isChallenged(ObjectStore store, String replicaId) throws IOException {
+    return ClusterIdentity.readIfPresent(store, CHALLENGE_PREFIX + replicaId)
+        .filter(bytes -> Arrays.equals(bytes, CHALLENGE))
+        .isPresent();
+  }
+}

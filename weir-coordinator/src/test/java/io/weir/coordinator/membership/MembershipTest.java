@@ -1,0 +1,212 @@
+package io.weir.coordinator.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weir.api.store.ObjectInfo;
+import io.weir.api.store.ObjectStore;
+import io.weir.coordinator.raft.LogWitness;
+import io.weir.store.MemoryStore;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.ratis.proto.RaftProtos;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Starts coordinators on one store. Whenever one sleeps, the running ones take a step. */
+class MembershipTest {
+  private static final Set<String> IDS = Set.of("a", "b", "c");
+  private static final String FOREIGN_STORE = "the store belongs to another cluster";
+
+  @TempDir Path directory;
+  private ObjectStore store = new MemoryStore(() -> {});
+  private final List<Membership> running = new ArrayList<>();
+  private Set<String> replicaIds = IDS;
+  private boolean peerRunning;
+  private byte[] identity;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    identity = startReplica("a", "host-a", "secret", "a");
+    assertThat(startReplica("b", "host-b", "secret", "b")).isEqualTo(identity);
+  }
+
+  @Test
+  void admitsReplicasThatHaveAllLostTheirDisks() throws Exception {
+    running.clear();
+    for (String id : IDS) {
+      assertThat(startReplica(id, "host-" + id, "secret", id + "-empty")).isEqualTo(identity);
+    }
+  }
+
+  @Test
+  void treatsDamagedIdentityFileAsLostDisk() throws Exception {
+    Path file = directory.resolve("a").resolve(Membership.IDENTITY_FILE);
+    Files.write(file, Arrays.copyOf(identity, 9));
+    startReplica("a", "host-a", "secret", "a");
+    assertThat(file).hasBinaryContent(identity);
+  }
+
+  @Test
+  void refusesSecondClusterWithoutWriting() throws Exception {
+    running.clear();
+    List<ObjectInfo> objects = store.listObjects("", "");
+    assertThatThrownBy(() -> startReplica("a", "host-a", "other", "x"))
+        .hasMessageContainingAll(FOREIGN_STORE, "another secret", "store adopt");
+    assertThatThrownBy(() -> startReplica("c", "host-c", "other", "x"))
+        .hasMessageContaining(FOREIGN_STORE);
+    assertThatThrownBy(() -> startReplica("a", "other", "secret", "x"))
+        .hasMessageContainingAll(FOREIGN_STORE, "address=host-a");
+    assertThat(store.listObjects("", "")).isEqualTo(objects);
+  }
+
+  @Test
+  void refusesCopyOfRunningReplica() throws Exception {
+    assertThatThrownBy(() -> startReplica("a", "other", "secret", "a"))
+        .hasMessageContaining("id=a is running on this store at address=host-a");
+    renewRegistrations(Duration.ZERO);
+  }
+
+  @Test
+  void admitsNewSecretAndAddressWithIntactDiskAndFencesPausedHolder() throws Exception {
+    Membership paused = running.removeFirst();
+    assertThat(startReplica("a", "moved", "rotated", "a")).isEqualTo(identity);
+    assertThatThrownBy(() -> paused.renewRegistration(store))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("address=moved");
+  }
+
+  @Test
+  void admitsReplacementMachineWhilePeerRuns() throws Exception {
+    running.removeFirst();
+    peerRunning = true;
+    assertThat(startReplica("a", "moved", "secret", "empty")).isEqualTo(identity);
+  }
+
+  @Test
+  void refusesUnmountedStoreWithoutWriting() throws Exception {
+    store = new MemoryStore(() -> {});
+    assertThatThrownBy(() -> startReplica("a", "host-a", "secret", "a"))
+        .hasMessageContaining("mount or restore");
+    peerRunning = true;
+    assertThatThrownBy(() -> startReplica("a", "host-a", "secret", "empty"))
+        .hasMessageContaining("mount or restore");
+    assertThat(store.listObjects("", "")).isEmpty();
+  }
+
+  @Test
+  void refusesDataDirectoryOfAnotherStore() throws Exception {
+    store = new MemoryStore(() -> {});
+    ClusterIdentity.initializeStore(store, IDS);
+    assertThatThrownBy(() -> startReplica("a", "host-a", "secret", "a"))
+        .hasMessageContaining(FOREIGN_STORE);
+  }
+
+  @Test
+  void changesReplicaIdsOnlyByAdoptionOfStoppedCluster() throws Exception {
+    for (Set<String> ids :
+        List.of(Set.of("a"), Set.of("a", "b", "d"), Set.of("a", "b", "c", "d", "e"))) {
+      replicaIds = ids;
+      for (String directoryName : List.of("a", "empty")) {
+        assertThatThrownBy(() -> startReplica("a", "host-a", "secret", directoryName))
+            .hasMessageContaining("the cluster has ids=[a, b, c]");
+      }
+    }
+    assertThatThrownBy(
+            () -> ClusterIdentity.adoptStore(store, replicaIds, this::renewRegistrations))
+        .hasMessageContaining("is running");
+    running.clear();
+    ClusterIdentity.adoptStore(store, replicaIds, this::renewRegistrations);
+    assertThatThrownBy(() -> startReplica("a", "host-a", "secret", "a"))
+        .hasMessageContaining(FOREIGN_STORE);
+    assertThat(startReplica("a", "moved", "rotated", "empty")).isNotEqualTo(identity);
+  }
+
+  @Test
+  void createsIdentityInStoreOfFirstReleaseOnlyWithMatchingLog() throws Exception {
+    running.clear();
+    store = new MemoryStore(() -> {});
+    writeLogConfiguration("old", "a");
+    replicaIds = Set.of("a");
+    assertThatThrownBy(() -> startReplica("a", "host-a", "secret", "old"))
+        .hasMessageContaining("mount or restore");
+    store.putIfAbsent(LogWitness.PREFIX + "a/1", new byte[1]);
+    assertThatThrownBy(() -> startReplica("a", "host-a", "secret", "empty"))
+        .hasMessageContaining(FOREIGN_STORE);
+    replicaIds = IDS;
+    assertThatThrownBy(() -> startReplica("a", "host-a", "secret", "old"))
+        .hasMessageContaining("the cluster has ids=[a]");
+    replicaIds = Set.of("a");
+    assertThat(
+            ClusterIdentity.decodeBytes(startReplica("a", "host-a", "secret", "old")).replicaIds())
+        .containsExactly("a");
+  }
+
+  @Test
+  void refusesStoreThatIgnoresConditions() {
+    var backing = new MemoryStore(() -> {});
+    store =
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ObjectStore.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("putIfAbsent")) {
+                    backing.deleteObjects(List.of((String) arguments[0]));
+                  }
+                  try {
+                    return method.invoke(backing, arguments);
+                  } catch (InvocationTargetException exception) {
+                    throw exception.getCause();
+                  }
+                });
+    assertThatThrownBy(() -> startReplica("a", "host-a", "secret", "empty"))
+        .hasMessageContaining("If-None-Match");
+    assertThatThrownBy(() -> ClusterIdentity.initializeStore(store, IDS))
+        .hasMessageContaining("If-None-Match");
+  }
+
+  private byte[] startReplica(String id, String address, String secretProof, String directoryName)
+      throws Exception {
+    Path logDirectory = Files.createDirectories(directory.resolve(directoryName));
+    var membership =
+        new Membership(
+            new Membership.Settings(id, replicaIds, address, secretProof, logDirectory),
+            () -> peerRunning,
+            this::renewRegistrations);
+    byte[] bytes = membership.joinCluster(store);
+    running.add(membership);
+    return bytes;
+  }
+
+  private void renewRegistrations(Duration unusedDuration) throws IOException {
+    for (Membership membership : running) {
+      membership.renewRegistration(store);
+    }
+  }
+
+  private void writeLogConfiguration(String directoryName, String replicaId) throws IOException {
+    UUID groupId = UUID.nameUUIDFromBytes("weir".getBytes(StandardCharsets.UTF_8));
+    var entry = RaftProtos.LogEntryProto.newBuilder();
+    entry
+        .getConfigurationEntryBuilder()
+        .addPeersBuilder()
+        .setId(ByteString.copyFromUtf8(replicaId));
+    Files.write(
+        Files.createDirectories(directory.resolve(directoryName + "/" + groupId + "/current"))
+            .resolve("raft-meta.conf"),
+        entry.build().toByteArray());
+  }
+}

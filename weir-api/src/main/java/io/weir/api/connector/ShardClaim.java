@@ -19,4 +19,22 @@ public interface ShardClaim {
    * @param current the progress of the shard's owner, or null if the destination has none
    */
   long resolveSequence(@Nullable SinkProgress current, History history) throws IOException;
+
+  /**
+   * Returns true if the writer's first chunks are those that follow {@code progress} of another
+   * job, which may have written a part of them.
+   */
+  default boolean inheritsChunksOf(SinkProgress progress) {
+    return false;
+  }
+
+  /** Returns true if an operator has accepted the loss of output that the destination lacks. */
+  default boolean isReset() {
+    return false;
+  }
+
+  /** Returns the command after which {@link #isReset} is true, for an error message. */
+  default String formatResetCommand() {
+    return "weir job repair reset-sink";
+  }
 }

@@ -38,6 +38,15 @@ public interface Sink<T> {
    */
   int fetchPartitionCount() throws IOException;
 
+  /**
+   * Returns false if the destination may consider keys with different hashes equal. Then all
+   * records go to shard 0, so that they keep their order. Called at submission and at each update.
+   * May block.
+   */
+  default boolean fetchHashConsistency() throws IOException {
+    return true;
+  }
+
   /** Creates a chunk builder for one task, without I/O. Its chunks may go to different shards. */
   ChunkBuilder createChunkBuilder(int partitionCount);
 

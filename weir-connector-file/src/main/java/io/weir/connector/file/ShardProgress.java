@@ -1,17 +1,22 @@
 package io.weir.connector.file;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /**
  * Where a shard's output ends after the chunk {@code sequence}.
  *
+ * @param segmentLength 0 if the next chunk starts a new segment
  * @param fingerprint that of the segment's {@link SegmentLayout}
  */
 record ShardProgress(long sequence, int segment, long segmentLength, int fingerprint) {
   static final String DIRECTORY_NAME = ".progress";
-  static final ShardProgress INITIAL = new ShardProgress(0, 0, 0, 0);
   private static final int FORMAT_VERSION = 1;
   private static final int CHECKSUM_OFFSET = 28;
 
@@ -29,6 +34,26 @@ record ShardProgress(long sequence, int segment, long segmentLength, int fingerp
     }
     return Optional.of(
         new ShardProgress(buffer.getLong(), buffer.getInt(), buffer.getLong(), buffer.getInt()));
+  }
+
+  static Optional<ShardProgress> readFrom(Path file) throws IOException {
+    return decodeBytes(Files.readAllBytes(file));
+  }
+
+  ShardProgress withSequence(long value) {
+    return new ShardProgress(value, segment, segmentLength, fingerprint);
+  }
+
+  boolean isStoredIn(Path file) throws IOException {
+    return readFrom(file).equals(Optional.of(this));
+  }
+
+  /** Fails if a later writer has removed the file, since it may not have read this progress. */
+  void writeTo(Path file) throws IOException {
+    try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      SegmentWriter.writeBuffer(channel, encodeBytes());
+      channel.force(false);
+    }
   }
 
   /** Returns fewer bytes than a disk sector holds, so that overwriting them is atomic. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.Set;
 import org.postgresql.Driver;
+import org.postgresql.PGConnection;
 
 /** Connects to one database. Messages never quote the URL, which may hold a password. */
 final class Database {
@@ -20,6 +21,12 @@ final class Database {
    */
   private static final Set<String> TRANSIENT_CLASSES =
       Set.of("08", "25", "40", "53", "55", "57", "58");
+
+  /**
+   * SQLSTATE classes that a row's values cause: triggered action, data, integrity, triggered
+   * change, check option, program limit and PL/pgSQL errors.
+   */
+  private static final Set<String> ROW_CLASSES = Set.of("09", "22", "23", "27", "44", "54", "P0");
 
   private final String url;
 
@@ -35,15 +42,19 @@ final class Database {
     // The URL's parameters override these.
     var defaults = new Properties();
     defaults.setProperty("ApplicationName", "weir");
+    defaults.setProperty("prepareThreshold", "0");
     defaults.setProperty("socketTimeout", "60");
     defaults.setProperty("tcpKeepAlive", "true");
     if (Driver.parseURL(url, defaults) == null) {
       throw new IllegalArgumentException("the PostgreSQL URL is malformed");
     }
-    return requireNonNull(new Driver().connect(url, defaults));
+    Connection connection = requireNonNull(new Driver().connect(url, defaults));
+    // Behind a transaction pooler, a statement's name can refer to that of another client.
+    connection.unwrap(PGConnection.class).setPrepareThreshold(0);
+    return connection;
   }
 
-  /** Runs one statement as its own transaction, and returns its rows as text. */
+  /** Runs {@code sql}, and returns the rows of its first statement as text. */
   static List<List<String>> executeSql(Connection connection, String sql, Object... parameters)
       throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
@@ -74,6 +85,11 @@ final class Database {
       throw new IllegalStateException(describeError(table, exception), exception);
     }
     return new IOException(describeError(table, exception), exception);
+  }
+
+  static boolean isRowRefusal(SQLException exception) {
+    String state = exception.getSQLState();
+    return state != null && ROW_CLASSES.stream().anyMatch(state::startsWith);
   }
 
   static String describeError(String table, SQLException exception) {

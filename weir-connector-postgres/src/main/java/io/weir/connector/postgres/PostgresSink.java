@@ -1,8 +1,9 @@
 package io.weir.connector.postgres;
 
 import io.weir.api.connector.ChunkBuilder;
+import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
-import io.weir.api.connector.Sink;
+import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
 import java.io.IOException;
@@ -18,7 +19,7 @@ import java.util.List;
  * <p>The sink keeps its progress in the table {@code weir_progress}, in the target table's schema,
  * and creates it if it is missing.
  */
-public final class PostgresSink<T extends Record> implements Sink<T> {
+public final class PostgresSink<T extends Record> implements ClaimableSink<T> {
   private static final int KEYED_SHARD_COUNT = 4;
 
   private final Database database;
@@ -48,7 +49,8 @@ public final class PostgresSink<T extends Record> implements Sink<T> {
   }
 
   /**
-   * Returns a sink that keeps the last record of each key, with 4 shards.
+   * Returns a sink that keeps the last record of each key. It has 4 shards, and uses only the first
+   * if the table may consider different values of the key equal, as a {@code uuid} column does.
    *
    * @param keyColumns the columns of the table's primary key or of a unique index
    */
@@ -62,12 +64,24 @@ public final class PostgresSink<T extends Record> implements Sink<T> {
 
   /** Returns this sink with {@code count} parallel writers, each with one connection. */
   public PostgresSink<T> withShardCount(int count) {
+    if (count < 1) {
+      throw new IllegalArgumentException("shardCount=" + count + " is less than 1");
+    }
     return new PostgresSink<>(database, mapping, count);
   }
 
   @Override
   public int getShardCount() {
     return shardCount;
+  }
+
+  @Override
+  public boolean fetchHashConsistency() throws IOException {
+    try (Connection connection = database.openConnection()) {
+      return !mapping.upsert() || TableCatalog.readCatalog(connection, mapping).keepsKeysDistinct();
+    } catch (SQLException exception) {
+      throw new IOException(Database.describeError(mapping.table(), exception), exception);
+    }
   }
 
   @Override
@@ -92,7 +106,8 @@ public final class PostgresSink<T extends Record> implements Sink<T> {
   }
 
   @Override
-  public SinkWriter openWriter(ConnectorContext context, int shard) throws IOException {
-    return TableWriter.openWriter(database, mapping, context, shard);
+  public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim)
+      throws IOException {
+    return TableWriter.claimShard(database, mapping, context, shard, claim);
   }
 }

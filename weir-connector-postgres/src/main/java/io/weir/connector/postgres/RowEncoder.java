@@ -5,16 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Encoder;
+import io.weir.codec.Utf8;
 import io.weir.codec.json.Json;
 import java.lang.reflect.Method;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 
 /** Encodes a record as a JSON object and a comma. */
 final class RowEncoder<T extends Record> implements SinkEncoder<T> {
-  private static final byte[] NUL_ESCAPE = "\\u0000".getBytes(StandardCharsets.US_ASCII);
-
   private final Encoder<T> encoder;
   private final List<Method> keyAccessors;
 
@@ -33,23 +32,46 @@ final class RowEncoder<T extends Record> implements SinkEncoder<T> {
   public int encodeRecord(T value, ByteWriter output) {
     int start = output.getPosition();
     encoder.encodeValue(value, output);
-    checkNoNul(output.getArray(), start, output.getPosition());
+    checkCharacters(output.getArray(), start, output.getPosition());
     output.writeByte(',');
     return computeKeyHash(value);
   }
 
+  /** Returns the elements of a JSON array of encoded records. */
+  static List<String> splitArray(String json) {
+    var rows = new ArrayList<String>();
+    int start = 1;
+    int depth = 0;
+    boolean quoted = false;
+    for (int index = 1; index < json.length(); index++) {
+      char character = json.charAt(index);
+      if (character == '\\') {
+        index++;
+      } else if (character == '"') {
+        quoted = !quoted;
+      } else if (!quoted && character == '{') {
+        depth++;
+      } else if (!quoted && character == '}' && --depth == 0) {
+        rows.add(json.substring(start, index + 1));
+        start = index + 2;
+      }
+    }
+    return rows;
+  }
+
   /**
    * Fails before the checkpoint, since a committed row that PostgreSQL refuses blocks its shard.
+   * The JSON encoder escapes a surrogate only if it is unpaired.
    */
-  private static void checkNoNul(byte[] json, int start, int end) {
+  private static void checkCharacters(byte[] json, int start, int end) {
     for (int index = start; index < end; index++) {
-      if (json[index] == '\\') {
-        int escapeEnd = Math.min(end, index + NUL_ESCAPE.length);
-        if (Arrays.equals(json, index, escapeEnd, NUL_ESCAPE, 0, NUL_ESCAPE.length)) {
+      if (json[index] == '\\' && json[++index] == 'u') {
+        int character = HexFormat.fromHexDigits(Utf8.createLatin1String(json, index + 1, 4));
+        if (character == 0 || Character.isSurrogate((char) character)) {
           throw new IllegalArgumentException(
-              "a string contains the character U+0000, which PostgreSQL cannot store");
+              "a string contains the %s U+%04X, which PostgreSQL cannot store"
+                  .formatted(character == 0 ? "character" : "unpaired surrogate", character));
         }
-        index++;
       }
     }
   }

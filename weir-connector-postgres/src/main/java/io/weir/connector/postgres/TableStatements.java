@@ -1,105 +1,120 @@
 package io.weir.connector.postgres;
 
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
+import io.weir.connector.postgres.TableCatalog.Column;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * The SQL for one table, derived from the catalog. Identifiers are quoted, and values are
- * parameters.
- *
- * @param table the quoted name with its schema
- * @param insertRows inserts a JSON array of rows if the relation {@code progress} has a row
+ * Builds the SQL that inserts a JSON array of rows, with the result of inserting them one at a
+ * time. Identifiers are quoted, and values are parameters. Nothing outlasts the transaction, so a
+ * pooler may run each one in another session.
  */
-record TableStatements(String table, String progressTable, String insertRows) {
-  private static final String LIST_COLUMNS =
+record TableStatements(TableCatalog catalog, boolean upsert) {
+  private static final String ROW_LOOP =
       """
-      SELECT c.relnamespace::regnamespace::text, quote_ident(c.relname), a.attname,
-             format_type(a.atttypid, a.atttypmod)
-      FROM pg_class c JOIN pg_attribute a ON a.attrelid = c.oid
-      WHERE c.oid = ?::regclass AND a.attnum > 0 AND NOT a.attisdropped""";
-  private static final Set<Class<?>> EPOCH_MILLIS_TYPES = Set.of(long.class, Long.class);
+      #variable_conflict use_column
+      DECLARE weir_row record;
+      BEGIN
+        SET CONSTRAINTS ALL IMMEDIATE;
+        FOR weir_row IN SELECT * FROM %s ORDER BY weir_index LOOP
+          %s;
+        END LOOP;
+      END""";
 
-  static TableStatements createStatements(Connection connection, TableMapping mapping)
-      throws SQLException {
-    List<List<String>> rows = Database.executeSql(connection, LIST_COLUMNS, mapping.table());
-    var typeByColumn = new TreeMap<String, String>();
-    rows.forEach(row -> typeByColumn.put(row.get(2), row.get(3)));
-    String selection = createSelection(mapping, typeByColumn);
-    String schema = rows.getFirst().get(0);
-    String table = schema + "." + rows.getFirst().get(1);
-    return new TableStatements(
-        table,
-        schema + ".weir_progress",
-        "INSERT INTO %s (%s) %s %s"
+  /**
+   * Returns SQL that runs the statement {@code condition}, and inserts only if that returns a row.
+   * Its result has as many rows as that of {@code condition}, and its last parameter is the array.
+   */
+  String createConditionalInsert(String condition) {
+    boolean observesEachRow =
+        catalog.triggered() || (upsert && (catalog.constrained() || catalog.customIndex()));
+    return observesEachRow ? createRowLoop(condition) : createBulkInsert(condition);
+  }
+
+  /**
+   * An upsert takes only the last row of each key, since a statement may change a row once. It
+   * keeps each row with a null key, which equals no other, and each that violates NOT NULL.
+   */
+  String createBulkInsert(String condition) {
+    String group =
+        "%s, CASE WHEN num_nulls(%s) > 0 THEN weir_index END"
             .formatted(
-                table,
-                quoteNames(mapping.getComponentsByColumn().keySet()),
-                selection,
-                mapping.upsert() ? createConflictClause(mapping) : ""));
+                joinColumns(Column::key, Column::name),
+                joinColumns(column -> column.key() || column.notNull(), Column::name));
+    String selection =
+        "SELECT %s %s FROM %s WHERE EXISTS (TABLE condition) ORDER BY %s"
+            .formatted(
+                upsert ? "DISTINCT ON (" + group + ")" : "",
+                joinColumns(_ -> true, Column::name),
+                createRelation("?"),
+                upsert ? group + ", weir_index DESC" : "weir_index");
+    return "WITH condition AS (%s), written AS (%s) SELECT FROM condition"
+        .formatted(condition, createInsert(selection));
   }
 
-  /** An upsert takes only the last row of each key, since a statement may change a row once. */
-  private static String createSelection(TableMapping mapping, Map<String, String> typeByColumn) {
-    var definitions = new ArrayList<String>();
-    var expressions = new ArrayList<String>();
-    mapping
-        .getComponentsByColumn()
-        .forEach(
-            (column, component) -> {
-              String type = typeByColumn.get(column);
-              if (type == null) {
-                throw new IllegalArgumentException(
-                    "table=%s has no column=%s, only %s"
-                        .formatted(mapping.table(), column, typeByColumn.keySet()));
-              }
-              String name = quoteName(column);
-              boolean fromMillis =
-                  type.matches("timestamp.*zone")
-                      && EPOCH_MILLIS_TYPES.contains(component.getType());
-              definitions.add(name + " " + (fromMillis ? "bigint" : type));
-              expressions.add(
-                  fromMillis
-                      ? "(%s 'epoch' + %s * interval '1 millisecond')::%s AS %2$s"
-                          .formatted(
-                              type.contains("without") ? "timestamp" : "timestamptz", name, type)
-                      : name);
-            });
-    String keys = quoteNames(mapping.keyColumns());
+  /**
+   * A DO block takes no parameters, so a local setting carries the array. The driver sends both
+   * statements as one transaction.
+   */
+  private String createRowLoop(String condition) {
+    String block =
+        ROW_LOOP.formatted(
+            createRelation("nullif(current_setting('weir.rows', true), '')"),
+            createInsert(
+                "VALUES (" + joinColumns(_ -> true, column -> "weir_row." + column.name()) + ")"));
+    return "WITH condition AS (%s) SELECT set_config('weir.rows', ?, true) = '' FROM condition; DO E'%s'"
+        .formatted(condition, block.replace("\\", "\\\\").replace("'", "\\x27"));
+  }
+
+  /** Returns a relation with the converted values of the rows in {@code json}, and their index. */
+  private String createRelation(String json) {
     return """
-        SELECT %s %s FROM ROWS FROM (json_to_recordset(?::json) AS (%s)) WITH ORDINALITY
-        AS input(%s, weir_index) WHERE EXISTS (SELECT FROM progress) ORDER BY %s"""
+        (SELECT %s, weir_index FROM ROWS FROM (json_to_recordset(%s::json) AS (%s))
+         WITH ORDINALITY AS input(%s, weir_index)) AS converted"""
         .formatted(
-            mapping.upsert() ? "DISTINCT ON (" + keys + ")" : "",
-            String.join(", ", expressions),
-            String.join(", ", definitions),
-            quoteNames(mapping.getComponentsByColumn().keySet()),
-            mapping.upsert() ? keys + ", weir_index DESC" : "weir_index");
+            joinColumns(_ -> true, TableStatements::createConversion),
+            json,
+            joinColumns(
+                _ -> true,
+                column ->
+                    column.name() + " " + (column.takesEpochMillis() ? "bigint" : column.type())),
+            joinColumns(_ -> true, Column::name));
   }
 
-  private static String createConflictClause(TableMapping mapping) {
+  private String createInsert(String rows) {
+    return "INSERT INTO %s (%s) %s %s"
+        .formatted(
+            catalog.table(),
+            joinColumns(_ -> true, Column::name),
+            rows,
+            upsert ? createConflictClause() : "");
+  }
+
+  /** Assigns a key too if equal keys can differ, such as in letter case. */
+  private String createConflictClause() {
     String assignments =
-        mapping.getComponentsByColumn().keySet().stream()
-            .filter(column -> !mapping.keyColumns().contains(column))
-            .map(column -> quoteName(column) + " = excluded." + quoteName(column))
-            .collect(Collectors.joining(", "));
+        joinColumns(
+            column -> !column.key() || !catalog.keepsKeysDistinct(),
+            column -> column.name() + " = excluded." + column.name());
     return "ON CONFLICT (%s) DO %s"
         .formatted(
-            quoteNames(mapping.keyColumns()),
+            joinColumns(Column::key, Column::name),
             assignments.isEmpty() ? "NOTHING" : "UPDATE SET " + assignments);
   }
 
-  private static String quoteNames(Collection<String> names) {
-    return names.stream().map(TableStatements::quoteName).collect(Collectors.joining(", "));
+  private String joinColumns(Predicate<Column> filter, Function<Column, String> formatter) {
+    return catalog.columns().stream()
+        .filter(filter)
+        .map(formatter)
+        .collect(Collectors.joining(", "));
   }
 
-  private static String quoteName(String name) {
-    return '"' + name.replace("\"", "\"\"") + '"';
+  private static String createConversion(Column column) {
+    String baseType = column.type().contains("without") ? "timestamp" : "timestamptz";
+    return column.takesEpochMillis()
+        ? "(%s 'epoch' + %s * interval '1 millisecond')::%s AS %2$s"
+            .formatted(baseType, column.name(), column.type())
+        : column.name();
   }
 }

@@ -1,82 +1,75 @@
 package io.weir.connector.postgres;
 
 import io.weir.api.connector.ConnectorContext;
-import io.weir.api.connector.FencedException;
+import io.weir.api.connector.RecordDiverter;
+import io.weir.api.connector.RecordDiverter.RefusedRecord;
+import io.weir.api.connector.RecordRefusedException;
+import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.ByteWriter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 
 /**
  * Publishes one shard's chunks. Opening claims the shard's progress row with a new writer id. Each
- * publication is one statement that advances that row and inserts only if the id is still there, so
- * a paused worker holds no lock and a delayed statement has no effect.
+ * transaction is one request that advances that row and inserts only if the id and the preceding
+ * sequence are still there, so a paused worker holds no lock and a delayed request has no effect.
  */
 final class TableWriter implements SinkWriter {
   /** The version of staged chunks and of progress rows. */
   static final byte FORMAT_VERSION = 1;
 
-  private static final String CREATE_PROGRESS =
-      """
-      CREATE TABLE IF NOT EXISTS %s (
-        job_name text, sink_id text, table_name text, shard integer,
-        format_version integer NOT NULL, job_id text NOT NULL, job_sequence bigint NOT NULL,
-        attempt integer NOT NULL, writer_id uuid NOT NULL UNIQUE, sequence bigint NOT NULL,
-        PRIMARY KEY (job_name, sink_id, table_name, shard))""";
-  private static final String CLAIM_SHARD =
-      """
-      INSERT INTO %s AS stored VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, 0)
-      ON CONFLICT (job_name, sink_id, table_name, shard) DO UPDATE SET
-        job_id = excluded.job_id, job_sequence = excluded.job_sequence,
-        attempt = excluded.attempt, writer_id = excluded.writer_id,
-        sequence = CASE WHEN stored.job_id = excluded.job_id THEN stored.sequence ELSE 0 END
-      WHERE (stored.job_sequence, stored.attempt) <= (excluded.job_sequence, excluded.attempt)
-      RETURNING format_version, sequence""";
-  private static final String PUBLISH_ROWS =
-      """
-      WITH progress AS (UPDATE %s SET sequence = ? WHERE writer_id = ? RETURNING sequence),
-      written AS (%s) SELECT sequence FROM progress""";
+  /** The time for repeated updates of one row in one transaction is quadratic in their count. */
+  private static final int MAX_TRANSACTION_BYTES = 512 * 1024;
 
-  /** Output is released from the checkpoint after the commit, so the commit must be durable. */
-  private static final String REQUIRE_DURABILITY =
-      """
-      SELECT set_config('synchronous_commit', 'on', false)
-      WHERE current_setting('synchronous_commit') = 'off'""";
+  /** Releases the locks of a worker that pauses while it searches for refused rows. */
+  private static final String START_SEARCH =
+      "SET LOCAL idle_in_transaction_session_timeout = '30s'; SET CONSTRAINTS ALL IMMEDIATE";
 
   private final Connection connection;
+  private final String table;
   private final TableStatements statements;
+  private final ProgressTable progress;
+  private final String publicationSql;
   private final UUID writerId = UUID.randomUUID();
   private long publishedSequence;
 
   private TableWriter(Connection connection, TableMapping mapping) throws SQLException {
+    TableCatalog catalog = TableCatalog.readCatalog(connection, mapping);
     this.connection = connection;
-    this.statements = TableStatements.createStatements(connection, mapping);
+    this.table = catalog.table();
+    this.statements = new TableStatements(catalog, mapping.upsert());
+    this.progress = new ProgressTable(connection, catalog);
+    this.publicationSql = statements.createConditionalInsert(progress.createAdvanceStatement());
   }
 
-  /** Creates the progress table, and runs a publication without rows. */
+  /** Creates the progress table, and has the server plan a publication. */
   static void checkTable(Connection connection, TableMapping mapping) throws SQLException {
     var writer = new TableWriter(connection, mapping);
-    String progressTable = writer.statements.progressTable();
-    // CREATE TABLE IF NOT EXISTS needs the CREATE privilege even if the table exists.
-    if (Database.executeSql(connection, "SELECT WHERE to_regclass(?) IS NOT NULL", progressTable)
-        .isEmpty()) {
-      Database.executeSql(connection, CREATE_PROGRESS.formatted(progressTable));
-    }
-    writer.insertRows("[]", 0);
+    writer.progress.createIfAbsent();
+    String sql = writer.statements.createBulkInsert(writer.progress.createAdvanceStatement());
+    Database.executeSql(connection, "EXPLAIN " + sql, 0L, writer.writerId, 0L, "[]");
   }
 
-  static TableWriter openWriter(
-      Database database, TableMapping mapping, ConnectorContext context, int shard)
+  static TableWriter claimShard(
+      Database database,
+      TableMapping mapping,
+      ConnectorContext context,
+      int shard,
+      ShardClaim claim)
       throws IOException {
     try {
       Connection connection = database.openConnection();
       try {
         var writer = new TableWriter(connection, mapping);
-        writer.claimShard(context, shard);
+        writer.publishedSequence =
+            writer.progress.claimShard(context, shard, claim, writer.writerId);
         return writer;
       } catch (SQLException | IOException | RuntimeException exception) {
         connection.close();
@@ -87,6 +80,13 @@ final class TableWriter implements SinkWriter {
     }
   }
 
+  static void checkVersion(String subject, int version) {
+    if (version != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          subject + " has formatVersion=" + version + ", and not " + FORMAT_VERSION);
+    }
+  }
+
   @Override
   public long getPublishedSequence() {
     return publishedSequence;
@@ -94,20 +94,43 @@ final class TableWriter implements SinkWriter {
 
   @Override
   public void publishChunks(List<byte[]> chunks, long lastSequence) throws IOException {
-    var json = new ByteWriter(1 + chunks.stream().mapToInt(chunk -> chunk.length).sum());
-    json.writeByte('[');
-    for (byte[] chunk : chunks) {
-      checkVersion("staged output", chunk[0]);
-      json.writeBytes(chunk, 1, chunk.length - 1);
-    }
-    json.getArray()[json.getPosition() - 1] = ']';
+    long baseSequence = lastSequence - chunks.size();
     try {
-      String rows = new String(json.getArray(), 0, json.getPosition(), StandardCharsets.UTF_8);
-      if (!insertRows(rows, lastSequence)) {
-        throw new IOException("another writer has claimed this shard of " + statements.table());
+      int start = 0;
+      long byteCount = 0;
+      for (int end = 1; end <= chunks.size(); end++) {
+        byteCount += chunks.get(end - 1).length;
+        if (end == chunks.size() || byteCount + chunks.get(end).length > MAX_TRANSACTION_BYTES) {
+          publishRows(
+              createArray(chunks.subList(start, end)), baseSequence + start, baseSequence + end);
+          start = end;
+          byteCount = 0;
+        }
       }
     } catch (SQLException exception) {
-      throw Database.translateError(statements.table(), exception);
+      if (Database.isRowRefusal(exception)) {
+        throw new RecordRefusedException(Database.describeError(table, exception), exception);
+      }
+      throw Database.translateError(table, exception);
+    }
+  }
+
+  @Override
+  public void publishAcceptedRecords(byte[] chunk, long sequence, RecordDiverter diverter)
+      throws IOException {
+    try {
+      connection.setAutoCommit(false);
+      Database.executeSql(connection, START_SEARCH);
+      publishRows("[]", sequence - 1, sequence);
+      var refused = new ArrayList<RefusedRecord>();
+      insertAcceptedRows(RowEncoder.splitArray(createArray(List.of(chunk))), refused);
+      if (!refused.isEmpty()) {
+        diverter.divertRecords(refused);
+      }
+      connection.commit();
+      connection.setAutoCommit(true);
+    } catch (SQLException exception) {
+      throw Database.translateError(table, exception);
     }
   }
 
@@ -120,40 +143,49 @@ final class TableWriter implements SinkWriter {
     }
   }
 
-  private void claimShard(ConnectorContext context, int shard)
-      throws SQLException, FencedException {
-    Database.executeSql(connection, REQUIRE_DURABILITY);
-    List<List<String>> rows =
-        Database.executeSql(
-            connection,
-            CLAIM_SHARD.formatted(statements.progressTable()),
-            context.jobName(),
-            context.operatorId(),
-            statements.table(),
-            shard,
-            (int) FORMAT_VERSION,
-            context.jobId(),
-            context.jobSequence(),
-            context.attempt(),
-            writerId);
-    if (rows.isEmpty()) {
-      throw new FencedException(
-          "a later job or attempt of the same name writes to table=" + statements.table());
+  private void publishRows(String jsonArray, long previousSequence, long lastSequence)
+      throws SQLException, IOException {
+    if (Database.executeSql(
+            connection, publicationSql, lastSequence, writerId, previousSequence, jsonArray)
+        .isEmpty()) {
+      throw new IOException(
+          "the progress of table=%s is no longer this writer's sequence=%d"
+              .formatted(table, previousSequence));
     }
-    checkVersion(statements.progressTable(), Integer.parseInt(rows.getFirst().get(0)));
-    publishedSequence = Long.parseLong(rows.getFirst().get(1));
   }
 
-  /** Returns false, and inserts nothing, unless this writer holds a progress row. */
-  private boolean insertRows(String jsonArray, long lastSequence) throws SQLException {
-    String sql = PUBLISH_ROWS.formatted(statements.progressTable(), statements.insertRows());
-    return !Database.executeSql(connection, sql, lastSequence, writerId, jsonArray).isEmpty();
+  /** Bisects {@code rows} in their order, and adds those that fail alone to {@code refused}. */
+  private void insertAcceptedRows(List<String> rows, List<RefusedRecord> refused)
+      throws SQLException {
+    Savepoint savepoint = connection.setSavepoint();
+    try {
+      Database.executeSql(
+          connection,
+          statements.createConditionalInsert("SELECT"),
+          "[" + String.join(",", rows) + "]");
+    } catch (SQLException exception) {
+      if (!Database.isRowRefusal(exception)) {
+        throw exception;
+      }
+      connection.rollback(savepoint);
+      if (rows.size() == 1) {
+        refused.add(new RefusedRecord(rows.getFirst(), Database.describeError(table, exception)));
+      } else {
+        insertAcceptedRows(rows.subList(0, rows.size() / 2), refused);
+        insertAcceptedRows(rows.subList(rows.size() / 2, rows.size()), refused);
+      }
+    }
+    connection.releaseSavepoint(savepoint);
   }
 
-  private static void checkVersion(String subject, int version) {
-    if (version != FORMAT_VERSION) {
-      throw new IllegalStateException(
-          subject + " has formatVersion=" + version + ", and not " + FORMAT_VERSION);
+  private static String createArray(List<byte[]> chunks) {
+    var json = new ByteWriter(1 + chunks.stream().mapToInt(chunk -> chunk.length).sum());
+    json.writeByte('[');
+    for (byte[] chunk : chunks) {
+      checkVersion("staged output", chunk[0]);
+      json.writeBytes(chunk, 1, chunk.length - 1);
     }
+    json.getArray()[json.getPosition() - 1] = ']';
+    return new String(json.getArray(), 0, json.getPosition(), StandardCharsets.UTF_8);
   }
 }

@@ -1,0 +1,184 @@
+package io.weir.connector.file;
+
+import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.ShardClaim;
+import io.weir.api.connector.SinkProgress;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Claims one shard of a directory. Each writer has its own progress file, so that an old one cannot
+ * lower the progress: {@code SINK_ID-JOB_SEQUENCE-SHARD@ATTEMPT@UUID@SUBMISSION@JOB_NAME}. The file
+ * of a former owner lacks the job name, and one of release 0.1.0 also the submission.
+ */
+final class ProgressFiles {
+  /**
+   * One complete progress file.
+   *
+   * @param submission the number in the names of the segments
+   */
+  private record Entry(
+      Path file,
+      long jobSequence,
+      int attempt,
+      long submission,
+      boolean owner,
+      ShardProgress progress) {}
+
+  private final Path directory;
+  private final Path progressDirectory;
+  private final ConnectorContext context;
+  private final int shard;
+
+  ProgressFiles(Path directory, ConnectorContext context, int shard) {
+    this.directory = directory;
+    this.progressDirectory = directory.resolve(ShardProgress.DIRECTORY_NAME);
+    this.context = context;
+    this.shard = shard;
+  }
+
+  SegmentWriter claimShard(ShardClaim claim) throws IOException {
+    if (!Files.isDirectory(directory) && !claim.isReset()) {
+      throw new IOException(
+          "output directory=%s does not exist: restore it, or run `%s`"
+              .formatted(directory, claim.formatResetCommand()));
+    }
+    List<Entry> entries = readEntries();
+    long ownerSequence =
+        entries.stream()
+            .filter(Entry::owner)
+            .mapToLong(Entry::jobSequence)
+            .max()
+            .orElse(context.jobSequence());
+    SinkProgress current = findProgress(entries, ownerSequence);
+    long sequence = claim.resolveSequence(current, job -> findProgress(entries, job));
+    // An interrupted write of the former owner is completed in its own segment.
+    Optional<Entry> continued =
+        current != null && claim.inheritsChunksOf(current)
+            ? findLatest(entries, ownerSequence)
+            : findLatest(entries, context.jobSequence())
+                .filter(entry -> entry.progress().sequence() == sequence);
+    long submission = continued.map(Entry::submission).orElse(context.jobSequence());
+    ShardProgress progress =
+        continued.isPresent() && !claim.isReset()
+            ? continued.get().progress().withSequence(sequence)
+            : new ShardProgress(sequence, findLastSegment(submission), 0, 0);
+    Path file = createFile(submission, progress);
+    try {
+      replaceEntries(entries, file);
+    } catch (IOException exception) {
+      // The file may be the only progress of this job that is left.
+      if (ownerSequence != context.jobSequence()) {
+        Files.deleteIfExists(file);
+      }
+      throw exception;
+    }
+    return new SegmentWriter(
+        directory, getShardName(submission), file, progress, claim.formatResetCommand());
+  }
+
+  private Path createFile(long submission, ShardProgress progress) throws IOException {
+    String name =
+        String.join(
+            "@",
+            getShardName(context.jobSequence()),
+            Integer.toString(context.attempt()),
+            UUID.randomUUID().toString(),
+            Long.toString(submission),
+            context.jobName());
+    Path file = Files.createFile(Files.createDirectories(progressDirectory).resolve(name));
+    progress.writeTo(file);
+    SegmentWriter.syncDirectory(progressDirectory);
+    return file;
+  }
+
+  /** Fences the writers of {@code entries}, and fails if another job has published meanwhile. */
+  private void replaceEntries(List<Entry> entries, Path ownFile) throws IOException {
+    for (Entry entry : entries) {
+      if (entry.owner() && entry.jobSequence() != context.jobSequence()) {
+        String name = entry.file().getFileName().toString();
+        Path renamed = ownFile.resolveSibling(name.substring(0, name.lastIndexOf('@')));
+        if (!entry.progress().isStoredIn(Files.move(entry.file(), renamed))) {
+          throw new IOException("another job has changed file=" + entry.file());
+        }
+        SegmentWriter.syncDirectory(progressDirectory);
+      }
+    }
+    for (Entry entry : entries) {
+      if (entry.jobSequence() == context.jobSequence()) {
+        Files.deleteIfExists(entry.file());
+      }
+    }
+  }
+
+  private List<Entry> readEntries() throws IOException {
+    var entries = new ArrayList<Entry>();
+    if (Files.notExists(progressDirectory)) {
+      return entries;
+    }
+    String pattern =
+        "%s-([0-9]+)-%s@([0-9]+)@[^@]+(?:@([0-9]+)(?:@(.+))?)?"
+            .formatted(Pattern.quote(context.operatorId()), shard);
+    for (Matcher name : listMatches(progressDirectory, pattern)) {
+      Path file = progressDirectory.resolve(name.group());
+      long jobSequence = Long.parseLong(name.group(1));
+      int attempt = Integer.parseInt(name.group(2));
+      long submission = name.group(3) == null ? jobSequence : Long.parseLong(name.group(3));
+      boolean owner = context.jobName().equals(name.group(4));
+      if (owner || name.group(4) == null || jobSequence == context.jobSequence()) {
+        ShardProgress.readFrom(file)
+            .map(progress -> new Entry(file, jobSequence, attempt, submission, owner, progress))
+            .ifPresent(entries::add);
+      }
+    }
+    return entries;
+  }
+
+  private int findLastSegment(long submission) throws IOException {
+    String pattern = Pattern.quote(getShardName(submission)) + "-([0-9]{6,9})\\..*";
+    return listMatches(Files.createDirectories(directory), pattern).stream()
+        .mapToInt(name -> Integer.parseInt(name.group(1)))
+        .max()
+        .orElse(0);
+  }
+
+  private String getShardName(long submission) {
+    return context.operatorId() + "-" + submission + "-" + shard;
+  }
+
+  private static @Nullable SinkProgress findProgress(List<Entry> entries, long jobSequence) {
+    int attempt = selectJob(entries, jobSequence).mapToInt(Entry::attempt).max().orElse(0);
+    return findLatest(entries, jobSequence)
+        .map(entry -> new SinkProgress(jobSequence, attempt, entry.progress().sequence()))
+        .orElse(null);
+  }
+
+  private static Optional<Entry> findLatest(List<Entry> entries, long jobSequence) {
+    return selectJob(entries, jobSequence)
+        .max(Comparator.comparingLong(entry -> entry.progress().sequence()));
+  }
+
+  private static Stream<Entry> selectJob(List<Entry> entries, long jobSequence) {
+    return entries.stream().filter(entry -> entry.jobSequence() == jobSequence);
+  }
+
+  private static List<Matcher> listMatches(Path directory, String regex) throws IOException {
+    Pattern pattern = Pattern.compile(regex);
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .map(file -> pattern.matcher(file.getFileName().toString()))
+          .filter(Matcher::matches)
+          .toList();
+    }
+  }
+}

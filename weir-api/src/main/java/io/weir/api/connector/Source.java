@@ -1,6 +1,7 @@
 package io.weir.api.connector;
 
 import java.io.IOException;
+import java.util.Optional;
 
 /** A replayable log with numbered partitions. Constructing one performs no I/O. */
 public interface Source<T> {
@@ -8,6 +9,14 @@ public interface Source<T> {
 
   /** Returns the current partition count, at least 1. Called at submission; may block. */
   int fetchPartitionCount() throws IOException;
+
+  /**
+   * Returns the current offsets of {@code partition}, if the source can tell them. Called to repair
+   * a position; may block.
+   */
+  default Optional<OffsetRange> fetchOffsetRange(int partition) throws IOException {
+    return Optional.empty();
+  }
 
   /**
    * Creates a reader with no partitions, without blocking.

@@ -1,12 +1,12 @@
 package io.weir.connector.file;
 
+import io.weir.api.connector.InvalidPositionException;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceRecord;
 import io.weir.api.io.Decoder;
 import io.weir.api.io.MalformedRecordException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
-import java.nio.file.Files;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +16,7 @@ final class FilePartition<T extends Record> implements Decoder<T> {
 
   final TextFile file;
   private final FileFormat<T> format;
+  private final ContentValidator validator;
   private final SourceRecord record = new SourceRecord();
   private final ArrayDeque<BlockParser.Row<T>> rows = new ArrayDeque<>();
   private @Nullable BlockParser<T> parser;
@@ -24,11 +25,21 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   private long sizeBytes = -1;
   private boolean finished;
 
-  FilePartition(int partition, TextFile file, FileFormat<T> format, long startOffset) {
+  FilePartition(
+      int partition,
+      TextFile file,
+      FileFormat<T> format,
+      long startOffset,
+      ReadPrefix.Fingerprint fingerprint) {
     this.file = file;
     this.format = format;
+    validator = new ContentValidator(partition, file, fingerprint);
     record.partition = partition;
     nextBlockOffset = Math.max(0, startOffset);
+  }
+
+  int getIndex() {
+    return record.partition;
   }
 
   boolean isFinished() {
@@ -51,10 +62,32 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     }
   }
 
-  /** Reads the next block, and returns false if the file has none yet. */
+  /** Returns the file's size, or throws if a quick check shows that its read content changed. */
+  long checkContent() throws IOException {
+    try {
+      sizeBytes = validator.checkTail();
+      return sizeBytes;
+    } catch (IOException exception) {
+      throw addFileName(exception);
+    }
+  }
+
+  /** Covers the emitted rows with the line break of the last, so that it cannot become longer. */
+  ReadPrefix.Fingerprint getFingerprint() {
+    if (hasRows()) {
+      validator.extendTo(record.nextOffset + 1, record.array, blockOffset);
+    }
+    return validator.getFingerprint();
+  }
+
+  /**
+   * Reads the next block or validates earlier ones, and returns false if there is nothing to do.
+   */
   boolean readRows() throws IOException {
     try {
-      sizeBytes = Files.size(file.path);
+      if (!validateTo(nextBlockOffset)) {
+        return true;
+      }
       if (parser == null) {
         openParser();
       }
@@ -75,7 +108,10 @@ final class FilePartition<T extends Record> implements Decoder<T> {
       accepting = output.emitRecord(record, this);
     }
     if (rows.isEmpty()) {
-      record.array = new byte[0];
+      if (record.array.length > 0) {
+        validator.extendTo(nextBlockOffset, record.array, blockOffset);
+        record.array = new byte[0];
+      }
       output.advanceOffset(record.partition, nextBlockOffset);
       if (finished) {
         output.finishPartition(record.partition);
@@ -98,6 +134,10 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     blockOffset = nextBlockOffset;
     for (int maxLength = BLOCK_BYTES; ; maxLength *= 2) {
       Block block = file.readBlock(blockOffset, maxLength);
+      // The file can have been replaced since the last validation.
+      if (!validateTo(blockOffset)) {
+        return true;
+      }
       nextBlockOffset += block.length() == 0 ? 0 : opened.parseBlock(block, rows);
       finished = block.last();
       if (finished || nextBlockOffset > blockOffset) {
@@ -115,12 +155,18 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     }
   }
 
+  private boolean validateTo(long offset) throws IOException {
+    sizeBytes = validator.checkTail();
+    return validator.validateTo(offset);
+  }
+
   /** Leaves the parser null if the file is empty, or is followed and has no complete line. */
   private void openParser() throws IOException {
     int textStart = file.findTextStart();
     Block head = file.readBlock(textStart, BLOCK_BYTES);
     if (head.length() == 0 && head.array().length < BLOCK_BYTES && nextBlockOffset <= textStart) {
       finished = head.last();
+      nextBlockOffset = textStart;
       return;
     }
     parser = format.createParser(head);
@@ -128,6 +174,9 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   }
 
   private IOException addFileName(IOException exception) {
+    if (exception instanceof InvalidPositionException) {
+      return exception;
+    }
     // The message of a FileSystemException is only the path.
     Object reason =
         exception instanceof FileSystemException

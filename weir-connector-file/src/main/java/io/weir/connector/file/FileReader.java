@@ -1,17 +1,21 @@
 package io.weir.connector.file;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads its files in turn, one block each, so that their event times advance together and it holds
@@ -21,12 +25,15 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   private static final Executor POLL_TIMER =
       CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS);
   private static final long LISTING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long REQUESTED_LISTING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final FileSource<T> source;
   private final Runnable wakeUp;
   private final ArrayDeque<FilePartition<T>> partitions = new ArrayDeque<>();
+  private final Map<Integer, FilePartition<T>> partitionsByIndex = new HashMap<>();
   private final AtomicBoolean wakeUpScheduled = new AtomicBoolean();
   private List<Path> files = List.of();
+  private @Nullable CompletableFuture<Integer> requestedCount;
   private long listingNanos = System.nanoTime() - LISTING_INTERVAL_NANOS;
 
   FileReader(FileSource<T> source, Runnable wakeUp) {
@@ -36,8 +43,45 @@ final class FileReader<T extends Record> implements SourceReader<T> {
 
   @Override
   public void addPartition(int partition, long startOffset) {
-    var file = new TextFile(getFile(partition), source.following);
-    partitions.add(new FilePartition<>(partition, file, source.format, startOffset));
+    openPartition(partition, startOffset, ReadPrefix.Fingerprint.EMPTY);
+  }
+
+  @Override
+  public void restorePartition(int partition, long startOffset, String logIdentity)
+      throws IOException {
+    openPartition(partition, startOffset, ReadPrefix.Fingerprint.parseText(logIdentity))
+        .checkContent();
+  }
+
+  @Override
+  public String getLogIdentity(int partition) throws IOException {
+    if (source.following) {
+      // Another task may be reading a rotated file again under its new name. That must not commit.
+      getPartition(partition).checkContent();
+    }
+    return getPartition(partition).getFingerprint().formatText();
+  }
+
+  /** An incomplete last line counts as an uncommitted record. */
+  @Override
+  public CompletableFuture<Long> fetchEndOffset(int partition) {
+    try {
+      return CompletableFuture.completedFuture(getPartition(partition).checkContent());
+    } catch (IOException _) {
+      // The next poll reports the error.
+      return CompletableFuture.completedFuture(Long.MAX_VALUE);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Integer> fetchPartitionCount() {
+    if (!source.following) {
+      return SourceReader.super.fetchPartitionCount();
+    }
+    if (requestedCount == null) {
+      requestedCount = new CompletableFuture<>();
+    }
+    return requestedCount;
   }
 
   @Override
@@ -47,21 +91,19 @@ final class FileReader<T extends Record> implements SourceReader<T> {
 
   @Override
   public boolean pollRecords(SourceOutput<T> output) throws IOException {
-    if (source.following && System.nanoTime() - listingNanos >= LISTING_INTERVAL_NANOS) {
-      listingNanos = System.nanoTime();
-      updateFiles();
-      output.updatePartitionCount(files.size());
+    if (source.following) {
+      discoverFiles(output);
     }
     for (int count = partitions.size(); count > 0; count--) {
       FilePartition<T> partition = partitions.getFirst();
       boolean progressed = partition.hasRows() || partition.readRows();
-      if (progressed) {
-        partition.emitRows(output);
-      }
+      partition.emitRows(output);
       if (!partition.hasRows()) {
         partitions.removeFirst();
         if (!partition.isFinished()) {
           partitions.add(partition);
+        } else {
+          partitionsByIndex.remove(partition.getIndex());
         }
       }
       if (progressed) {
@@ -90,17 +132,39 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   @Override
   public void close() {}
 
+  private FilePartition<T> openPartition(
+      int index, long startOffset, ReadPrefix.Fingerprint fingerprint) {
+    var file = new TextFile(getFile(index), source.following);
+    var partition = new FilePartition<>(index, file, source.format, startOffset, fingerprint);
+    partitions.add(partition);
+    partitionsByIndex.put(index, partition);
+    return partition;
+  }
+
+  private FilePartition<T> getPartition(int index) {
+    return requireNonNull(partitionsByIndex.get(index));
+  }
+
+  private void discoverFiles(SourceOutput<T> output) throws IOException {
+    CompletableFuture<Integer> request = requestedCount;
+    if (System.nanoTime() - listingNanos
+        >= (request == null ? LISTING_INTERVAL_NANOS : REQUESTED_LISTING_INTERVAL_NANOS)) {
+      updateFiles();
+      listingNanos = System.nanoTime();
+      output.updatePartitionCount(files.size());
+      requestedCount = null;
+      if (request != null) {
+        request.complete(files.size());
+      }
+    }
+  }
+
   private Path getFile(int partition) {
     try {
       if (partition >= files.size()) {
         updateFiles();
       }
-      if (partition >= files.size()) {
-        throw new IOException(
-            "partition=%d has no file, since only fileCount=%d remain in %s"
-                .formatted(partition, files.size(), files.getFirst().getParent()));
-      }
-      return files.get(partition);
+      return FileSource.selectFile(files, partition);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception.getMessage(), exception);
     }

@@ -1,18 +1,20 @@
 package io.weir.connector.file;
 
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
  * Reads a file, or the files of a directory, that all workers see under the same absolute path.
  * Each file is a partition, numbered in name order, and offsets are byte offsets. Names that start
- * with a dot or an underscore are ignored. Files must not change, except by appending.
+ * with a dot or an underscore are ignored. A change other than appending fails the job.
  *
  * <p>Files have no log time, so a job with windows needs {@code EventTime.withBoundedDisorder}.
  */
@@ -53,9 +55,16 @@ public final class FileSource<T extends Record> implements Source<T> {
   public int fetchPartitionCount() throws IOException {
     List<Path> files = listFiles();
     for (Path file : files) {
-      new FilePartition<>(0, new TextFile(file, following), format, 0).checkHeader();
+      new FilePartition<>(0, new TextFile(file, following), format, 0, ReadPrefix.Fingerprint.EMPTY)
+          .checkHeader();
     }
     return files.size();
+  }
+
+  @Override
+  public Optional<OffsetRange> fetchOffsetRange(int partition) throws IOException {
+    var file = new TextFile(selectFile(listFiles(), partition), following);
+    return Optional.of(new OffsetRange(0, file.findEndOffset()));
   }
 
   @Override
@@ -83,6 +92,15 @@ public final class FileSource<T extends Record> implements Source<T> {
       }
       return files;
     }
+  }
+
+  static Path selectFile(List<Path> files, int partition) throws IOException {
+    if (partition >= files.size()) {
+      throw new IOException(
+          "partition=%d has no file, since only fileCount=%d remain in %s"
+              .formatted(partition, files.size(), files.getFirst().getParent()));
+    }
+    return files.get(partition);
   }
 
   static void checkAbsolute(Path path) {

@@ -78,7 +78,14 @@ final class TextFile {
     }
   }
 
-  private byte[] readBytes(long offset, int length) throws IOException {
+  /** Returns the offset after the last line that {@link #readBlock} would return. */
+  long findEndOffset() throws IOException {
+    long sizeBytes = Files.size(path);
+    long offset = Math.max(0, sizeBytes - FileSource.MAX_RECORD_BYTES);
+    return offset + readBlock(offset, FileSource.MAX_RECORD_BYTES).length();
+  }
+
+  byte[] readBytes(long offset, int length) throws IOException {
     var buffer = ByteBuffer.allocate(length);
     if (length > 0) {
       try (var channel = FileChannel.open(path)) {

@@ -43,6 +43,16 @@ class FileSourceTest extends SourceContract {
     Files.write(getFile(partition), encodeRecords(records), StandardOpenOption.APPEND);
   }
 
+  @Override
+  protected void replaceLog() throws IOException {
+    createSource(1);
+  }
+
+  @Override
+  protected void addPartition(int partition) throws IOException {
+    Files.write(getFile(partition), getFormat().createHeader());
+  }
+
   @Test
   void followsAFileThatGrowsByteByByte() throws IOException {
     Files.createFile(getFile(0));

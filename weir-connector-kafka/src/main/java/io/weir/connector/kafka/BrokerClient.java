@@ -150,6 +150,18 @@ final class BrokerClient implements AutoCloseable {
     return getLeaders(fetchMetadata(topic), topic);
   }
 
+  TopicLayout fetchLayout(String topic) throws IOException {
+    MetadataResponse response = fetchMetadata(topic);
+    MetadataResponse.TopicMetadata metadata = response.topicMetadata().iterator().next();
+    return new TopicLayout(
+        metadata.topicId(),
+        getLeaders(response, topic),
+        metadata.partitionMetadata().stream()
+            .sorted(Comparator.comparingInt(MetadataResponse.PartitionMetadata::partition))
+            .map(partition -> partition.leaderEpoch.orElse(-1))
+            .toList());
+  }
+
   /**
    * Returns the leaders of a topic, which it first creates with the cluster's default replication
    * unless it exists.

@@ -82,7 +82,8 @@ final class EdgeReader implements OperationQueue.RoundExecutor<Long, byte[]> {
           LogRequests.createFetch(topic, request.getValue(), 0, MAX_PARTITION_BYTES),
           response -> {
             for (var data : LogRequests.getPartitions(response, topic)) {
-              completeReads(data, requireNonNull(firstPositions.get(data.partitionIndex())), reads);
+              completeReads(
+                  client, data, requireNonNull(firstPositions.get(data.partitionIndex())), reads);
             }
           });
     }
@@ -90,6 +91,7 @@ final class EdgeReader implements OperationQueue.RoundExecutor<Long, byte[]> {
   }
 
   private void completeReads(
+      BrokerClient client,
       FetchResponseData.PartitionData data,
       long firstPosition,
       Map<Long, Operation<Long, byte[]>> reads)
@@ -98,7 +100,8 @@ final class EdgeReader implements OperationQueue.RoundExecutor<Long, byte[]> {
     String location =
         "topic=" + topic + " partition=" + data.partitionIndex() + " offset=" + offset;
     CompletableFuture<byte[]> firstResult = requireNonNull(reads.get(firstPosition)).result();
-    if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+    if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()
+        || TopicMonitor.isBeyondLog(client, topic, data, offset)) {
       firstResult.completeExceptionally(
           new IllegalStateException(
               "the edge's batch at "

@@ -13,6 +13,7 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MutableRecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The committed data batches of one partition in one fetch.
@@ -20,6 +21,7 @@ import org.apache.kafka.common.requests.FetchResponse;
  * @param startOffset the fetch's offset, which may lie inside the first batch
  * @param nextOffset the offset after the last complete batch, including aborted and control batches
  * @param finished true if a bounded read of the partition ends here
+ * @param lastBatch the batch before {@code nextOffset}, if the fetch returned it
  */
 record FetchedBatches(
     int partition,
@@ -27,7 +29,8 @@ record FetchedBatches(
     long nextOffset,
     boolean finished,
     int sizeBytes,
-    List<ByteBuffer> batches) {
+    List<ByteBuffer> batches,
+    @Nullable BatchSignature lastBatch) {
   static FetchedBatches selectCommitted(FetchResponseData.PartitionData data, long startOffset) {
     return selectCommitted(data, startOffset, Long.MAX_VALUE);
   }
@@ -44,9 +47,10 @@ record FetchedBatches(
     ByteBuffer buffer = records.buffer();
     var batches = new ArrayList<ByteBuffer>();
     long nextOffset = startOffset;
+    DefaultRecordBatch lastBatch = null;
     int position = buffer.position();
     for (MutableRecordBatch batch : records.batches()) {
-      if (!(batch instanceof DefaultRecordBatch)) {
+      if (!(batch instanceof DefaultRecordBatch defaultBatch)) {
         throw new IllegalStateException(
             "the batch at offset="
                 + batch.baseOffset()
@@ -64,12 +68,15 @@ record FetchedBatches(
       }
       if (!batch.isControlBatch()
           && !(batch.isTransactional() && abortingProducers.contains(batch.producerId()))) {
-        batches.add(buffer.slice(position, batch.sizeInBytes()));
+        if (batch.nextOffset() > startOffset) {
+          batches.add(buffer.slice(position, batch.sizeInBytes()));
+        }
       } else if (batch.isControlBatch()
           && batch.iterator().hasNext()
           && ControlRecordType.parse(batch.iterator().next().key()) == ControlRecordType.ABORT) {
         abortingProducers.remove(batch.producerId());
       }
+      lastBatch = defaultBatch;
       position += batch.sizeInBytes();
       nextOffset = Math.max(nextOffset, batch.nextOffset());
     }
@@ -79,6 +86,18 @@ record FetchedBatches(
         nextOffset,
         nextOffset >= endOffset,
         records.sizeInBytes(),
-        batches);
+        batches,
+        lastBatch == null ? null : BatchSignature.ofBatch(lastBatch));
+  }
+
+  /** Returns the batch of the record at {@code offset}. */
+  BatchSignature findBatch(long offset) {
+    ByteBuffer bytes =
+        batches.reversed().stream()
+            .filter(batch -> batch.getLong(BatchFormat.BASE_OFFSET) <= offset)
+            .findFirst()
+            .orElseThrow();
+    return BatchSignature.ofBatch(
+        (DefaultRecordBatch) MemoryRecords.readableRecords(bytes).firstBatch());
   }
 }

@@ -1,30 +1,68 @@
 package io.weir.connector.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.io.Decoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes, on the task's thread, what a {@link TopicFetcher} has fetched. */
 final class KafkaReader<T> implements SourceReader<T> {
   private final TopicFetcher fetcher;
+  private final TopicMonitor monitor;
   private final Decoder<T> decoder;
+  private final Map<Integer, PartitionCursor> cursors = new HashMap<>();
+
+  /** By partition, the batch before the position, unless that lies inside {@link #current}. */
+  private final Map<Integer, BatchSignature> lastBatches = new HashMap<>();
+
   private final RecordDecoder records = new RecordDecoder();
   private @Nullable FetchedBatches current;
   private int partitionCount;
   private boolean started;
 
-  KafkaReader(TopicFetcher fetcher, Decoder<T> decoder) {
+  KafkaReader(TopicFetcher fetcher, TopicMonitor monitor, Decoder<T> decoder) {
     this.fetcher = fetcher;
+    this.monitor = monitor;
     this.decoder = decoder;
   }
 
   @Override
   public void addPartition(int partition, long startOffset) {
-    fetcher.addPartition(partition, startOffset);
+    cursors.put(partition, fetcher.addPartition(partition, startOffset, PartitionIdentity.UNKNOWN));
+  }
+
+  @Override
+  public void restorePartition(int partition, long startOffset, String logIdentity) {
+    PartitionIdentity identity = PartitionIdentity.parseText(logIdentity);
+    cursors.put(partition, fetcher.addPartition(partition, startOffset, identity));
+    setLastBatch(partition, identity.lastBatch());
+  }
+
+  @Override
+  public String getLogIdentity(int partition) {
+    return new PartitionIdentity(
+            requireNonNull(cursors.get(partition)).identity.topicId(),
+            current != null && current.partition() == partition
+                ? current.findBatch(records.record.offset)
+                : lastBatches.get(partition))
+        .formatText();
+  }
+
+  @Override
+  public CompletableFuture<Long> fetchEndOffset(int partition) {
+    return monitor.fetchEndOffset(partition);
+  }
+
+  @Override
+  public CompletableFuture<Integer> fetchPartitionCount() {
+    return monitor.fetchPartitionCount();
   }
 
   @Override
@@ -55,6 +93,7 @@ final class KafkaReader<T> implements SourceReader<T> {
       return true;
     }
     output.advanceOffset(fetched.partition(), fetched.nextOffset());
+    setLastBatch(fetched.partition(), fetched.lastBatch());
     if (fetched.finished()) {
       output.finishPartition(fetched.partition());
     }
@@ -75,10 +114,17 @@ final class KafkaReader<T> implements SourceReader<T> {
   @Override
   public void close() {
     fetcher.stopThread();
+    monitor.close();
     try {
       records.closeBatch();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  private void setLastBatch(int partition, @Nullable BatchSignature batch) {
+    if (batch != null) {
+      lastBatches.put(partition, batch);
     }
   }
 }

@@ -1,10 +1,15 @@
 package io.weir.connector.kafka;
 
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.io.Decoder;
 import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Reads a topic with {@code read_committed} isolation, from its earliest offsets, and discovers
@@ -50,7 +55,25 @@ public final class KafkaSource<T> implements Source<T> {
   }
 
   @Override
+  public Optional<OffsetRange> fetchOffsetRange(int partition) throws IOException {
+    try (var client = new BrokerClient(settings)) {
+      List<Node> leaders = client.fetchLeaders(topic);
+      if (partition >= leaders.size()) {
+        throw new IOException(
+            "topic=%s has partitionCount=%d, and the job reads partition=%d: add partitions to the topic"
+                .formatted(topic, leaders.size(), partition));
+      }
+      return Optional.of(
+          TopicMonitor.fetchOffsetRange(
+              client, leaders.get(partition), new TopicPartition(topic, partition)));
+    }
+  }
+
+  @Override
   public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
-    return new KafkaReader<>(new TopicFetcher(settings, topic, bounded, context, wakeUp), decoder);
+    return new KafkaReader<>(
+        new TopicFetcher(settings, topic, bounded, context, wakeUp),
+        new TopicMonitor(settings, topic),
+        decoder);
   }
 }

@@ -1,13 +1,24 @@
 package io.weir.connector.kafka;
 
+import java.util.Optional;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.requests.FetchRequest;
 
 /** The fetch position in one partition. Only the fetch thread modifies it. */
 final class PartitionCursor {
   private static final long UNKNOWN_TIME = -1;
 
+  /** Whether the batch before the offset was compared with the identity in this session. */
+  enum Validation {
+    PENDING,
+    DONE
+  }
+
   final int partition;
   long offset;
+  volatile PartitionIdentity identity;
+  Validation validation = Validation.PENDING;
   boolean fetching;
 
   /** The number of committed offsets after {@link #offset}. */
@@ -19,9 +30,25 @@ final class PartitionCursor {
   private long time = UNKNOWN_TIME;
   private long fetchSpanMillis;
 
-  PartitionCursor(int partition, long offset) {
+  PartitionCursor(int partition, long offset, PartitionIdentity identity) {
     this.partition = partition;
     this.offset = offset;
+    this.identity = identity;
+  }
+
+  long getFetchOffset() {
+    return validation == Validation.PENDING ? Math.max(0, offset - 1) : offset;
+  }
+
+  /** With the topic id and the leader epoch, the broker refuses a position of another log. */
+  FetchRequest.PartitionData createRequest(int maxBytes) {
+    return new FetchRequest.PartitionData(
+        identity.topicId(),
+        getFetchOffset(),
+        FetchRequest.INVALID_LOG_START_OFFSET,
+        maxBytes,
+        Optional.empty(),
+        identity.getLeaderEpoch());
   }
 
   /** Returns the batches of a fetch, and moves past them. */
@@ -31,6 +58,10 @@ final class PartitionCursor {
     }
     FetchedBatches fetched = FetchedBatches.selectCommitted(data, offset, endOffset);
     offset = fetched.nextOffset();
+    if (fetched.lastBatch() != null) {
+      Uuid topicId = identity.topicId();
+      identity = new PartitionIdentity(topicId, fetched.lastBatch());
+    }
     unfetchedCount = Math.max(0, Math.min(endOffset, data.lastStableOffset()) - offset);
     if (!fetched.batches().isEmpty()) {
       long endTime =

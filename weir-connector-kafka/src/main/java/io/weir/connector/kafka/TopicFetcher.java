@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.SourceReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,10 +21,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * acknowledged offsets.
  */
 final class TopicFetcher {
+  /** The first version with topic ids. An older broker gets the topic's name. */
+  private static final short FETCH_VERSION = 13;
+
   private static final int MAX_WAIT_MILLIS = 100;
 
   /** The wait of a fetch that holds back no other partition. */
@@ -59,6 +64,7 @@ final class TopicFetcher {
   private final String topic;
   private final boolean bounded;
   private final OffsetCommitter committer;
+  private final PositionValidator validator;
 
   /** The size of one fetch from all brokers. The task reads one while the next arrives. */
   private final int fetchBytes;
@@ -89,6 +95,7 @@ final class TopicFetcher {
     this.topic = topic;
     this.bounded = bounded;
     this.committer = new OffsetCommitter(topic, "weir-" + context.jobName());
+    this.validator = new PositionValidator(topic);
     this.fetchBytes = Math.clamp(context.memoryBytes() / 3, MIN_FETCH_BYTES, MAX_FETCH_BYTES);
     this.maxQueuedBytes = fetchBytes / 4 * 3L;
     this.wakeUp = wakeUp;
@@ -103,8 +110,10 @@ final class TopicFetcher {
             });
   }
 
-  void addPartition(int partition, long startOffset) {
-    cursors.add(new PartitionCursor(partition, startOffset));
+  PartitionCursor addPartition(int partition, long startOffset, PartitionIdentity identity) {
+    var cursor = new PartitionCursor(partition, startOffset, identity);
+    cursors.add(cursor);
+    return cursor;
   }
 
   void startThread() {
@@ -154,7 +163,9 @@ final class TopicFetcher {
     RuntimeException permanent = failure;
     FetchedBatches fetched = queue.poll();
     if (fetched == null && permanent != null) {
-      throw new IOException(permanent.getMessage(), permanent);
+      throw permanent instanceof UncheckedIOException wrapper
+          ? wrapper.getCause()
+          : new IOException(permanent.getMessage(), permanent);
     }
     if (fetched != null && queuedBytes.getAndAdd(-fetched.sizeBytes()) >= maxQueuedBytes) {
       thread.wakeUp();
@@ -176,10 +187,17 @@ final class TopicFetcher {
 
   private void fetchUntilStopped(BrokerClient client) throws IOException {
     fetchingNodes.clear();
-    cursors.forEach(cursor -> cursor.fetching = false);
+    for (PartitionCursor cursor : cursors) {
+      cursor.fetching = false;
+      cursor.validation = PartitionCursor.Validation.PENDING;
+    }
     committer.forgetCoordinator();
     while (!thread.isStopped()) {
-      List<Node> leaders = client.fetchLeaders(topic);
+      // A cursor that is added later needs later metadata.
+      List<PartitionCursor> active = List.copyOf(cursors);
+      TopicLayout layout = client.fetchLayout(topic);
+      active.forEach(cursor -> validator.checkTopicId(cursor, layout.topicId()));
+      List<Node> leaders = layout.leaders();
       if (leaders.size() > partitionCount) {
         partitionCount = leaders.size();
         wakeUp.run();
@@ -189,11 +207,13 @@ final class TopicFetcher {
       long intervalNanos =
           leaders.contains(Node.noNode()) ? LEADERLESS_INTERVAL_NANOS : METADATA_INTERVAL_NANOS;
       for (long startNanos = System.nanoTime();
-          !thread.isStopped() && System.nanoTime() - startNanos < intervalNanos; ) {
+          !thread.isStopped()
+              && cursors.size() == active.size()
+              && System.nanoTime() - startNanos < intervalNanos; ) {
         committer.commitIfDue(client);
         client.pollResponses(
             queuedBytes.get() < maxQueuedBytes
-                ? startFetches(client, leaders, maxBytes)
+                ? startFetches(client, selectCursors(active, leaders), maxBytes)
                 : MAX_WAIT_MILLIS);
       }
     }
@@ -212,11 +232,12 @@ final class TopicFetcher {
   }
 
   /** Starts the fetches that are due, and returns the milliseconds until the next one is. */
-  private long startFetches(BrokerClient client, List<Node> leaders, int maxBytes)
+  private long startFetches(
+      BrokerClient client, Map<Node, List<PartitionCursor>> cursorsByNode, int maxBytes)
       throws IOException {
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(MAX_WAIT_MILLIS);
     long nowNanos = System.nanoTime();
-    for (Map.Entry<Node, List<PartitionCursor>> entry : selectCursors(leaders).entrySet()) {
+    for (Map.Entry<Node, List<PartitionCursor>> entry : cursorsByNode.entrySet()) {
       Long lastNanos = lastFetchNanos.get(entry.getKey());
       long remainingNanos = lastNanos == null ? 0 : lastNanos + pacingNanos - nowNanos;
       if (remainingNanos <= 0 || entry.getValue().stream().anyMatch(PartitionCursor::isInBacklog)) {
@@ -233,10 +254,11 @@ final class TopicFetcher {
    * Returns the partitions to fetch, by idle leader. A partition waits while it is more than one
    * fetch ahead of another's backlog, because its records would only wait in the job's state.
    */
-  private Map<Node, List<PartitionCursor>> selectCursors(List<Node> leaders) throws IOException {
+  private Map<Node, List<PartitionCursor>> selectCursors(
+      List<PartitionCursor> active, List<Node> leaders) throws IOException {
     var readable = new ArrayList<PartitionCursor>();
     long maxTime = Long.MAX_VALUE;
-    for (PartitionCursor cursor : cursors) {
+    for (PartitionCursor cursor : active) {
       if (cursor.partition >= leaders.size()) {
         throw new IOException("the broker's metadata lacks partition=" + cursor.partition);
       }
@@ -261,11 +283,11 @@ final class TopicFetcher {
     // The broker fills the response in this order, so a backlog is read oldest first, in long runs.
     Collections.rotate(selected, rotation++);
     selected.sort(Comparator.comparingLong(PartitionCursor::getTime));
-    var offsets = new LinkedHashMap<Integer, Long>();
+    var partitions = new LinkedHashMap<TopicPartition, FetchRequest.PartitionData>();
     var cursorsByPartition = new HashMap<Integer, PartitionCursor>();
     for (PartitionCursor cursor : selected) {
       resolveOffset(client, leader, cursor);
-      offsets.put(cursor.partition, cursor.offset);
+      partitions.put(new TopicPartition(topic, cursor.partition), cursor.createRequest(maxBytes));
       cursorsByPartition.put(cursor.partition, cursor);
       cursor.fetching = true;
     }
@@ -273,7 +295,9 @@ final class TopicFetcher {
     int waitMillis = selected.size() == cursors.size() ? MAX_IDLE_WAIT_MILLIS : MAX_WAIT_MILLIS;
     client.<FetchResponse>startRequest(
         leader,
-        LogRequests.createFetch(topic, offsets, waitMillis, maxBytes).setMaxBytes(maxBytes),
+        FetchRequest.Builder.forConsumer(FETCH_VERSION, waitMillis, 1, partitions)
+            .isolationLevel(IsolationLevel.READ_COMMITTED)
+            .setMaxBytes(maxBytes),
         response -> {
           fetchingNodes.remove(leader);
           selected.forEach(cursor -> cursor.fetching = false);
@@ -303,8 +327,10 @@ final class TopicFetcher {
       throws IOException {
     if (cursor.offset == SourceReader.EARLIEST_OFFSET) {
       cursor.offset = fetchOffset(client, leader, cursor, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+      cursor.validation = PartitionCursor.Validation.DONE;
       queue.add(
-          new FetchedBatches(cursor.partition, cursor.offset, cursor.offset, false, 0, List.of()));
+          new FetchedBatches(
+              cursor.partition, cursor.offset, cursor.offset, false, 0, List.of(), null));
       wakeUp.run();
     }
   }
@@ -315,24 +341,11 @@ final class TopicFetcher {
       PartitionCursor cursor,
       FetchResponseData.PartitionData data)
       throws IOException {
-    if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
-      throw new IllegalStateException(
-          ("offset=%d of topic=%s partition=%d is out of range: the log has startOffset=%d and endOffset=%d."
-                  + " Retention removed unread records, or the log was truncated or recreated")
-              .formatted(
-                  cursor.offset,
-                  topic,
-                  cursor.partition,
-                  fetchOffset(client, leader, cursor, ListOffsetsRequest.EARLIEST_TIMESTAMP),
-                  fetchOffset(client, leader, cursor, ListOffsetsRequest.LATEST_TIMESTAMP)));
-    }
-    if (data.errorCode() != Errors.NONE.code()) {
-      BrokerClient.checkError(
-          data.errorCode(),
-          "read topic=" + topic + " partition=" + cursor.partition + " offset=" + cursor.offset);
+    if (!validator.checkResponse(client, leader, cursor, data)) {
+      return;
     }
     FetchedBatches fetched = cursor.acceptData(data, bounded);
-    if (fetched.nextOffset() > fetched.startOffset() || fetched.finished()) {
+    if (fetched.lastBatch() != null || fetched.finished()) {
       queuedBytes.addAndGet(fetched.sizeBytes());
       queue.add(fetched);
     }

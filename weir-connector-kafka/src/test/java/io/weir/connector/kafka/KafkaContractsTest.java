@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
@@ -64,6 +66,21 @@ final class KafkaContractsTest {
     protected Source<Sample> createSource(int partitionCount) {
       topic = kafka.createTopic(partitionCount);
       return new KafkaSource<>(settings, topic, Sample.class, decoder);
+    }
+
+    @Override
+    protected void replaceLog() {
+      kafka.deleteTopic(topic);
+      TestKafka.getResult(
+          kafka.admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all());
+      kafka.waitForPartitions(topic, 1);
+    }
+
+    @Override
+    protected void addPartition(int partition) {
+      var increase = Map.of(topic, NewPartitions.increaseTo(partition + 1));
+      TestKafka.getResult(kafka.admin.createPartitions(increase).all());
+      kafka.waitForPartitions(topic, partition + 1);
     }
 
     @Override

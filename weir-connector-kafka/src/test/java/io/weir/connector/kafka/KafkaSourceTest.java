@@ -4,8 +4,13 @@ import static io.weir.api.connector.SourceReader.EARLIEST_OFFSET;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.api.connector.InvalidPositionException;
+import io.weir.api.connector.OffsetRange;
 import io.weir.connector.kafka.TestReader.Entry;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -162,6 +167,7 @@ final class KafkaSourceTest {
       bounded.pollUntil(() -> !bounded.finishedPartitions.isEmpty());
       assertThat(bounded.readValues(0)).containsExactly("a");
       assertThat(unbounded.readValues(1)).containsExactly("a");
+      assertThat(unbounded.reader.fetchEndOffset(0).join()).isEqualTo(3);
       open.commitTransaction();
       assertThat(unbounded.readValues(3)).containsExactly("a", "b", "c");
     }
@@ -204,6 +210,67 @@ final class KafkaSourceTest {
   }
 
   @Test
+  void continuesAfterABrokerRestartOnlyIfNoReadRecordWasLost() throws Exception {
+    String topic = kafka.createTopic(1);
+    writeValues(topic, 0, "a");
+    long retainedBytes = Files.size(kafka.findSegment(topic));
+    String retainedIdentity = readIdentity(topic, 1);
+    writeValues(topic, 0, "lost", "lost");
+    String lostIdentity = readIdentity(topic, 3);
+    try (var running = new TestReader(createSource(topic), 0)) {
+      running.readValues(3);
+      kafka.stopBroker(1);
+      try (var segment = FileChannel.open(kafka.findSegment(topic), StandardOpenOption.WRITE)) {
+        segment.truncate(retainedBytes);
+      } finally {
+        kafka.startBroker(1);
+      }
+      writeValues(topic, 0, "b", "c", "d");
+      assertThatThrownBy(() -> running.readValues(4)).hasMessageContaining("truncated");
+    }
+
+    try (var lost = restoreReader(topic, 3, lostIdentity);
+        var retained = restoreReader(topic, 1, retainedIdentity)) {
+      assertThatThrownBy(() -> lost.readValues(1))
+          .isInstanceOf(InvalidPositionException.class)
+          .hasMessageContaining("diverges at or before offset=1");
+      assertThat(retained.readValues(3)).containsExactly("b", "c", "d");
+    }
+  }
+
+  /** As after the restore of a whole cluster from a backup, which repeats leader epochs. */
+  @Test
+  void refusesAnotherBatchWithTheSameTopicIdAndEpoch() throws Exception {
+    String original = kafka.createTopic(1);
+    writeValues(original, 0, "lost");
+    String topic = kafka.createTopic(1);
+    writeValues(topic, 0, "a");
+    writeValues(topic, 0, "b");
+    var identity =
+        new PartitionIdentity(
+            PartitionIdentity.parseText(readIdentity(topic, 2)).topicId(),
+            PartitionIdentity.parseText(readIdentity(original, 1)).lastBatch());
+
+    try (var reader = restoreReader(topic, 1, identity.formatText())) {
+      assertThatThrownBy(() -> reader.readValues(1)).hasMessageContaining("written again");
+    }
+  }
+
+  @Test
+  void continuesAtTheStartOfTheLog() throws Exception {
+    String topic = kafka.createTopic(1);
+    writeValues(topic, 0, "a", "b");
+    String identity = readIdentity(topic, 2);
+    kafka.deleteRecords(topic, 0, 2);
+    writeValues(topic, 0, "c");
+
+    try (var reader = restoreReader(topic, 2, identity)) {
+      assertThat(reader.readValues(1)).containsExactly("c");
+    }
+    assertThat(createSource(topic).fetchOffsetRange(0)).contains(new OffsetRange(2, 3));
+  }
+
+  @Test
   void commitsOnlyAcknowledgedOffsets() throws Exception {
     String topic = kafka.createTopic(1);
     writeValues(topic, 0, "a", "b", "c");
@@ -235,6 +302,19 @@ final class KafkaSourceTest {
   void namesAMissingTopic() {
     assertThatThrownBy(createSource("missing")::fetchPartitionCount)
         .hasMessageContaining("cannot find topic missing");
+  }
+
+  private String readIdentity(String topic, int recordCount) throws Exception {
+    try (var reader = new TestReader(createSource(topic), 0)) {
+      reader.readValues(recordCount);
+      return reader.reader.getLogIdentity(0);
+    }
+  }
+
+  private TestReader restoreReader(String topic, long offset, String identity) throws IOException {
+    var reader = new TestReader(createSource(topic));
+    reader.restorePartition(offset, identity);
+    return reader;
   }
 
   private KafkaSource<String> createSource(String topic) {

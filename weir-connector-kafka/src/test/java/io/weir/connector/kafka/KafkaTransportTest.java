@@ -8,7 +8,6 @@ import io.weir.api.transport.LogEdge;
 import io.weir.api.transport.LogTransportProvider;
 import io.weir.testing.transport.LogTransportContract;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -47,12 +46,11 @@ final class KafkaTransportTest extends LogTransportContract {
   void rejectsAnotherBatchAtTheOffsetOfALostOne() throws IOException {
     var edge = new LogEdge("recreated", "a->b", getParameters());
     long lostPosition = appendToNewTopic(edge, new byte[] {1});
-    TestKafka.getResult(kafka.admin.deleteTopics(List.of(KafkaTransport.getTopicName(edge))).all());
-    TestKafka.waitUntil(
-        "the deletion",
-        () ->
-            !TestKafka.getResult(kafka.admin.listTopics().names())
-                .contains(KafkaTransport.getTopicName(edge)));
+    kafka.deleteTopic(KafkaTransport.getTopicName(edge));
+    createProvider().prepareEdge(edge);
+    try (EdgeLog log = createProvider().openLog(edge)) {
+      assertThatThrownBy(log.readBatch(lostPosition)::join).hasMessageContaining("Kafka lost it");
+    }
     long position = appendToNewTopic(edge, new byte[] {2});
 
     assertThat(EdgePosition.getOffset(position)).isEqualTo(EdgePosition.getOffset(lostPosition));

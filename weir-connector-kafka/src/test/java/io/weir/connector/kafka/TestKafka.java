@@ -124,6 +124,19 @@ final class TestKafka implements AutoCloseable {
     return topic.name();
   }
 
+  void deleteTopic(String topic) {
+    getResult(admin.deleteTopics(List.of(topic)).all());
+    waitUntil("the deletion", () -> !getResult(admin.listTopics().names()).contains(topic));
+  }
+
+  /** Returns the first log segment of partition 0 on broker 1. */
+  Path findSegment(String topic) throws IOException {
+    try (var files = Files.walk(directory.resolve("broker-1"), 2)) {
+      Path partition = files.filter(file -> file.endsWith(topic + "-0")).findAny().orElseThrow();
+      return partition.resolve("0".repeat(20) + ".log");
+    }
+  }
+
   void waitForPartitions(String topic, int partitionCount) {
     var request = new HashMap<TopicPartition, OffsetSpec>();
     listPartitions(topic, partitionCount).forEach(each -> request.put(each, OffsetSpec.latest()));

@@ -52,6 +52,10 @@ final class TestReader implements SourceOutput<String>, AutoCloseable {
     return new KafkaSource<>(settings, topic, String.class, TestReader::decodeText);
   }
 
+  void restorePartition(long offset, String logIdentity) throws IOException {
+    reader.restorePartition(partitionCount++, offset, logIdentity);
+  }
+
   void pollUntil(BooleanSupplier condition) throws IOException, InterruptedException {
     while (!condition.getAsBoolean()) {
       if (!reader.pollRecords(this) && !condition.getAsBoolean()) {

@@ -51,8 +51,7 @@ final class LogAppender {
           new QueuedFrame(
               append == null
                   ? frame
-                  : LogReferences.createReference(
-                      context.id(), (Long) append.join(), frame.length)));
+                  : LogReferences.createReference(context.id(), (Long) append.join(), frame)));
     }
     long startedBytes = 0;
     for (Iterator<QueuedFrame> frames = pending.iterator();

@@ -3,22 +3,27 @@ package io.weir.runtime.channel;
 import io.weir.api.io.Bytes;
 import io.weir.api.transport.EdgeLog;
 import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and resolves REFERENCE frames, which stand for a frame in the edge's log. */
 final class LogReferences {
-  /** Credit pays only for references, so this window lets the writer lead by 327 batches. */
+  /** Credit pays only for references, so this window lets the writer lead by 315 batches. */
   static final int MAX_WINDOW_BYTES = 32 * 1024;
 
   private static final int POSITION = Frames.BODY;
   private static final int BATCH_LENGTH = POSITION + Long.BYTES;
 
+  /** The batch's CRC-32C. A reference in a checkpoint of format version 1 ends before it. */
+  private static final int BATCH_CHECKSUM = BATCH_LENGTH + Integer.BYTES;
+
   private LogReferences() {}
 
-  static byte[] createReference(ChannelId channel, long position, int batchLength) {
-    byte[] frame = Frames.createFrame(channel, Frames.REFERENCE, BATCH_LENGTH + Integer.BYTES);
+  static byte[] createReference(ChannelId channel, long position, byte[] batch) {
+    byte[] frame = Frames.createFrame(channel, Frames.REFERENCE, BATCH_CHECKSUM + Integer.BYTES);
     Bytes.putLong(frame, POSITION, position);
-    Bytes.putInt(frame, BATCH_LENGTH, batchLength);
+    Bytes.putInt(frame, BATCH_LENGTH, batch.length);
+    Bytes.putInt(frame, BATCH_CHECKSUM, computeChecksum(batch));
     return frame;
   }
 
@@ -44,11 +49,31 @@ final class LogReferences {
         break;
       }
       if (frame.logOperation == null) {
-        frame.logOperation = log.readBatch(Bytes.getLong(bytes, POSITION));
+        frame.logOperation =
+            log.readBatch(Bytes.getLong(bytes, POSITION))
+                .thenApply(batch -> checkBatch(bytes, batch));
         var _ = frame.logOperation.whenComplete((_, _) -> context.wakeUp().run());
       }
     }
     CompletableFuture<?> read = first.logOperation;
     return read == null ? first.getBytes() : read.isDone() ? (byte[]) read.join() : null;
+  }
+
+  /** A log that lost data or was replaced can have another batch at the same position. */
+  private static byte[] checkBatch(byte[] reference, byte[] batch) {
+    if (batch.length != Bytes.getInt(reference, BATCH_LENGTH)
+        || (reference.length > BATCH_CHECKSUM
+            && computeChecksum(batch) != Bytes.getInt(reference, BATCH_CHECKSUM))) {
+      throw new IllegalStateException(
+          "the edge's log has another batch at position=%d: it lost data or was replaced"
+              .formatted(Bytes.getLong(reference, POSITION)));
+    }
+    return batch;
+  }
+
+  private static int computeChecksum(byte[] batch) {
+    var checksum = new CRC32C();
+    checksum.update(batch);
+    return (int) checksum.getValue();
   }
 }

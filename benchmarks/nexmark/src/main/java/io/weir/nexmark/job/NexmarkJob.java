@@ -40,7 +40,10 @@ public final class NexmarkJob implements Job {
             : new DigestSink(Path.of(parameters.getString("output-directory")));
     DataStream<Event> events =
         graph.readFrom(
-            "events", source, EventTime.withBoundedDisorder(Event::getTimestamp, Query.LATENESS));
+            "events",
+            source,
+            EventTime.withBoundedDisorder(Event::getTimestamp, Query.LATENESS)
+                .withFixedPartitions());
     new Queries(events).addQuery(query).writeTo("results", sink);
   }
 

@@ -1,0 +1,137 @@
+package io.weir.connector.file;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weir.api.connector.InvalidPositionException;
+import io.weir.api.connector.OffsetRange;
+import io.weir.api.connector.SourceReader;
+import io.weir.codec.json.JsonNaming;
+import io.weir.testing.connector.RecordingOutput;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ChangedFileTest {
+  /** About 600 kB, which takes several blocks and validation steps. */
+  private static final int ROW_COUNT = 50_000;
+
+  record Row(int id) {}
+
+  @TempDir Path directory;
+  private RecordingOutput<Row> output = new RecordingOutput<>();
+
+  @Test
+  void restoresAnyPositionUnlessAByteBeforeItChanged() throws IOException {
+    var random = new Random(1);
+    String text = formatRows(0, ROW_COUNT);
+    for (int round = 0; round < 20; round++) {
+      Files.writeString(getFile(), text);
+      output = new RecordingOutput<>();
+      output.accepting = false;
+      SourceReader<Row> reader = openReader();
+      for (int rowCount = 1 + random.nextInt(ROW_COUNT); output.entries.size() < rowCount; ) {
+        reader.pollRecords(output);
+      }
+      long offset = output.entries.getLast().nextOffset();
+      String identity = reader.getLogIdentity(0);
+      output.accepting = true;
+
+      var changed = new StringBuilder(text);
+      changed.setCharAt(random.nextInt((int) offset), ' ');
+      Files.writeString(getFile(), changed);
+      assertThatThrownBy(() -> readToEnd(restoreReader(offset, identity)))
+          .isInstanceOf(InvalidPositionException.class)
+          .hasMessageContaining("rows.jsonl was replaced or rewritten");
+
+      Files.writeString(getFile(), text);
+      readToEnd(restoreReader(offset, identity));
+      assertRowCount(ROW_COUNT);
+    }
+  }
+
+  @Test
+  void followsAReplacementOnlyIfItExtendsTheFile() throws IOException {
+    Files.writeString(getFile(), formatRows(0, ROW_COUNT));
+    SourceReader<Row> reader = openReader();
+    readToEnd(reader);
+    replaceFile(formatRows(0, ROW_COUNT + 1));
+    readToEnd(reader);
+    replaceFile(formatRows(0, ROW_COUNT + 2).replace(":20000}", ":20001}"));
+
+    assertThatThrownBy(() -> readToEnd(reader)).isInstanceOf(InvalidPositionException.class);
+    assertRowCount(ROW_COUNT + 1);
+  }
+
+  @Test
+  void refusesASnapshotAfterARotation() throws IOException {
+    Files.writeString(getFile(), formatRows(10, 20));
+    SourceReader<Row> reader = openReader();
+    readToEnd(reader);
+    replaceFile(formatRows(20, 40));
+
+    assertThatThrownBy(() -> reader.getLogIdentity(0)).isInstanceOf(InvalidPositionException.class);
+  }
+
+  @Test
+  void treatsAnIncompleteLineAsUncommitted() throws IOException {
+    Files.writeString(getFile(), formatRows(0, 2));
+    Files.writeString(getFile(), "{", APPEND);
+    SourceReader<Row> reader = openReader();
+    readToEnd(reader);
+
+    assertThat(output.nextOffsets).containsEntry(0, 18L);
+    assertThat(reader.fetchEndOffset(0)).isCompletedWithValue(19L);
+    assertThat(createSource().fetchOffsetRange(0)).contains(new OffsetRange(0, 18));
+  }
+
+  private static String formatRows(int startId, int endId) {
+    return IntStream.range(startId, endId)
+        .mapToObj(id -> "{\"id\":" + id + "}\n")
+        .collect(Collectors.joining());
+  }
+
+  private void assertRowCount(int rowCount) {
+    assertThat(output.errors).isEmpty();
+    assertThat(output.listValues())
+        .isEqualTo(IntStream.range(0, rowCount).mapToObj(Row::new).toList());
+  }
+
+  private void replaceFile(String text) throws IOException {
+    Files.move(Files.writeString(directory.resolve(".next"), text), getFile(), REPLACE_EXISTING);
+  }
+
+  private void readToEnd(SourceReader<Row> reader) throws IOException {
+    while (reader.pollRecords(output)) {
+      assertThat(output.errors).isEmpty();
+    }
+  }
+
+  private SourceReader<Row> openReader() {
+    SourceReader<Row> reader = createSource().createReader(TestFiles.CONTEXT, () -> {});
+    reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
+    return reader;
+  }
+
+  private SourceReader<Row> restoreReader(long offset, String identity) throws IOException {
+    SourceReader<Row> reader = createSource().createReader(TestFiles.CONTEXT, () -> {});
+    reader.restorePartition(0, offset, identity);
+    return reader;
+  }
+
+  private FileSource<Row> createSource() {
+    return FileSource.followFiles(
+        directory, FileFormat.ofJsonLines(Row.class, JsonNaming.SNAKE_CASE));
+  }
+
+  private Path getFile() {
+    return directory.resolve("rows.jsonl");
+  }
+}

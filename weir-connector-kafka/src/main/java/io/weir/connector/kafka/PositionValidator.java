@@ -1,0 +1,131 @@
+package io.weir.connector.kafka;
+
+import io.weir.api.connector.InvalidPositionException;
+import io.weir.api.connector.InvalidPositionException.Reason;
+import io.weir.api.connector.OffsetRange;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.FetchResponse;
+
+/**
+ * Checks that a cursor still points into the log that it came from. It wraps an {@link
+ * InvalidPositionException} in an unchecked one, which a {@link ClientThread} does not retry.
+ */
+final class PositionValidator {
+  private final String topic;
+
+  PositionValidator(String topic) {
+    this.topic = topic;
+  }
+
+  /** A cursor without a topic id adopts {@code topicId}. */
+  void checkTopicId(PartitionCursor cursor, Uuid topicId) {
+    Uuid expectedId = cursor.identity.topicId();
+    if (expectedId.equals(topicId)) {
+      return;
+    }
+    if (!expectedId.equals(Uuid.ZERO_UUID)) {
+      throw createFailure(
+          cursor,
+          Reason.LOG_CHANGED,
+          "belongs to topicId=%s, and the topic now has topicId=%s: it was recreated, or this is another Kafka cluster"
+              .formatted(expectedId, topicId));
+    }
+    cursor.identity = new PartitionIdentity(topicId, cursor.identity.lastBatch());
+  }
+
+  /** Returns true if {@code data} continues the cursor's log, and false to fetch again. */
+  boolean checkResponse(
+      BrokerClient client,
+      Node leader,
+      PartitionCursor cursor,
+      FetchResponseData.PartitionData data)
+      throws IOException {
+    boolean diverged = FetchResponse.isDivergingEpoch(data);
+    if (diverged
+        || data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()
+        || TopicMonitor.isBeyondLog(client, topic, data, cursor.offset - 1)) {
+      // Only the leader answers this, so the short log of a follower causes a retry.
+      OffsetRange range =
+          TopicMonitor.fetchOffsetRange(
+              client, leader, new TopicPartition(topic, cursor.partition));
+      if (diverged) {
+        throw createFailure(
+            cursor,
+            Reason.LOG_CHANGED,
+            "was read in leaderEpoch=%d, and the log diverges at or before offset=%d: it was truncated, as by an unclean leader election"
+                .formatted(
+                    cursor.identity.getLeaderEpoch().orElseThrow(),
+                    Math.min(cursor.offset, data.divergingEpoch().endOffset())));
+      }
+      checkRemovedPredecessor(cursor, range);
+      return false;
+    }
+    if (data.errorCode() != Errors.NONE.code()) {
+      BrokerClient.checkError(
+          data.errorCode(),
+          "read topic=" + topic + " partition=" + cursor.partition + " offset=" + cursor.offset);
+    }
+    if (cursor.validation == PartitionCursor.Validation.PENDING) {
+      checkPredecessor(cursor, data);
+    }
+    return true;
+  }
+
+  /** A position at the start of the log is valid, although no batch precedes it. */
+  private void checkRemovedPredecessor(PartitionCursor cursor, OffsetRange range) {
+    if (cursor.getFetchOffset() == cursor.offset || range.startOffset() != cursor.offset) {
+      boolean removed = cursor.offset < range.startOffset();
+      throw createFailure(
+          cursor,
+          removed ? Reason.RECORDS_REMOVED : Reason.LOG_CHANGED,
+          "is out of range: the log has startOffset=%d and endOffset=%d. %s"
+              .formatted(
+                  range.startOffset(),
+                  range.endOffset(),
+                  removed
+                      ? "Retention or a deletion removed unread records"
+                      : "It was truncated or recreated"));
+    }
+    cursor.validation = PartitionCursor.Validation.DONE;
+  }
+
+  /**
+   * Leader epochs repeat in a cluster that was restored from a backup, so this compares a batch.
+   */
+  private void checkPredecessor(PartitionCursor cursor, FetchResponseData.PartitionData data) {
+    var records = (MemoryRecords) FetchResponse.recordsOrFail(data);
+    var firstBatch = records.firstBatch();
+    if (firstBatch == null) {
+      return;
+    }
+    BatchSignature expected = cursor.identity.lastBatch();
+    if (expected != null
+        && firstBatch instanceof DefaultRecordBatch batch
+        && batch.baseOffset() < cursor.offset
+        && !expected.isSameBatch(BatchSignature.ofBatch(batch))) {
+      throw createFailure(
+          cursor,
+          Reason.LOG_CHANGED,
+          "followed %s, and now follows %s: the log was truncated and written again"
+              .formatted(expected, BatchSignature.ofBatch(batch)));
+    }
+    cursor.validation = PartitionCursor.Validation.DONE;
+  }
+
+  private UncheckedIOException createFailure(PartitionCursor cursor, Reason reason, String detail) {
+    return new UncheckedIOException(
+        new InvalidPositionException(
+            cursor.partition,
+            reason,
+            "offset=%d of topic=%s partition=%d %s"
+                .formatted(cursor.offset, topic, cursor.partition, detail)));
+  }
+}

@@ -1,0 +1,147 @@
+package io.weir.connector.kafka;
+
+import io.weir.api.connector.OffsetRange;
+import io.weir.connector.kafka.OperationQueue.Operation;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+
+/**
+ * Fetches a topic's partition count and end offsets on demand. Each has its own thread and
+ * connections from its first request, so that it neither waits for a fetch nor delays one.
+ */
+final class TopicMonitor {
+  private static final long PARTITION_COUNT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long END_OFFSET_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final String topic;
+  private final OperationQueue<String, Integer> partitionCounts;
+  private final OperationQueue<Integer, Long> endOffsets;
+
+  TopicMonitor(KafkaSettings settings, String topic) {
+    this.topic = topic;
+    partitionCounts =
+        new OperationQueue<>(
+            settings,
+            "metadata",
+            topic,
+            (client, _, operations) -> completePartitionCounts(client, operations));
+    endOffsets =
+        new OperationQueue<>(
+            settings,
+            "end-offsets",
+            topic,
+            (client, _, operations) -> completeEndOffsets(client, operations));
+  }
+
+  /** Returns the log start offset and the high watermark. */
+  static OffsetRange fetchOffsetRange(BrokerClient client, Node leader, TopicPartition partition)
+      throws IOException {
+    return new OffsetRange(
+        LogRequests.fetchOffset(client, leader, partition, ListOffsetsRequest.EARLIEST_TIMESTAMP),
+        LogRequests.fetchOffset(client, leader, partition, ListOffsetsRequest.LATEST_TIMESTAMP));
+  }
+
+  /**
+   * Returns true if the log of a successful fetch ends before the record at {@code offset}. The
+   * fetch alone does not tell, because a new leader's high watermark can lag.
+   */
+  static boolean isBeyondLog(
+      BrokerClient client, String topic, FetchResponseData.PartitionData data, long offset)
+      throws IOException {
+    return data.errorCode() == Errors.NONE.code()
+        && data.highWatermark() <= offset
+        && fetchLogEndOffsets(client, topic, Set.of(data.partitionIndex()))
+                .getOrDefault(data.partitionIndex(), Long.MAX_VALUE)
+            <= offset;
+  }
+
+  /**
+   * Returns the leaders' log end offsets of those {@code partitions} that exist. Unlike a
+   * consumer's latest offset, they include the records that are not replicated yet.
+   */
+  private static Map<Integer, Long> fetchLogEndOffsets(
+      BrokerClient client, String topic, Set<Integer> partitions) throws IOException {
+    TopicLayout layout = client.fetchLayout(topic);
+    var requests = new HashMap<Node, ListOffsetsTopic>();
+    for (int partition : partitions) {
+      if (partition < layout.leaders().size()) {
+        requests
+            .computeIfAbsent(
+                layout.leaders().get(partition), _ -> new ListOffsetsTopic().setName(topic))
+            .partitions()
+            .add(
+                new ListOffsetsPartition()
+                    .setPartitionIndex(partition)
+                    // Followers answer this request too, so the epoch selects the leader.
+                    .setCurrentLeaderEpoch(layout.leaderEpochs().get(partition))
+                    .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP));
+      }
+    }
+    var offsets = new HashMap<Integer, Long>();
+    for (Map.Entry<Node, ListOffsetsTopic> request : requests.entrySet()) {
+      ListOffsetsResponse response =
+          client.sendRequest(
+              request.getKey(),
+              ListOffsetsRequest.Builder.forReplica(
+                      ApiKeys.LIST_OFFSETS.latestVersion(), ListOffsetsRequest.DEBUGGING_REPLICA_ID)
+                  .setTargetTimes(List.of(request.getValue())));
+      for (var result : response.topics().getFirst().partitions()) {
+        BrokerClient.checkError(
+            result.errorCode(),
+            "list the offsets of topic=" + topic + " partition=" + result.partitionIndex());
+        offsets.put(result.partitionIndex(), result.offset());
+      }
+    }
+    return offsets;
+  }
+
+  CompletableFuture<Integer> fetchPartitionCount() {
+    return partitionCounts.submitOperation(topic);
+  }
+
+  CompletableFuture<Long> fetchEndOffset(int partition) {
+    return endOffsets.submitOperation(partition);
+  }
+
+  void close() {
+    partitionCounts.close();
+    endOffsets.close();
+  }
+
+  private void completePartitionCounts(
+      BrokerClient client, List<Operation<String, Integer>> operations) throws IOException {
+    int partitionCount = client.fetchLeaders(topic).size();
+    operations.forEach(operation -> operation.result().complete(partitionCount));
+    LockSupport.parkNanos(PARTITION_COUNT_INTERVAL_NANOS);
+  }
+
+  private void completeEndOffsets(BrokerClient client, List<Operation<Integer, Long>> operations)
+      throws IOException {
+    Map<Integer, Long> offsets =
+        fetchLogEndOffsets(
+            client, topic, operations.stream().map(Operation::input).collect(Collectors.toSet()));
+    for (Operation<Integer, Long> operation : operations) {
+      Long offset = offsets.get(operation.input());
+      if (offset != null) {
+        operation.result().complete(offset);
+      }
+    }
+    LockSupport.parkNanos(END_OFFSET_INTERVAL_NANOS);
+  }
+}

@@ -87,6 +87,11 @@ final class ScriptedWorker implements JobHost {
   }
 
   @Override
+  public CompletableFuture<JobPlan> describePlan(JobSpec job, JobPlan plan) {
+    return CompletableFuture.completedFuture(plan);
+  }
+
+  @Override
   public CompletableFuture<?> warmUpJob(Deployment next) {
     return CompletableFuture.completedFuture(null);
   }

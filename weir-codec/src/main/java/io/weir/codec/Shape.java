@@ -2,7 +2,6 @@ package io.weir.codec;
 
 import static java.util.Objects.requireNonNull;
 
-import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -65,16 +64,8 @@ record Shape(String kind, @Nullable Class<?> type, List<String> names, List<Shap
   /** Returns true if immutable values are equal exactly if their bytes are. */
   boolean hasValueEquality() {
     return isImmutable()
-        && !(kind.equals("record") && declaresEquals(getType()))
+        && (!kind.equals("record") || DerivedEquals.hasDerivedEquals(getType()))
         && children.stream().allMatch(Shape::hasValueEquality);
-  }
-
-  /** The equals method that the compiler derives for a record is final. */
-  private static boolean declaresEquals(Class<?> type) {
-    return Arrays.stream(type.getDeclaredMethods())
-        .anyMatch(
-            method ->
-                method.getName().equals("equals") && !Modifier.isFinal(method.getModifiers()));
   }
 
   Class<?> getType() {

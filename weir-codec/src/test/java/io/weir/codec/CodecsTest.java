@@ -298,4 +298,24 @@ class CodecsTest {
         Set.of("a" + RandomValues.createText(random, 10), "b"),
         Map.of(RandomValues.createText(random, 10), Arrays.asList(null, random.nextInt())));
   }
+
+  @Test
+  void tellsADeclaredFinalEqualsFromTheDerivedOne() {
+    record Derived(String name) {}
+    record IgnoringCase(String name) {
+      @Override
+      public final boolean equals(Object other) {
+        return other instanceof IgnoringCase key && name.equalsIgnoreCase(key.name);
+      }
+
+      @Override
+      public final int hashCode() {
+        return name.length();
+      }
+    }
+    record Enclosing(IgnoringCase key) {}
+    assertThat(Codecs.hasValueEquality(Derived.class)).isTrue();
+    assertThat(Codecs.hasValueEquality(IgnoringCase.class)).isFalse();
+    assertThat(Codecs.hasValueEquality(Enclosing.class)).isFalse();
+  }
 }

@@ -163,6 +163,18 @@ class SchemaEvolutionTest {
         .contains("Paused");
   }
 
+  @Test
+  void findsRemovedComponentsInCollectionsAndSubtypesOnlyOnce() {
+    String stored =
+        "record(old:int,events:map(:record(id:int),:list(:union(Started:record(count:int)))))";
+    String later =
+        "record(events:map(:record(key:int),:list(:union(Paused:record,Started:record))))";
+    RemovedComponents removed = RemovedComponents.findRemoved(stored, later);
+    assertThat(removed.paths()).containsExactly("old", "events[].id", "events[][].Started.count");
+    assertThat(RemovedComponents.findRemoved(removed.markedSchema(), later))
+        .isEqualTo(new RemovedComponents(List.of(), removed.markedSchema()));
+  }
+
   private static <S, T> T upgradeValue(Class<S> storedType, S value, Class<T> type) {
     String schema = Codecs.getSchema(storedType);
     assertThat(Codecs.findIncompatibility(schema, type)).isNull();

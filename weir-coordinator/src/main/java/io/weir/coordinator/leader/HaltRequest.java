@@ -34,7 +34,7 @@ record HaltRequest(
     }
 
     boolean canRestore(Deployment.@Nullable Base base) {
-      return base == null || base.plan().equals(statePlan);
+      return base == null || base.plan().adoptDescriptions(statePlan).equals(statePlan);
     }
 
     /**
@@ -55,9 +55,22 @@ record HaltRequest(
       }
       JobPlan required = channelsEmpty ? old.plan() : base.plan();
       JobPlan repaired = plan.keepPartitionCounts(required);
-      return repaired.keepsChannelsOf(required)
+      return repaired.keepsChannelsOf(required) && keepsOperatorsOf(required, base)
           ? new Change(state, spec, repaired, statePlan)
           : null;
+    }
+
+    /**
+     * Records in channels depend on the settings that they were sent under. If {@code base} is not
+     * what the plan was checked against, so may all state.
+     */
+    private boolean keepsOperatorsOf(JobPlan required, Deployment.Base base) {
+      return required.adoptDescriptions(statePlan).operators().stream()
+          .allMatch(
+              old ->
+                  canRestore(base)
+                      ? old.hasSameChannels(plan.findOperator(old.id()))
+                      : old.equals(plan.findOperator(old.id())));
     }
   }
 }

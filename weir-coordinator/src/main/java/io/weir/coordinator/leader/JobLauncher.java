@@ -52,8 +52,23 @@ final class JobLauncher {
         () ->
             savepoints
                 .readSavepoint(source)
+                .thenCompose(this::describeSavepoint)
                 .thenCompose(
                     savepoint -> startFromSavepoint(request, source, savepoint, linkPrefix)));
+  }
+
+  /** A savepoint of format version 1 can be described only in the cluster that knows its job. */
+  private CompletableFuture<Savepoint> describeSavepoint(Savepoint savepoint) {
+    JobSupervisor origin = jobs.getJob(createJobId(savepoint.jobName(), savepoint.jobSequence()));
+    return origin == null
+        ? CompletableFuture.completedFuture(savepoint)
+        : planning
+            .describePlan(savepoint.plan(), origin.getRecord().deployment())
+            .thenApply(savepoint::withPlan);
+  }
+
+  private static String createJobId(String name, long sequence) {
+    return name + "-" + sequence;
   }
 
   private CompletableFuture<PlannedJob> startFromSavepoint(
@@ -98,7 +113,7 @@ final class JobLauncher {
     JobSpec spec =
         planning.resolveParallelism(
             new JobSpec(
-                request.name() + "-" + sequence,
+                createJobId(request.name(), sequence),
                 sequence,
                 request.name(),
                 request.jarObject(),

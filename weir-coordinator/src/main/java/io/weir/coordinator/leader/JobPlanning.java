@@ -43,6 +43,19 @@ final class JobPlanning {
     return spec.parallelism() > 0 ? spec : spec.withParallelism(countThreads());
   }
 
+  /** Completes a plan of format version 1 with the descriptions of the job that it was made for. */
+  CompletableFuture<JobPlan> describePlan(JobPlan plan, Deployment origin) {
+    List<NodeAddress> workers = context.listAvailableWorkers();
+    if (plan.isDescribed() || !plan.equals(origin.plan()) || workers.isEmpty()) {
+      return CompletableFuture.completedFuture(plan);
+    }
+    return callWorker(
+            workers.getFirst(),
+            requestId -> new ControlMessage.DescribeRequest(requestId, origin.job(), plan),
+            PLAN_TIMEOUT_SECONDS)
+        .thenApply(PlannedJob::plan);
+  }
+
   CompletableFuture<PlannedJob> planJob(JobSpec spec, @Nullable JobPlan previousPlan) {
     List<NodeAddress> workers = context.listAvailableWorkers();
     if (workers.isEmpty()) {

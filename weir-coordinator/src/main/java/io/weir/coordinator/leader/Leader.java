@@ -33,8 +33,8 @@ public final class Leader {
 
   Leader(LeaderContext context) {
     this.context = context;
-    savepoints = new Savepoints(context);
     planning = new JobPlanning(context);
+    savepoints = new Savepoints(context, planning);
     prober = new StoreProber(context);
     jobs = new JobTable(context, planning);
     launcher = new JobLauncher(context, planning, savepoints, jobs);
@@ -96,26 +96,11 @@ public final class Leader {
     JobSpec spec = planning.resolveParallelism(update.apply(deployment.job()));
     JobPlan statePlan = job.getStatePlan();
     return job.trackUpdate(
-        planning
-            .planJob(spec, statePlan)
-            .thenCompose(
-                planned ->
-                    planning
-                        .warmUpWorkers(spec, planned.plan(), deployment)
-                        .thenApply(_ -> planned))
-            .thenCompose(
-                planned -> {
-                  Deployment current = job.getRecord().deployment();
-                  if (!current.plan().equals(deployment.plan())
-                      || !current.job().equals(deployment.job())) {
-                    throw new RefusalException(
-                        "job " + spec.name() + " was changed by another request");
-                  }
-                  return job.requestHalt(
-                          new HaltRequest.Change(
-                              JobRecord.State.RUNNING, spec, planned.plan(), statePlan))
-                      .thenApply(_ -> planned);
-                }));
+        statePlan == null
+            ? applyUpdate(job, deployment, spec, null)
+            : planning
+                .describePlan(statePlan, deployment)
+                .thenCompose(described -> applyUpdate(job, deployment, spec, described)));
   }
 
   /** Stops a job after a final checkpoint whose output is published. It keeps its state. */
@@ -168,6 +153,28 @@ public final class Leader {
 
   void handlePlanResponse(ControlMessage.PlanResponse response) {
     planning.handleResponse(response);
+  }
+
+  private CompletableFuture<PlannedJob> applyUpdate(
+      JobSupervisor job, Deployment deployment, JobSpec spec, @Nullable JobPlan statePlan) {
+    return planning
+        .planJob(spec, statePlan)
+        .thenCompose(
+            planned ->
+                planning.warmUpWorkers(spec, planned.plan(), deployment).thenApply(_ -> planned))
+        .thenCompose(
+            planned -> {
+              Deployment current = job.getRecord().deployment();
+              if (!current.plan().equals(deployment.plan())
+                  || !current.job().equals(deployment.job())) {
+                throw new RefusalException(
+                    "job " + spec.name() + " was changed by another request");
+              }
+              return job.requestHalt(
+                      new HaltRequest.Change(
+                          JobRecord.State.RUNNING, spec, planned.plan(), statePlan))
+                  .thenApply(_ -> planned);
+            });
   }
 
   private void startLeading(List<RecordAdoption.Adopted> adopted) {

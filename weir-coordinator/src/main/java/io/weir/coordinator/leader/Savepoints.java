@@ -34,6 +34,7 @@ final class Savepoints {
   private record Copy(ObjectInfo object, String relativeName) {}
 
   private final LeaderContext context;
+  private final JobPlanning planning;
   private final JobStore jobStore;
 
   /**
@@ -42,7 +43,8 @@ final class Savepoints {
    */
   private CompletableFuture<?> cleanup = CompletableFuture.completedFuture(null);
 
-  Savepoints(LeaderContext context) {
+  Savepoints(LeaderContext context, JobPlanning planning) {
+    this.planning = planning;
     this.context = context;
     this.jobStore = context.services.store();
   }
@@ -61,7 +63,16 @@ final class Savepoints {
     return CompletableFuture.allOf(cleanup, context.runInStore(() -> checkEmpty(target)))
         .thenComposeAsync(_ -> job.requestHalt(new HaltRequest.Pin(pinId)), context)
         .thenCompose(
-            pinned -> exportCheckpoint(job.getRecord(), requireNonNull(pinned), target, pinId));
+            pinned -> {
+              JobRecord record = job.getRecord();
+              Deployment.Base base = requireNonNull(pinned);
+              // A savepoint does not depend on a worker.
+              return planning
+                  .describePlan(base.plan(), record.deployment())
+                  .exceptionally(_ -> base.plan())
+                  .thenCompose(
+                      plan -> exportCheckpoint(record, base.withPlan(plan), target, pinId));
+            });
   }
 
   CompletableFuture<Savepoint> readSavepoint(ObjectStore source) {

@@ -58,6 +58,6 @@ final class TransitionSteps {
         old.attempt() + 1,
         target.plan(),
         WriteGroups.assignObjects(placement, target.spec()),
-        base);
+        base == null ? null : base.withPlan(base.plan().adoptDescriptions(target.statePlan())));
   }
 }

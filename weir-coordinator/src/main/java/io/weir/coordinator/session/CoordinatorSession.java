@@ -12,6 +12,8 @@ import io.weir.protocol.job.CoordinatorClient;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobHost;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RelayTable;
 import io.weir.protocol.net.Link;
@@ -206,6 +208,13 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
               sender,
               request.requestId(),
               jobHost.planJob(request.job(), request.threadCount(), request.previousPlan()));
+      case ControlMessage.DescribeRequest(long requestId, JobSpec job, JobPlan plan) ->
+          sendPlan(
+              sender,
+              requestId,
+              jobHost
+                  .describePlan(job, plan)
+                  .thenApply(described -> new PlannedJob(job.id(), described, List.of())));
       case ControlMessage.WarmUpRequest(long requestId, Deployment deployment) ->
           sendPlan(
               sender,

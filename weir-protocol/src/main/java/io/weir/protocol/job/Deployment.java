@@ -17,7 +17,11 @@ public record Deployment(
    *
    * @param savepoint true if another job wrote it and published its staged output
    */
-  public record Base(long checkpointId, JobPlan plan, Placement placement, boolean savepoint) {}
+  public record Base(long checkpointId, JobPlan plan, Placement placement, boolean savepoint) {
+    public Base withPlan(JobPlan replacement) {
+      return new Base(checkpointId, replacement, placement, savepoint);
+    }
+  }
 
   /** Returns true if there is a base whose tasks and channels are those of this attempt. */
   public boolean keepsTasksOfBase() {

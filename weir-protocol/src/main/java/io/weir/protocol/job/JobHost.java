@@ -18,6 +18,12 @@ public interface JobHost {
   CompletableFuture<PlannedJob> planJob(
       JobSpec job, int threadCount, @Nullable JobPlan previousPlan);
 
+  /**
+   * Adds the operator descriptions of {@code job} to its stored {@code plan}, without contacting
+   * its sources or sinks.
+   */
+  CompletableFuture<JobPlan> describePlan(JobSpec job, JobPlan plan);
+
   /** Loads the classes that the tasks of {@code deployment} need, without running any. */
   CompletableFuture<?> warmUpJob(Deployment deployment);
 

@@ -3,13 +3,40 @@ package io.weir.protocol.job;
 import io.weir.protocol.net.TransportScope;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A job's physical graph, without user code.
  *
  * @param vertices in topological order; a source with a broadcast join also has incoming edges
+ * @param operators empty in a plan of format version 1, and in that of a built savepoint
  */
-public record JobPlan(List<Vertex> vertices, List<Edge> edges, long checkpointIntervalMillis) {
+public record JobPlan(
+    List<Vertex> vertices,
+    List<Edge> edges,
+    long checkpointIntervalMillis,
+    List<OperatorDescription> operators) {
+  public JobPlan(List<Vertex> vertices, List<Edge> edges, long checkpointIntervalMillis) {
+    this(vertices, edges, checkpointIntervalMillis, List.of());
+  }
+
+  public JobPlan withOperators(List<OperatorDescription> descriptions) {
+    return new JobPlan(vertices, edges, checkpointIntervalMillis, descriptions);
+  }
+
+  public boolean isDescribed() {
+    return !operators.isEmpty();
+  }
+
+  public @Nullable OperatorDescription findOperator(String id) {
+    return operators.stream().filter(operator -> operator.id().equals(id)).findFirst().orElse(null);
+  }
+
+  /** Returns {@code described} if it is this plan with descriptions added, or else this plan. */
+  public JobPlan adoptDescriptions(@Nullable JobPlan described) {
+    return described != null && equals(described.withOperators(List.of())) ? described : this;
+  }
+
   /** Returns the number of channels, each of which carries one marker per checkpoint. */
   public long countChannels() {
     return edges.stream()
@@ -69,7 +96,8 @@ public record JobPlan(List<Vertex> vertices, List<Edge> edges, long checkpointIn
     return new JobPlan(
         vertices.stream().map(vertex -> vertex.keepPartitionCount(earlier)).toList(),
         edges,
-        checkpointIntervalMillis);
+        checkpointIntervalMillis,
+        operators);
   }
 
   /** What the first operator of a vertex is. */

@@ -37,6 +37,11 @@ public record Savepoint(
     return StoredFormat.decodeValue(Savepoint.class, store.readObject(OBJECT_NAME));
   }
 
+  public Savepoint withPlan(JobPlan replacement) {
+    return new Savepoint(
+        jobName, jobSequence, epochMillis, jobStopped, checkpointId, replacement, workerIndexes);
+  }
+
   public void writeTo(ObjectStore store) throws IOException {
     store.putObject(
         OBJECT_NAME, ObjectContent.wrapBytes(StoredFormat.encodeValue(Savepoint.class, this)));
@@ -44,6 +49,7 @@ public record Savepoint(
 
   /**
    * Returns the checkpoint as a new job's base, with a placement on workers that no cluster has.
+   * That job has its own sink progress, so the plan binds it to no destination.
    */
   public Deployment.Base createBase() {
     int maxWorkerIndex = workerIndexes.stream().flatMap(List::stream).reduce(-1, Math::max);
@@ -51,6 +57,12 @@ public record Savepoint(
         IntStream.rangeClosed(0, maxWorkerIndex)
             .mapToObj(index -> new NodeAddress(JOB_ID + "/" + index, 0, "", Map.of()))
             .toList();
-    return new Deployment.Base(checkpointId, plan, new Placement(workers, workerIndexes), true);
+    JobPlan statePlan =
+        plan.withOperators(
+            plan.operators().stream()
+                .filter(operator -> !(operator instanceof OperatorDescription.Sink))
+                .toList());
+    return new Deployment.Base(
+        checkpointId, statePlan, new Placement(workers, workerIndexes), true);
   }
 }

@@ -4,8 +4,6 @@ import io.weir.api.Job;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.JobSpec;
 import java.io.IOException;
-import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -77,11 +75,8 @@ public final class JarJobLoader implements JobLoader {
 
   private static Class<? extends Job> openJobClass(Path file) throws IOException {
     String className = readJobClassName(file);
-    var loader =
-        new URLClassLoader(new URL[] {file.toUri().toURL()}, JarJobLoader.class.getClassLoader());
+    var loader = new OpenJarClassLoader(file);
     try {
-      // Opens the file for classes and for resources.
-      loader.findResource(JarFile.MANIFEST_NAME);
       return Class.forName(className, true, loader).asSubclass(Job.class);
     } catch (ClassNotFoundException | ClassCastException exception) {
       throw new IllegalArgumentException(

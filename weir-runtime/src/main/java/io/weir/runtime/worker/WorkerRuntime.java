@@ -20,9 +20,11 @@ import io.weir.protocol.net.PeerListener;
 import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.checkpoint.CheckpointRoot;
+import io.weir.runtime.plan.OperatorDescriptions;
 import io.weir.runtime.plan.Planner;
 import io.weir.state.StateBackend;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +34,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the tasks of all jobs on one worker. */
 public final class WorkerRuntime implements JobHost {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerRuntime.class);
+
   private final WorkerServices services;
   private final Map<Long, JobRuntime> jobsBySequence = new ConcurrentHashMap<>();
   private final Map<String, JobRuntime> jobsById = new ConcurrentHashMap<>();
@@ -118,6 +124,27 @@ public final class WorkerRuntime implements JobHost {
               }
             });
     return result;
+  }
+
+  @Override
+  public CompletableFuture<JobPlan> describePlan(JobSpec job, JobPlan plan) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return plan.withOperators(
+                OperatorDescriptions.describeOperators(services.buildGraph(job)));
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception.getMessage(), exception);
+          } catch (RuntimeException | LinkageError failure) {
+            // Such a job cannot run, and only an update can replace its JAR.
+            LOGGER.warn(
+                "job={} cannot build its stored graph, so only its state types are checked: {}",
+                job.name(),
+                failure.getClass().getName());
+            return plan;
+          }
+        },
+        services.scheduler()::executeBlocking);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.weir.protocol.job;
 
+import io.weir.codec.DefaultFor;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,19 +10,90 @@ import org.jspecify.annotations.Nullable;
  * @param attempt starts at 1, or above the attempt that wrote the job's savepoint
  * @param base the committed checkpoint to restore, or null for empty state; in an ended job, the
  *     last one
+ * @param repairs those that {@code base} lacks, oldest first. Every checkpoint of the attempt
+ *     contains them, so only attempts from the same base apply them again.
  */
 public record Deployment(
-    JobSpec job, int attempt, JobPlan plan, Placement placement, @Nullable Base base) {
+    JobSpec job,
+    int attempt,
+    JobPlan plan,
+    Placement placement,
+    @Nullable Base base,
+    List<Repair> repairs,
+    Mode mode) {
+  @DefaultFor("mode")
+  static final Mode DEFAULT_MODE = Mode.PROCESS;
+
+  /** What an attempt does. */
+  public enum Mode {
+    PROCESS,
+    /**
+     * Only the sinks start, and no checkpoint does. A worker reports the attempt as running once
+     * its sinks have published the output of the base.
+     */
+    PUBLISH
+  }
+
   /**
-   * A checkpoint with the plan and placement that wrote it. It is an aligned one unless the attempt
-   * {@link #keepsChannelsOfBase}.
+   * The job that staged the output in a savepoint.
    *
-   * @param savepoint true if another job wrote it and published its staged output
+   * @param published true if that job is known to have published it
    */
-  public record Base(long checkpointId, JobPlan plan, Placement placement, boolean savepoint) {
-    public Base withPlan(JobPlan replacement) {
-      return new Base(checkpointId, replacement, placement, savepoint);
+  public record Origin(String jobName, long jobSequence, boolean published) {}
+
+  /**
+   * A checkpoint with the plan and placement that wrote it.
+   *
+   * @param savepoint true if another job wrote it
+   * @param origin that job; null if the savepoint does not name it, and then its output is
+   *     published
+   * @param unaligned true if it may have channel state, which needs a plan that {@link
+   *     JobPlan#keepsChannelsOf} {@code plan}
+   * @param unpublished true if the destinations may lack some of its output
+   */
+  public record Base(
+      long checkpointId,
+      JobPlan plan,
+      Placement placement,
+      boolean savepoint,
+      @Nullable Origin origin,
+      boolean unaligned,
+      boolean unpublished) {
+    /** Creates a base with empty channels and published output. */
+    public Base(long checkpointId, JobPlan plan, Placement placement, boolean savepoint) {
+      this(checkpointId, plan, placement, savepoint, null, false, false);
     }
+
+    public Base withPlan(JobPlan replacement) {
+      return new Base(
+          checkpointId, replacement, placement, savepoint, origin, unaligned, unpublished);
+    }
+
+    public Base withUnaligned(boolean value) {
+      return new Base(checkpointId, plan, placement, savepoint, origin, value, unpublished);
+    }
+
+    public Base withUnpublished(boolean value) {
+      return new Base(checkpointId, plan, placement, savepoint, origin, unaligned, value);
+    }
+  }
+
+  /** Creates an attempt that processes records, without repairs. */
+  public Deployment(
+      JobSpec job, int attempt, JobPlan plan, Placement placement, @Nullable Base base) {
+    this(job, attempt, plan, placement, base, List.of(), Mode.PROCESS);
+  }
+
+  public Deployment withBase(@Nullable Base replacement) {
+    return new Deployment(job, attempt, plan, placement, replacement, repairs, mode);
+  }
+
+  public Deployment withRepairs(List<Repair> replacement) {
+    return new Deployment(job, attempt, plan, placement, base, replacement, mode);
+  }
+
+  public Deployment withMode(Mode replacement) {
+    return new Deployment(job, attempt, plan, placement, base, repairs, replacement);
   }
 
   /** Returns true if there is a base whose tasks and channels are those of this attempt. */
@@ -47,7 +120,7 @@ public record Deployment(
 
   /** Returns a checkpoint of this attempt as a base. */
   public Base createBase(long checkpointId) {
-    return new Base(checkpointId, plan, placement, false);
+    return new Base(checkpointId, plan, placement, false, null, true, true);
   }
 
   public boolean startsFromSavepoint() {

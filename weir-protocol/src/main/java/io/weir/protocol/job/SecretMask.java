@@ -85,7 +85,8 @@ public final class SecretMask {
         maskText(error.stackTrace()),
         error.operator(),
         error.inputPosition(),
-        error.causedByJob());
+        error.causedByJob(),
+        error.refusedRepairId());
   }
 
   private static String maskEmbeddedSecrets(String text) {

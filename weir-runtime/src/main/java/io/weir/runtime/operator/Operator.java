@@ -3,6 +3,7 @@ package io.weir.runtime.operator;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.snapshot.SnapshotWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A source, keyed operator or sink within a task. Its constructor restores its state. Calls are
@@ -68,6 +69,11 @@ public interface Operator {
   /** Returns the size of the records that the operator holds outside keyed state. */
   default long getBufferedBytes() {
     return 0;
+  }
+
+  /** Returns the error, without secrets, after which the operator is retrying a call, or null. */
+  default @Nullable String getStallCause() {
+    return null;
   }
 
   default void close() {}

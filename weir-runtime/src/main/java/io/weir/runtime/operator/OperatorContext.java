@@ -6,10 +6,12 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.KeyGroupRange;
+import io.weir.protocol.job.Repair;
 import io.weir.runtime.channel.TaskSignals;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.state.JobStorage;
+import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
@@ -41,6 +43,13 @@ public record OperatorContext(
   /** Returns true if this task reads {@code partition} of its source. */
   public boolean ownsPartition(int partition) {
     return partition % vertex.parallelism() == getTaskIndex();
+  }
+
+  /** Returns the repairs that the operator must apply to its restored state, oldest first. */
+  public List<Repair> listRepairs() {
+    return deployment.repairs().stream()
+        .filter(repair -> repair.operatorId().equals(vertex.id()))
+        .toList();
   }
 
   public ConnectorContext createConnectorContext() {

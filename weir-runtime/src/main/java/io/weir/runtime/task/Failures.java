@@ -3,6 +3,7 @@ package io.weir.runtime.task;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.protocol.job.JobError;
+import io.weir.protocol.job.RepairException;
 import io.weir.runtime.operator.OperatorException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -19,6 +20,10 @@ public final class Failures {
         failure instanceof OperatorException attributed ? attributed.getOperatorName() : "";
     Throwable cause =
         failure instanceof OperatorException ? requireNonNull(failure.getCause()) : failure;
+    if (cause instanceof RepairException refusal) {
+      return new JobError(
+          requireNonNull(refusal.getMessage()), "", operatorName, "", false, refusal.getRepairId());
+    }
     var stackTrace = new StringWriter();
     cause.printStackTrace(new PrintWriter(stackTrace));
     return new JobError(

@@ -1,0 +1,130 @@
+package io.weir.protocol.job;
+
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An explicit change to the state of one source or sink. Its tasks apply it to the state that they
+ * restore, so their first snapshots contain it. See {@link Deployment#repairs}.
+ *
+ * @param id increases with each repair of a job, also after a savepoint
+ * @param partition null for all partitions
+ * @param offset the next offset to read, {@link #EARLIEST_OFFSET} or {@link #LATEST_OFFSET}
+ */
+public record Repair(
+    int id,
+    Action action,
+    String operatorId,
+    @Nullable Integer partition,
+    @Nullable Long offset,
+    @Nullable Long timeMillis) {
+  public static final long EARLIEST_OFFSET = -1;
+  public static final long LATEST_OFFSET = -2;
+
+  /** What a repair does, to which kind of operator, and with which arguments. */
+  public enum Action {
+    SET_POSITION,
+    ACCEPT_LOG,
+    RESET_TIME,
+    TAKE_OVER_SINK,
+    RESET_SINK,
+    DIVERT_RECORD;
+
+    /** Throws an IllegalArgumentException for an unknown {@code name}. */
+    public static Action parseName(String name) {
+      return Arrays.stream(values())
+          .filter(action -> action.getName().equals(name))
+          .findFirst()
+          .orElseThrow(
+              () ->
+                  new IllegalArgumentException(
+                      "action=\"%s\" is none of %s"
+                          .formatted(name, Arrays.stream(values()).map(Action::getName).toList())));
+    }
+
+    /** Returns the name in commands, such as {@code set-position}. */
+    public String getName() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    /** Returns the command line, without the action's own arguments. */
+    public String formatCommand(String jobName, String operatorId) {
+      return "weir job repair %s %s --operator %s".formatted(getName(), jobName, operatorId);
+    }
+
+    private JobPlan.VertexKind getVertexKind() {
+      return switch (this) {
+        case SET_POSITION, ACCEPT_LOG, RESET_TIME -> JobPlan.VertexKind.SOURCE;
+        case TAKE_OVER_SINK, RESET_SINK, DIVERT_RECORD -> JobPlan.VertexKind.SINK;
+      };
+    }
+
+    private Set<String> getArgumentNames() {
+      return switch (this) {
+        case SET_POSITION -> Set.of("partition", "offset");
+        case ACCEPT_LOG -> Set.of("partition");
+        case RESET_TIME -> Set.of("partition", "time");
+        case TAKE_OVER_SINK, RESET_SINK, DIVERT_RECORD -> Set.of();
+      };
+    }
+  }
+
+  public Repair withId(int assignedId) {
+    return new Repair(assignedId, action, operatorId, partition, offset, timeMillis);
+  }
+
+  public boolean coversPartition(int partitionIndex) {
+    return partition == null || partition == partitionIndex;
+  }
+
+  /** Returns the command line that requests this repair. */
+  public String formatCommand(String jobName) {
+    return action.formatCommand(jobName, operatorId)
+        + (partition == null ? "" : " --partition " + partition)
+        + (offset == null ? "" : " --offset " + formatOffset(offset))
+        + (timeMillis == null ? "" : " --time " + Instant.ofEpochMilli(timeMillis));
+  }
+
+  /** Throws an IllegalArgumentException unless the arguments suit the action and {@code plan}. */
+  public void checkArguments(JobPlan plan) {
+    var operatorIds =
+        plan.vertices().stream()
+            .filter(vertex -> vertex.kind() == action.getVertexKind())
+            .map(JobPlan.Vertex::id)
+            .toList();
+    if (!operatorIds.contains(operatorId)) {
+      throw new IllegalArgumentException(
+          "operator=\"%s\" is none of the job's %ss %s"
+              .formatted(
+                  operatorId, action.getVertexKind().name().toLowerCase(Locale.ROOT), operatorIds));
+    }
+    checkAccepted("partition", partition);
+    checkAccepted("offset", offset);
+    checkAccepted("time", timeMillis);
+    if (partition != null && partition < 0) {
+      throw new IllegalArgumentException("partition=" + partition + " is negative");
+    }
+    if (action == Action.SET_POSITION && offset == null) {
+      throw new IllegalArgumentException("set-position needs an offset");
+    }
+    if (offset != null && offset >= 0 && partition == null) {
+      throw new IllegalArgumentException("offset=" + offset + " needs a partition");
+    }
+  }
+
+  private void checkAccepted(String argumentName, @Nullable Object value) {
+    if (value != null && !action.getArgumentNames().contains(argumentName)) {
+      throw new IllegalArgumentException(action.getName() + " takes no " + argumentName);
+    }
+  }
+
+  private static String formatOffset(long offset) {
+    if (offset >= 0) {
+      return Long.toString(offset);
+    }
+    return offset == EARLIEST_OFFSET ? "earliest" : "latest";
+  }
+}

@@ -3,6 +3,7 @@ package io.weir.simulation;
 import static io.weir.simulation.SimulatedCluster.COORDINATOR_IDS;
 
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.store.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,7 +90,11 @@ final class FaultSchedule {
         spec.sequence(),
         spec.name(),
         spec.jarObject(),
-        Map.of(RandomJob.RELEASE_PARAMETER, Integer.toString(random.nextInt(4))),
+        Map.of(
+            RandomJob.RELEASE_PARAMETER,
+            Integer.toString(random.nextInt(4)),
+            RuntimeParameters.ALLOW_DROPPED_STATE,
+            "true"),
         spec.transportOverrides(),
         random.nextBoolean() ? spec.parallelism() : 1 + random.nextInt(5));
   }

@@ -30,6 +30,7 @@ public final class Graph {
   private final List<Node> nodes = new ArrayList<>();
   private final Set<String> ids = new HashSet<>();
   private final Map<String, Integer> parallelismById = new TreeMap<>();
+  private final Map<String, Map<String, String>> stateSettingsById = new TreeMap<>();
   private BiFunction<String, Operation, Operation> interceptor = (_, operation) -> operation;
   private @Nullable String subgraphTransport;
   private @Nullable Duration checkpointInterval;
@@ -72,6 +73,19 @@ public final class Graph {
     parallelismById.put(id, parallelism);
   }
 
+  /**
+   * Declares that the meaning of the state of the operator {@code id} depends on a setting, such as
+   * a unit or the number of namespaces. An update, or a submission from a savepoint, with another
+   * {@code value} is refused. Messages show the value.
+   */
+  public void declareStateSetting(String id, String name, String value) {
+    if (!ids.contains(id)) {
+      throw new IllegalArgumentException(
+          "id=%s of setting %s is not one of %s".formatted(id, name, new TreeSet<>(ids)));
+    }
+    stateSettingsById.computeIfAbsent(id, _ -> new TreeMap<>()).put(name, value);
+  }
+
   /** Sets the shortest time between checkpoints. A longer one costs less and delays output. */
   public void setCheckpointInterval(Duration interval) {
     if (interval.toMillis() < 1) {
@@ -90,7 +104,11 @@ public final class Graph {
 
   /** Returns what has been declared, for the runtime. */
   public LogicalGraph toLogicalGraph() {
-    return new LogicalGraph(List.copyOf(nodes), Map.copyOf(parallelismById), checkpointInterval);
+    return new LogicalGraph(
+        List.copyOf(nodes),
+        Map.copyOf(parallelismById),
+        Map.copyOf(stateSettingsById),
+        checkpointInterval);
   }
 
   Node addOperator(String id, Operation operation, List<Input> inputs) {

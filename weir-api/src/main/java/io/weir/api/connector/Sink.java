@@ -29,6 +29,15 @@ public interface Sink<T> {
     return true;
   }
 
+  /**
+   * Names the destination, such as {@code topic=alerts}, or returns "". An update that changes it
+   * is refused, so it contains no address that may change. It must contain no secret. Performs no
+   * I/O.
+   */
+  default String getDestination() {
+    return "";
+  }
+
   /** Creates an encoder for one upstream task, without I/O. */
   SinkEncoder<T> createEncoder();
 

@@ -13,4 +13,5 @@ import org.jspecify.annotations.Nullable;
 public record LogicalGraph(
     List<Node> nodes,
     Map<String, Integer> parallelismById,
+    Map<String, Map<String, String>> stateSettingsById,
     @Nullable Duration checkpointInterval) {}

@@ -67,6 +67,11 @@ public final class FileSink<T extends Record> implements ClaimableSink<T> {
   }
 
   @Override
+  public String getDestination() {
+    return "directory=" + directory.normalize();
+  }
+
+  @Override
   public int getShardCount() {
     return shardCount;
   }

@@ -71,6 +71,11 @@ public final class PostgresSink<T extends Record> implements ClaimableSink<T> {
   }
 
   @Override
+  public String getDestination() {
+    return "table=" + mapping.table();
+  }
+
+  @Override
   public int getShardCount() {
     return shardCount;
   }

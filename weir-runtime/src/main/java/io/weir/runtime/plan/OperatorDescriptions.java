@@ -47,7 +47,8 @@ public final class OperatorDescriptions {
           new OperatorDescription.Source(
               node.name(), read.eventTime().logTimeFromValues(), read.eventTime().latenessMillis());
       case Operation.Write<?> write ->
-          new OperatorDescription.Sink(node.name(), "", write.sink().isKeyed());
+          new OperatorDescription.Sink(
+              node.name(), write.sink().getDestination(), write.sink().isKeyed());
       case Operation.ProcessKeys<?, ?, ?> _ -> describeKeyed(node, vertexId, Kind.PROCESS);
       case Operation.TemporalJoin<?, ?, ?> _ -> describeKeyed(node, vertexId, Kind.TEMPORAL_JOIN);
       case Operation.IntervalJoin<?, ?, ?> _ -> describeKeyed(node, vertexId, Kind.INTERVAL_JOIN);

@@ -5,9 +5,12 @@ import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.record.Origins;
+import io.weir.runtime.upgrade.OperatorRules;
+import io.weir.runtime.upgrade.StateRules;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -38,11 +41,13 @@ public final class Planner {
   private final PhysicalGraph graph;
   private final JobSpec job;
   private final @Nullable JobPlan previousPlan;
+  private final StateRules stateRules;
 
   public Planner(PhysicalGraph graph, JobSpec job, @Nullable JobPlan previousPlan) {
     this.graph = graph;
     this.job = job;
     this.previousPlan = previousPlan;
+    this.stateRules = new StateRules(previousPlan, job.parameters());
   }
 
   /**
@@ -53,6 +58,9 @@ public final class Planner {
       int threadCount, BiFunction<String, String, TransportScope> prepareTransport)
       throws IOException {
     var _ = StoreReadLimit.parseLimit(job);
+    List<OperatorDescription> operators =
+        OperatorRules.continueOperators(
+            OperatorDescriptions.describeOperators(graph), previousPlan);
     var vertices = new JobPlan.Vertex[graph.getVertices().size()];
     int defaultParallelism = job.parallelism() > 0 ? job.parallelism() : threadCount;
     for (boolean sinks : List.of(false, true)) {
@@ -62,9 +70,7 @@ public final class Planner {
         }
       }
     }
-    if (previousPlan != null) {
-      StateCatalog.checkNothingDropped(previousPlan, List.of(vertices), job.parameters());
-    }
+    stateRules.checkNothingDropped(List.of(vertices));
     var transports = new TransportChoice(job.transportOverrides(), graph.getEdges());
     List<JobPlan.Edge> edges =
         graph.getEdges().stream()
@@ -82,7 +88,7 @@ public final class Planner {
             .toList();
     Duration interval = graph.getLogicalGraph().checkpointInterval();
     long intervalMillis = interval != null ? interval.toMillis() : DEFAULT_INTERVAL_MILLIS;
-    return new JobPlan(List.of(vertices), edges, intervalMillis);
+    return new JobPlan(List.of(vertices), edges, intervalMillis, operators);
   }
 
   /** Plans a sink after its producers, and any other vertex after the operators that it feeds. */
@@ -133,11 +139,7 @@ public final class Planner {
         parallelism,
         partitionCount,
         names,
-        StateCatalog.createSchemas(
-            graph,
-            vertex,
-            parallelism,
-            findPreviousVertex(id).map(JobPlan.Vertex::states).orElse(List.of())));
+        stateRules.continueSchemas(id, StateCatalog.listDeclarations(graph, vertex, parallelism)));
   }
 
   /** Returns a power of two, so that shards share the usual partition counts evenly. */

@@ -30,6 +30,11 @@ final class OutputLog {
   <T> Sink<T> createSink(Sink<T> original) {
     return new Sink<>() {
       @Override
+      public String getDestination() {
+        return original.getDestination();
+      }
+
+      @Override
       public int getShardCount() {
         return 1;
       }

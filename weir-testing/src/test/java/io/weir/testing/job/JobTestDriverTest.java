@@ -20,7 +20,7 @@ class JobTestDriverTest {
   record Click(String page, long time) {}
 
   /** A destination that the driver must never contact. */
-  static final class UnreachableSink implements Sink<String> {
+  static class UnreachableSink implements Sink<String> {
     @Override
     public int getShardCount() {
       return 4;

@@ -1,0 +1,158 @@
+package io.weir.runtime.upgrade;
+
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.OperatorDescription;
+import io.weir.protocol.job.OperatorDescription.Keyed;
+import io.weir.protocol.job.OperatorDescription.Kind;
+import io.weir.protocol.job.OperatorDescription.Port;
+import io.weir.protocol.job.OperatorDescription.RemovedSource;
+import io.weir.protocol.job.OperatorDescription.Sink;
+import io.weir.protocol.job.OperatorDescription.Source;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the event-time settings, inputs, destinations and ids of a graph's operators. */
+public final class OperatorRules {
+  private static final String RESTART_ADVICE =
+      "give the operator a new id and pass --allow-dropped-state to start it empty";
+
+  private final JobPlan previous;
+
+  private final List<String> newKeyedIds;
+
+  private OperatorRules(JobPlan previous, List<OperatorDescription> operators) {
+    this.previous = previous;
+    newKeyedIds =
+        operators.stream()
+            .filter(
+                operator ->
+                    operator instanceof Keyed && previous.findOperator(operator.id()) == null)
+            .map(OperatorDescription::id)
+            .toList();
+  }
+
+  /** Checks {@code operators}, and returns them with the ids that must stay reserved. */
+  public static List<OperatorDescription> continueOperators(
+      List<OperatorDescription> operators, @Nullable JobPlan previous) {
+    if (previous == null || !previous.isDescribed()) {
+      return operators;
+    }
+    operators.forEach(new OperatorRules(previous, operators)::checkOperator);
+    var result = new ArrayList<>(operators);
+    previous.operators().stream()
+        .filter(old -> old instanceof Source || old instanceof RemovedSource)
+        .filter(old -> operators.stream().noneMatch(operator -> operator.id().equals(old.id())))
+        .forEach(old -> result.add(new RemovedSource(old.id())));
+    return result;
+  }
+
+  private void checkOperator(OperatorDescription operator) {
+    switch (previous.findOperator(operator.id())) {
+      case null -> {
+        if (operator instanceof Keyed join && join.kind() == Kind.TEMPORAL_JOIN) {
+          checkNewTemporalJoin(join);
+        }
+      }
+      case Source old when operator instanceof Source source -> checkSource(old, source);
+      case Keyed old when operator instanceof Keyed keyed -> checkKeyed(old, keyed);
+      case Sink old when operator instanceof Sink sink -> checkSink(old, sink);
+      case RemovedSource _ ->
+          throw createRefusal(
+              operator,
+              "an earlier update removed the source with this id and its positions",
+              "choose another id; a source then reads its log from the start");
+      default ->
+          throw createRefusal(
+              operator, "the id belongs to another kind of operator", "choose another id");
+    }
+  }
+
+  private static void checkSource(Source old, Source source) {
+    if (old.logTimeFromValues() != source.logTimeFromValues()) {
+      throw createRefusal(
+          source,
+          "its stored log times come from the timestamps of "
+              + (old.logTimeFromValues() ? "the records" : "the log")
+              + ", and the new EventTime has logTimeFromValues="
+              + source.logTimeFromValues(),
+          "keep the kind of EventTime, or " + RESTART_ADVICE);
+    }
+  }
+
+  private static void checkSink(Sink old, Sink sink) {
+    if (!old.destination().isEmpty() && !old.destination().equals(sink.destination())) {
+      throw createRefusal(
+          sink,
+          "its destination changed from " + old.destination() + " to " + sink.destination(),
+          "submit a new job from a savepoint, or " + RESTART_ADVICE);
+    }
+  }
+
+  private void checkKeyed(Keyed old, Keyed keyed) {
+    if (old.kind() != keyed.kind() || old.ports().size() != keyed.ports().size()) {
+      throw createRefusal(
+          keyed,
+          "it changed from kind=%s with inputCount=%d to kind=%s with inputCount=%d"
+              .formatted(old.kind(), old.ports().size(), keyed.kind(), keyed.ports().size()),
+          RESTART_ADVICE);
+    }
+    if (!old.vertexId().equals(keyed.vertexId())) {
+      throw createRefusal(
+          keyed,
+          "its versions and waiting records cannot move from the tasks of %s to those of %s"
+              .formatted(old.vertexId(), keyed.vertexId()),
+          "keep joinTemporal or joinBroadcast and its source, or " + RESTART_ADVICE);
+    }
+    if (old.usesEventTime() || keyed.usesEventTime()) {
+      for (int port = 0; port < keyed.ports().size(); port++) {
+        checkPort(keyed, old.ports().get(port), keyed.ports().get(port));
+      }
+    }
+  }
+
+  /**
+   * The stored watermark is a lower bound only for the operators that it has waited for. A new
+   * keyed operator holds no records, and passes on only those of its own inputs.
+   */
+  private void checkPort(Keyed keyed, Port old, Port port) {
+    for (String id : port.upstreamIds()) {
+      if (!old.upstreamIds().contains(id) && !newKeyedIds.contains(id)) {
+        throw createRefusal(
+            keyed,
+            "its new input " + id + " may have records behind the stored watermark",
+            "send that input to a new operator, or " + RESTART_ADVICE);
+      }
+    }
+    if (old.latenessMillis() != port.latenessMillis()) {
+      throw createRefusal(
+          keyed,
+          "its input changed from latenessMillis=%d to latenessMillis=%d"
+              .formatted(old.latenessMillis(), port.latenessMillis()),
+          "keep the lateness, or " + RESTART_ADVICE);
+    }
+  }
+
+  private void checkNewTemporalJoin(Keyed join) {
+    for (OperatorDescription old : previous.operators()) {
+      if (old instanceof Keyed replaced && replaced.vertexId().equals(join.vertexId())) {
+        throw createRefusal(
+            join,
+            "it would restore the state of broadcast join " + replaced.id(),
+            "keep that id, or remove that join in one update and add this one in the next");
+      }
+      if (old instanceof Source && join.ports().getLast().upstreamIds().contains(old.id())) {
+        throw createRefusal(
+            join,
+            "the new join would lack the versions that source " + old.id() + " has already read",
+            "read the versions with a source that has a new id");
+      }
+    }
+  }
+
+  private static IllegalArgumentException createRefusal(
+      OperatorDescription operator, String cause, String advice) {
+    return new IllegalArgumentException(
+        "cannot update operator " + operator.id() + ", because " + cause + ": " + advice);
+  }
+}

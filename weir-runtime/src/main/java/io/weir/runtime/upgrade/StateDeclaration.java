@@ -1,0 +1,32 @@
+package io.weir.runtime.upgrade;
+
+/**
+ * One kind of value that an operator stores.
+ *
+ * @param layout what must not change in an update
+ * @param retained false for input that only channels and a reorder buffer can hold
+ */
+public record StateDeclaration(String name, String layout, Class<?> type, boolean retained) {
+  /** The name of a reorder buffer. */
+  public static final String REORDER_BUFFER = "reorder-buffer";
+
+  /** Starts the name of a state that the job declares. */
+  public static final String STATE_PREFIX = "state/";
+
+  /** Starts the name of a setting that the job declares. Its layout is its value. */
+  public static final String SETTING_PREFIX = "setting/";
+
+  /** Starts the layout of an input in a built savepoint, which matches any kind of operator. */
+  public static final String ANY_OPERATOR = "any operator";
+
+  /** Marks a dropped state. Its values may remain in the store, so its name stays reserved. */
+  public static final String DROPPED_LAYOUT = "dropped";
+
+  public StateDeclaration(String name, String layout, Class<?> type) {
+    this(name, layout, type, true);
+  }
+
+  public StateDeclaration withoutRetention() {
+    return new StateDeclaration(name, layout, type, false);
+  }
+}

@@ -1,0 +1,148 @@
+package io.weir.runtime.upgrade;
+
+import static io.weir.runtime.upgrade.StateDeclaration.ANY_OPERATOR;
+import static io.weir.runtime.upgrade.StateDeclaration.DROPPED_LAYOUT;
+import static io.weir.runtime.upgrade.StateDeclaration.SETTING_PREFIX;
+import static io.weir.runtime.upgrade.StateDeclaration.STATE_PREFIX;
+
+import io.weir.api.Parameters;
+import io.weir.codec.Codecs;
+import io.weir.codec.RemovedComponents;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobPlan.StateSchema;
+import io.weir.protocol.job.RuntimeParameters;
+import io.weir.runtime.record.VersionedCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the layouts and types of stored values, and extends their schema histories. */
+public final class StateRules {
+  private final List<JobPlan.Vertex> previousVertices;
+  private final boolean dropAllowed;
+
+  public StateRules(@Nullable JobPlan previous, Map<String, String> parameters) {
+    previousVertices = previous == null ? List.of() : previous.vertices();
+    dropAllowed =
+        new Parameters(parameters)
+            .getChoice(RuntimeParameters.ALLOW_DROPPED_STATE, "false", "true")
+            .equals("true");
+  }
+
+  /** Returns the schemas of the vertex {@code vertexId}, with the histories of the earlier plan. */
+  public List<StateSchema> continueSchemas(String vertexId, List<StateDeclaration> declarations) {
+    List<StateSchema> previous = listSchemas(previousVertices, vertexId);
+    var schemas = new ArrayList<StateSchema>();
+    for (StateDeclaration declaration : declarations) {
+      schemas.add(continueSchema(vertexId, declaration, findSchema(previous, declaration.name())));
+    }
+    for (StateSchema old : previous) {
+      if (old.name().startsWith(STATE_PREFIX) && findSchema(schemas, old.name()) == null) {
+        schemas.add(new StateSchema(old.name(), DROPPED_LAYOUT, old.valueSchemas()));
+      } else if (old.name().startsWith(SETTING_PREFIX) && findSchema(schemas, old.name()) == null) {
+        schemas.add(old);
+      }
+    }
+    return schemas;
+  }
+
+  /** Refuses {@code vertices} that lack state of the earlier plan, unless the user allows that. */
+  public void checkNothingDropped(List<JobPlan.Vertex> vertices) {
+    for (JobPlan.Vertex old : previousVertices) {
+      List<StateSchema> current = listSchemas(vertices, old.id());
+      for (StateSchema schema : old.states()) {
+        StateSchema kept = findSchema(current, schema.name());
+        if (!dropAllowed && !isDropped(schema) && (kept == null || isDropped(kept))) {
+          throw new IllegalArgumentException(
+              "the job would lose %s of operator %s: keep the id, or pass --allow-dropped-state"
+                  .formatted(schema.name(), old.id()));
+        }
+      }
+    }
+  }
+
+  public static @Nullable StateSchema findSchema(List<StateSchema> schemas, String name) {
+    return schemas.stream().filter(schema -> schema.name().equals(name)).findFirst().orElse(null);
+  }
+
+  private StateSchema continueSchema(
+      String vertexId, StateDeclaration declaration, @Nullable StateSchema previous) {
+    String subject = declaration.name() + " of operator " + vertexId;
+    var history = new ArrayList<String>();
+    if (previous != null) {
+      checkRestorable(subject, previous, declaration);
+      history.addAll(previous.valueSchemas());
+    }
+    String schema = Codecs.getSchema(declaration.type());
+    if (history.isEmpty()) {
+      history.add(schema);
+    } else if (!history.getLast().equals(schema)) {
+      String lastSchema = history.getLast();
+      List<String> removed = RemovedComponents.findRemoved(lastSchema, schema).paths();
+      if (!removed.isEmpty() && !dropAllowed && hasStoredValues(vertexId, declaration)) {
+        throw new IllegalArgumentException(
+            "the job would lose the components %s of %s: keep their names, or pass --allow-dropped-state"
+                .formatted(removed, subject));
+      }
+      // A history of format version 1 has no marks for the components that it has lost.
+      history.replaceAll(old -> RemovedComponents.findRemoved(old, lastSchema).markedSchema());
+      history.replaceAll(old -> RemovedComponents.findRemoved(old, schema).markedSchema());
+      history.add(schema);
+    }
+    if (history.size() > VersionedCodec.MAX_SCHEMA_COUNT) {
+      throw createRefusal(
+          subject,
+          "its type has changed more than " + (VersionedCodec.MAX_SCHEMA_COUNT - 1) + " times");
+    }
+    return new StateSchema(declaration.name(), declaration.layout(), history);
+  }
+
+  /** A change of type starts from a checkpoint with empty channels. */
+  private boolean hasStoredValues(String vertexId, StateDeclaration declaration) {
+    return declaration.retained()
+        || findSchema(listSchemas(previousVertices, vertexId), StateDeclaration.REORDER_BUFFER)
+            != null;
+  }
+
+  private static void checkRestorable(
+      String subject, StateSchema previous, StateDeclaration declaration) {
+    if (isDropped(previous)) {
+      throw new IllegalArgumentException(
+          "cannot restore " + subject + ": an earlier update dropped it, so choose another name");
+    }
+    if (!matchesLayout(previous.layout(), declaration.layout())) {
+      throw createRefusal(
+          subject, "it changed from " + previous.layout() + " to " + declaration.layout());
+    }
+    for (String storedSchema : previous.valueSchemas()) {
+      String incompatibility = Codecs.findIncompatibility(storedSchema, declaration.type());
+      if (incompatibility != null) {
+        throw createRefusal(subject, incompatibility);
+      }
+    }
+  }
+
+  private static IllegalArgumentException createRefusal(String subject, String cause) {
+    return new IllegalArgumentException(
+        "cannot restore %s: %s. Undo that change, or start empty under a new operator id or state name with --allow-dropped-state"
+            .formatted(subject, cause));
+  }
+
+  private static List<StateSchema> listSchemas(List<JobPlan.Vertex> vertices, String vertexId) {
+    return vertices.stream()
+        .filter(vertex -> vertex.id().equals(vertexId))
+        .flatMap(vertex -> vertex.states().stream())
+        .toList();
+  }
+
+  private static boolean isDropped(StateSchema schema) {
+    return schema.layout().equals(DROPPED_LAYOUT);
+  }
+
+  private static boolean matchesLayout(String stored, String current) {
+    return stored.startsWith(ANY_OPERATOR)
+        ? current.endsWith(stored.substring(ANY_OPERATOR.length()))
+        : current.equals(stored);
+  }
+}

@@ -1,0 +1,133 @@
+package io.weir.testing.job;
+
+import static io.weir.testing.job.OperatorUpdateTest.ALLOW_DROP;
+import static io.weir.testing.job.OperatorUpdateTest.createJob;
+import static io.weir.testing.job.OperatorUpdateTest.keyByValue;
+import static io.weir.testing.job.OperatorUpdateTest.readSources;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.weir.api.Job;
+import io.weir.api.Windows;
+import io.weir.api.state.ValueSpec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Updates that change the types or the settings of stored values. */
+final class StateUpdateTest {
+  record Total(long count, long totalWh) {}
+
+  record Renamed(long count, long energyWh) {}
+
+  record Reduced(long count) {}
+
+  @Test
+  void refusesARenamedOrRemovedComponentAndKeepsItsValue() {
+    try (var driver = new JobTestDriver(storeValue(Total.class, new Total(1, 400)), Map.of())) {
+      driver.pipeInput("input", "write");
+      for (Job job :
+          List.of(
+              storeValue(Renamed.class, new Renamed(0, 0)),
+              storeValue(Reduced.class, new Reduced(0)))) {
+        assertThatIllegalArgumentException()
+            .isThrownBy(() -> driver.updateJob(job, Map.of()))
+            .withMessageContainingAll("[totalWh] of state/value", "--allow-dropped-state");
+      }
+      assertThat(readValue(driver)).isEqualTo("value Total[count=1, totalWh=400]");
+    }
+  }
+
+  @Test
+  void startsAComponentEmptyThatWasDroppedAndAddedAgain() {
+    Job original = storeValue(Total.class, new Total(1, 400));
+    try (var driver = new JobTestDriver(original, Map.of())) {
+      driver.pipeInput("input", "write");
+      driver.updateJob(storeValue(Reduced.class, new Reduced(0)), ALLOW_DROP);
+      driver.updateJob(storeValue(Reduced.class, new Reduced(0)), Map.of());
+      driver.updateJob(original, Map.of());
+      assertThat(readValue(driver)).isEqualTo("value Total[count=1, totalWh=0]");
+    }
+  }
+
+  @Test
+  void refusesARenamedComponentOfAnAccumulator() {
+    try (var driver = new JobTestDriver(aggregateValue(Total.class, new Total(1, 1)), Map.of())) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(
+              () -> driver.updateJob(aggregateValue(Renamed.class, new Renamed(1, 1)), Map.of()))
+          .withMessageContaining("[totalWh] of window/input-0");
+    }
+  }
+
+  @Test
+  void acceptsARenamedComponentOfRecordsThatAreNotStored() {
+    try (var driver = new JobTestDriver(forwardValue(Total.class, new Total(1, 1)), Map.of())) {
+      driver.updateJob(forwardValue(Renamed.class, new Renamed(1, 2)), Map.of());
+      assertThat(readValue(driver)).isEqualTo("value Renamed[count=1, energyWh=2]");
+    }
+  }
+
+  @Test
+  void keepsADeclaredSettingAlsoThroughAReleaseWithoutIt() {
+    Job undeclared = storeValue(Total.class, new Total(1, 400));
+    Job declared =
+        (graph, parameters) -> {
+          undeclared.buildGraph(graph, parameters);
+          graph.declareStateSetting("store", "unit", parameters.getString("unit"));
+        };
+    try (var driver = new JobTestDriver(undeclared, Map.of())) {
+      driver.updateJob(declared, Map.of("unit", "Wh"));
+      driver.updateJob(undeclared, Map.of());
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> driver.updateJob(declared, Map.of("unit", "kWh")))
+          .withMessageContainingAll("setting/unit", "from value=Wh to value=kWh");
+    }
+  }
+
+  private static String readValue(JobTestDriver driver) {
+    driver.pipeInput("input", "read");
+    return driver.readOutput("output", String.class).getLast();
+  }
+
+  private static <T> Job storeValue(Class<T> type, T value) {
+    var spec = new ValueSpec<>("value", type);
+    return createJob(
+        graph ->
+            readSources(graph, "input")
+                .keyBy(String.class, _ -> "key")
+                .process(
+                    "store",
+                    String.class,
+                    (command, context) -> {
+                      if (command.equals("write")) {
+                        context.getState(spec).set(value);
+                      }
+                      context.emit("value " + context.getState(spec).get());
+                    },
+                    spec));
+  }
+
+  private static <T> Job aggregateValue(Class<T> type, T value) {
+    return createJob(
+        graph ->
+            keyByValue(readSources(graph, "input"))
+                .window(Windows.tumbling(Duration.ofSeconds(1)))
+                .aggregate(type, (_, _) -> value, (first, _) -> first)
+                .process(
+                    "window",
+                    String.class,
+                    (_, result, context) -> context.emit("value " + result)));
+  }
+
+  private static <T> Job forwardValue(Class<T> type, T value) {
+    return createJob(
+        graph ->
+            readSources(graph, "input")
+                .map(type, _ -> value)
+                .keyBy(String.class, _ -> "key")
+                .process(
+                    "forward", String.class, (input, context) -> context.emit("value " + input)));
+  }
+}

@@ -1,0 +1,81 @@
+package io.weir.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.http.JsonFormat;
+import io.weir.testing.server.PostgresServer;
+import io.weir.testing.server.TestPorts;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Continues from the cluster directory, savepoint and sinks of each earlier release. The job {@code
+ * running} was killed with channel state and unpublished output. See {@link ReleaseFixtureWriter}.
+ */
+final class ReleaseUpgradeTest {
+  private static final long VERIFIED_END_TIME = 30_000;
+  private static final long INPUT_END_TIME = 35_000;
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = "0.1.0")
+  void continuesExactly(String release) throws Exception {
+    extractArchive(ReleaseWorkload.FIXTURE_DIRECTORY.resolve(release + ".zip"));
+    try (var cluster = new TestCluster(directory);
+        var postgres = new PostgresServer()) {
+      var workload = new ReleaseWorkload(cluster, postgres);
+      workload.writeSettings(0);
+      postgres.executeSql(Files.readString(directory.resolve("postgres.sql")));
+      for (TopicDump topic :
+          JsonFormat.MAPPER.readValue(
+              directory.resolve("kafka.json").toFile(), TopicDump[].class)) {
+        topic.createTopic(cluster.bootstrapServers);
+      }
+      workload.appendInput(ReleaseFixtureWriter.INPUT_END_TIME, INPUT_END_TIME);
+
+      cluster.runWeir("cluster start --base-port " + TestPorts.reservePorts()).requireSuccess();
+      cluster.runWeir("job resume stopped").requireSuccess();
+      cluster
+          .runWeir(
+              "job submit %s/job.jar --name saved --savepoint %1$s/savepoint --parallelism 3 --param destination=saved"
+                  .formatted(directory))
+          .requireSuccess();
+
+      for (String name : ReleaseWorkload.JOB_NAMES) {
+        assertThat(cluster.getJobStatus(name).path("errors").findValuesAsText("message"))
+            .allMatch(message -> message.matches(".*worker-[12].*"), "names a lost worker");
+        workload.waitForOutput(name, VERIFIED_END_TIME);
+        cluster.runWeir("job stop " + name).requireSuccess();
+        workload.verifyOutput(name, VERIFIED_END_TIME);
+      }
+    }
+    assertPrivateFiles(directory.resolve("cluster/store"));
+    assertPrivateFiles(directory.resolve("cluster/nodes/coordinator-1"));
+  }
+
+  private void extractArchive(Path file) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(file)) {
+      PathUtils.copyDirectory(archive.getPath("/"), directory);
+    }
+  }
+
+  private static void assertPrivateFiles(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.skip(1).toList()) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+            .as("%s", path)
+            .endsWith("------");
+      }
+    }
+  }
+}

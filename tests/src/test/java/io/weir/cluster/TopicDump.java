@@ -1,0 +1,107 @@
+package io.weir.cluster;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** The settings and committed text records of a topic. */
+record TopicDump(
+    String name, int partitionCount, Map<String, String> settings, List<Entry> entries) {
+  record Entry(int partition, String key, String value) {}
+
+  static Set<String> listTopics(String bootstrapServers) throws Exception {
+    try (Admin admin = Admin.create(createClientSettings(bootstrapServers))) {
+      return new TreeSet<>(admin.listTopics().names().get());
+    }
+  }
+
+  static TopicDump readTopic(String bootstrapServers, String name) throws Exception {
+    try (Admin admin = Admin.create(createClientSettings(bootstrapServers))) {
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
+      return new TopicDump(
+          name,
+          admin.describeTopics(List.of(name)).allTopicNames().get().get(name).partitions().size(),
+          admin.describeConfigs(List.of(resource)).all().get().get(resource).entries().stream()
+              .filter(entry -> entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
+              .collect(Collectors.toMap(ConfigEntry::name, ConfigEntry::value)),
+          readEntries(bootstrapServers, name));
+    }
+  }
+
+  static List<Entry> readEntries(String bootstrapServers, String name) {
+    Map<String, Object> settings = createClientSettings(bootstrapServers);
+    settings.putAll(Map.of("isolation.level", "read_committed", "fetch.max.wait.ms", 10));
+    try (var consumer =
+        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(
+          consumer.partitionsFor(name).stream()
+              .map(info -> new TopicPartition(name, info.partition()))
+              .toList());
+      consumer.seekToBeginning(consumer.assignment());
+      Map<TopicPartition, Long> endOffsets = consumer.endOffsets(consumer.assignment());
+      var entries = new ArrayList<Entry>();
+      while (endOffsets.entrySet().stream()
+          .anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
+        consumer
+            .poll(Duration.ofMillis(20))
+            .forEach(
+                record -> entries.add(new Entry(record.partition(), record.key(), record.value())));
+      }
+      return entries;
+    }
+  }
+
+  static void appendEntries(String bootstrapServers, String name, List<Entry> entries)
+      throws Exception {
+    try (var producer =
+        new KafkaProducer<>(
+            createClientSettings(bootstrapServers),
+            new StringSerializer(),
+            new StringSerializer())) {
+      for (var result :
+          entries.stream()
+              .map(
+                  entry ->
+                      producer.send(
+                          new ProducerRecord<>(
+                              name, entry.partition(), entry.key(), entry.value())))
+              .toList()) {
+        var _ = result.get();
+      }
+    }
+  }
+
+  void createTopic(String bootstrapServers) throws Exception {
+    try (Admin admin = Admin.create(createClientSettings(bootstrapServers))) {
+      admin
+          .createTopics(
+              List.of(
+                  new NewTopic(name, Optional.of(partitionCount), Optional.empty())
+                      .configs(settings)))
+          .all()
+          .get();
+    }
+    appendEntries(bootstrapServers, name, entries);
+  }
+
+  private static Map<String, Object> createClientSettings(String bootstrapServers) {
+    return new HashMap<>(
+        Map.of("bootstrap.servers", bootstrapServers, "enable.metrics.push", false));
+  }
+}

@@ -43,7 +43,17 @@ final class ExpectedOutput {
     return ordered;
   }
 
-  void checkLine(String text) {
+  /**
+   * Returns a suffix for a line whose position is known only when the job runs. Among the lines
+   * with one sequence key, the positions of {@code sequenceKey} must ascend too.
+   */
+  static String formatPosition(String sequenceKey, long position) {
+    return "#" + sequenceKey + "#" + position;
+  }
+
+  void checkLine(String publishedText) {
+    String[] parts = publishedText.split("#", -1);
+    String text = parts[0];
     Line line = lines.get(text);
     missingCount--;
     if (line == null || line.remainingCount-- == 0) {
@@ -54,15 +64,26 @@ final class ExpectedOutput {
               + (line == null ? "wrong" : "duplicate")
               + " line="
               + text);
-    } else if (ordered
-        && lastPositions.merge(line.sequenceKey, line.position, Math::max) > line.position) {
+    } else if (ordered) {
+      checkPosition(text, line.sequenceKey, line.position);
+      for (int index = 1; index < parts.length; index += 2) {
+        checkPosition(
+            publishedText, line.sequenceKey + parts[index], Long.parseLong(parts[index + 1]));
+      }
+    }
+  }
+
+  private void checkPosition(String text, String sequenceKey, long position) {
+    if (lastPositions.merge(sequenceKey, position, Math::max) > position) {
       queue.reportViolation(
           "P3: sink="
               + sinkId
               + " published line="
               + text
               + " after position="
-              + lastPositions.get(line.sequenceKey));
+              + lastPositions.get(sequenceKey)
+              + " of sequenceKey="
+              + sequenceKey);
     }
   }
 

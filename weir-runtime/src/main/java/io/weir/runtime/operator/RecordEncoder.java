@@ -24,12 +24,17 @@ public final class RecordEncoder {
   private final Codec<Object> valueCodec;
   private final boolean immutableTypes;
   private final CurrentRecord record;
+  private final boolean stamped;
   private final ByteWriter keyBytes = new ByteWriter();
   private final StateKey key = new StateKey();
 
-  /** Creates the encoder of {@code input} of {@code consumer}, which runs in {@code vertex}. */
+  /**
+   * Creates the encoder of {@code input} of {@code consumer}, which runs in {@code vertex}. If
+   * {@code stamped}, records keep their stamps.
+   */
   @SuppressWarnings("unchecked")
-  public RecordEncoder(JobPlan.Vertex vertex, Node consumer, Input input, CurrentRecord record) {
+  public RecordEncoder(
+      JobPlan.Vertex vertex, Node consumer, Input input, CurrentRecord record, boolean stamped) {
     var inputKey = (Key<Object, Object>) requireNonNull(input.key());
     this.keyFunction = (Function<Object, Object>) inputKey.function();
     this.keyCodec = Codecs.forType(inputKey.type());
@@ -38,6 +43,7 @@ public final class RecordEncoder {
         Codecs.isImmutable(inputKey.type())
             && Codecs.isImmutable(StateCatalog.getInputType(consumer, input.port()));
     this.record = record;
+    this.stamped = stamped;
   }
 
   /** Returns the codec of the values that {@code port} of {@code consumer} receives. */
@@ -87,6 +93,10 @@ public final class RecordEncoder {
   public void writeRecord(Object value, ByteWriter output) {
     int start = Records.startRecord(output, record, key.array, key.offset, key.length);
     valueCodec.writeValue(value, output);
-    Records.finishRecord(output, start);
+    if (stamped) {
+      Records.finishStampedRecord(output, start, record.getStamp());
+    } else {
+      Records.finishRecord(output, start);
+    }
   }
 }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.weir.api.Graph;
 import io.weir.api.Job;
 import io.weir.api.Parameters;
+import io.weir.api.function.ProcessContext;
+import io.weir.api.function.ProcessFunction;
 import io.weir.api.graph.Input;
 import io.weir.api.graph.LogicalGraph;
 import io.weir.api.graph.Node;
@@ -50,6 +52,8 @@ public final class PhysicalGraph {
   private final Map<String, Integer> vertexIndexById = new HashMap<>();
   private final Map<Integer, String> sourceIdByCode = new HashMap<>();
   private final BitSet frontierConsumers = new BitSet();
+  private final BitSet stampConsumers = new BitSet();
+  private final BitSet stampProducers = new BitSet();
 
   /** Builds the job's graph. An invalid one causes an IllegalArgumentException. */
   public PhysicalGraph(Job job, Map<String, String> parameters) {
@@ -65,6 +69,7 @@ public final class PhysicalGraph {
     }
     logical.nodes().forEach(node -> addVertex(getHead(node), new HashSet<>()));
     logical.nodes().forEach(this::addEdges);
+    logical.nodes().reversed().forEach(this::markStampConsumers);
     logical.nodes().reversed().forEach(this::markFrontierConsumers);
   }
 
@@ -114,13 +119,32 @@ public final class PhysicalGraph {
     }
   }
 
-  /** Returns true if the operator's input must pass through a reorder buffer. */
+  /** Returns true if the operator needs offset order, and its channels alone do not keep it. */
   public boolean needsReordering(Node node) {
-    boolean requested =
-        (node.operation() instanceof Operation.Write<?> write && write.sink().isKeyed())
-            || (node.operation() instanceof Operation.ProcessKeys<?, ?, ?> process
-                && process.ordered());
-    return requested && getInputProperties(node, 0).needsReordering();
+    return requestsOffsetOrder(node) && getInputProperties(node, 0).needsReordering();
+  }
+
+  /** Returns true if the operator takes its input in stamp order, which implies offset order. */
+  public boolean needsStampOrder(Node node) {
+    return receivesStamps(node) && dependsOnOrder(node);
+  }
+
+  /** Returns true if the records of the operator's port 0 have stamps. */
+  public boolean receivesStamps(Node node) {
+    return stampConsumers.get(node.index());
+  }
+
+  public boolean emitsStamps(Node node) {
+    return stampProducers.get(node.index());
+  }
+
+  public boolean carriesStamps(Edge edge) {
+    return edge.input().port() == 0 && receivesStamps(edge.consumer());
+  }
+
+  public static boolean isStatefulProcess(Node node) {
+    return node.operation() instanceof Operation.ProcessKeys<?, ?, ?> process
+        && (!process.states().isEmpty() || handlesTimers(process.function()));
   }
 
   /** Returns true if a reorder buffer depends on the frontier of {@code edge}. */
@@ -162,12 +186,17 @@ public final class PhysicalGraph {
       return new StreamProperties(
           read.eventTime().latenessMillis(),
           Set.of(registerSource(node.name())),
-          StreamProperties.Order.SINGLE_TASK);
+          StreamProperties.Order.SINGLE_TASK,
+          StreamProperties.Updates.NONE,
+          0);
     }
     if (node.operation() instanceof Operation.Combining) {
       return StreamProperties.AGGREGATED;
     }
     StreamProperties input = getInputProperties(node, 0);
+    if (isStatefulProcess(node)) {
+      return input.addStatefulProcess();
+    }
     return isFused(node, 0) ? input : input.shuffle();
   }
 
@@ -239,8 +268,46 @@ public final class PhysicalGraph {
     }
   }
 
+  private static boolean handlesTimers(ProcessFunction<?, ?, ?> function) {
+    try {
+      return function
+              .getClass()
+              .getMethod("handleTimer", long.class, ProcessContext.class)
+              .getDeclaringClass()
+          != ProcessFunction.class;
+    } catch (NoSuchMethodException exception) {
+      throw new LinkageError("ProcessFunction lacks handleTimer", exception);
+    }
+  }
+
+  private static boolean requestsOffsetOrder(Node node) {
+    return (node.operation() instanceof Operation.Write<?> write && write.sink().isKeyed())
+        || (node.operation() instanceof Operation.ProcessKeys<?, ?, ?> process
+            && process.ordered());
+  }
+
+  private static boolean dependsOnOrder(Node node) {
+    return requestsOffsetOrder(node) || isStatefulProcess(node);
+  }
+
+  /** Stamps start at the nearest sources and combining operators. */
+  private void markStampConsumers(Node node) {
+    if (node.operation() instanceof Operation.Read
+        || node.operation() instanceof Operation.Combining) {
+      return;
+    }
+    if (emitsStamps(node)
+        || (dependsOnOrder(node)
+            && getInputProperties(node, 0).updates() == StreamProperties.Updates.NEED_STAMPS)) {
+      stampConsumers.set(node.index());
+      node.inputs().stream()
+          .filter(input -> input.port() == 0)
+          .forEach(input -> stampProducers.set(input.output().node().index()));
+    }
+  }
+
   private void markFrontierConsumers(Node node) {
-    if (needsReordering(node) || frontierConsumers.get(node.index())) {
+    if ((needsReordering(node) && !needsStampOrder(node)) || frontierConsumers.get(node.index())) {
       frontierConsumers.set(node.index());
       node.inputs().stream()
           .filter(input -> input.port() == 0 && !getProperties(input).sourceCodes().isEmpty())

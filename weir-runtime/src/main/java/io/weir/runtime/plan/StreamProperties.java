@@ -9,8 +9,14 @@ import java.util.Set;
  *
  * @param latenessMillis how far a timestamp can be behind its record's log time
  * @param sourceCodes the sources whose partitions and offsets the records carry
+ * @param statefulDepth the most stateful process functions on a path from a source or a window
  */
-public record StreamProperties(long latenessMillis, Set<Integer> sourceCodes, Order order) {
+public record StreamProperties(
+    long latenessMillis,
+    Set<Integer> sourceCodes,
+    Order order,
+    Updates updates,
+    int statefulDepth) {
   /** How the records of one input partition are arranged. */
   public enum Order {
     /** All in one task, in offset order. */
@@ -19,8 +25,18 @@ public record StreamProperties(long latenessMillis, Set<Integer> sourceCodes, Or
     MULTIPLE_PATHS
   }
 
+  /** Whether the stream has results of stateful operators, whose order per key must be kept. */
+  public enum Updates {
+    NONE,
+    /** Those of one key are in one task, and have no offsets to be sorted by. */
+    IN_EMISSION_ORDER,
+    /** They can take several paths, or a sort by offset would move them. */
+    NEED_STAMPS
+  }
+
   /** The output of an aggregation, which has no input positions. */
-  static final StreamProperties AGGREGATED = new StreamProperties(0, Set.of(), Order.SINGLE_TASK);
+  static final StreamProperties AGGREGATED =
+      new StreamProperties(0, Set.of(), Order.SINGLE_TASK, Updates.IN_EMISSION_ORDER, 0);
 
   /** Returns the properties of the union of two streams. */
   StreamProperties mergeWith(StreamProperties other) {
@@ -33,11 +49,26 @@ public record StreamProperties(long latenessMillis, Set<Integer> sourceCodes, Or
     return new StreamProperties(
         Math.max(latenessMillis, other.latenessMillis),
         Set.copyOf(codes),
-        singleTask ? Order.SINGLE_TASK : Order.MULTIPLE_PATHS);
+        singleTask ? Order.SINGLE_TASK : Order.MULTIPLE_PATHS,
+        updates == Updates.NONE
+            ? other.updates
+            : other.updates == Updates.NONE ? updates : Updates.NEED_STAMPS,
+        Math.max(statefulDepth, other.statefulDepth));
   }
 
   StreamProperties shuffle() {
-    return new StreamProperties(latenessMillis, sourceCodes, Order.MULTIPLE_PATHS);
+    return new StreamProperties(
+        latenessMillis,
+        sourceCodes,
+        Order.MULTIPLE_PATHS,
+        updates == Updates.NONE ? Updates.NONE : Updates.NEED_STAMPS,
+        statefulDepth);
+  }
+
+  /** Returns the properties of the results of a stateful process function on this stream. */
+  StreamProperties addStatefulProcess() {
+    return new StreamProperties(
+        latenessMillis, sourceCodes, Order.MULTIPLE_PATHS, Updates.NEED_STAMPS, statefulDepth + 1);
   }
 
   /**

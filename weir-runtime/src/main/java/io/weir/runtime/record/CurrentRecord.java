@@ -18,6 +18,8 @@ public class CurrentRecord implements RecordContext {
    */
   public long logTime;
 
+  private Stamp stamp = Stamp.NONE;
+
   public CurrentRecord(int taskIndex) {
     this.taskIndex = taskIndex;
   }
@@ -27,6 +29,7 @@ public class CurrentRecord implements RecordContext {
     offset = other.offset;
     timestamp = other.timestamp;
     logTime = other.logTime;
+    setStamp(other.stamp);
   }
 
   /** Describes a result of a window or a timer. */
@@ -35,6 +38,19 @@ public class CurrentRecord implements RecordContext {
     this.offset = -1;
     this.timestamp = timestamp;
     this.logTime = logTime;
+    setStamp(Stamp.NONE);
+  }
+
+  public final Stamp getStamp() {
+    return stamp;
+  }
+
+  /** A job without stamps only compares, which spares each record the GC's write barrier. */
+  @SuppressWarnings("ReferenceEquality")
+  public final void setStamp(Stamp newStamp) {
+    if (stamp != newStamp) {
+      stamp = newStamp;
+    }
   }
 
   @Override

@@ -3,12 +3,17 @@ package io.weir.runtime.record;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** Maps input partitions to the lowest offset that can still appear at some point of the graph. */
+/**
+ * What can still appear at some point of the graph: the lowest offset of each input partition, and
+ * optionally the lowest stamp.
+ */
 public final class Frontier {
   private static final long ABSENT = -1;
 
   private final Long2LongHashMap offsets = new Long2LongHashMap(ABSENT);
+  private @Nullable Stamp stamp;
 
   /** Receives the entries of a frontier. */
   @FunctionalInterface
@@ -22,16 +27,22 @@ public final class Frontier {
     boolean testEntry(int origin, long offset);
   }
 
-  /** Reads entries until the end of {@code input}. */
+  /** Reads the offsets and the stamp, both optional, until the end of {@code input}. */
   public static Frontier readFrom(ByteReader input) {
     var frontier = new Frontier();
     while (input.getRemaining() > 0) {
-      frontier.lowerOffset(input.readInt(), input.readLong());
+      int origin = input.readInt();
+      if (origin == Origins.NONE) {
+        frontier.stamp =
+            Stamp.readBefore(input.getArray(), input.getPosition() + input.getRemaining());
+        break;
+      }
+      frontier.lowerOffset(origin, input.readLong());
     }
     return frontier;
   }
 
-  public void writeTo(ByteWriter output) {
+  public void writeOffsets(ByteWriter output) {
     forEachEntry(
         (origin, offset) -> {
           output.writeInt(origin);
@@ -39,6 +50,21 @@ public final class Frontier {
         });
   }
 
+  /** Must follow {@link #writeOffsets}. */
+  public void writeStamp(ByteWriter output) {
+    output.writeInt(Origins.NONE);
+    getStamp().writeTo(output);
+  }
+
+  public Stamp getStamp() {
+    return stamp == null ? Stamp.NONE : stamp;
+  }
+
+  public void setStamp(Stamp stamp) {
+    this.stamp = stamp;
+  }
+
+  /** Returns true if there are no offsets. */
   public boolean isEmpty() {
     return offsets.isEmpty();
   }
@@ -56,6 +82,9 @@ public final class Frontier {
 
   /** Lowers the entries that this frontier has to those of {@code limits}. */
   public void limitTo(Frontier limits) {
+    if (stamp != null) {
+      lowerStamp(limits.stamp);
+    }
     limits.forEachEntry(
         (origin, offset) -> {
           if (offsets.containsKey(origin)) {
@@ -64,10 +93,17 @@ public final class Frontier {
         });
   }
 
-  /** Lowers the entries to the offsets of the records in a range of {@code array}. */
+  /** Sets each entry of {@code other} unless it is already lower. */
+  public void lowerTo(Frontier other) {
+    other.forEachEntry(this::lowerOffset);
+    lowerStamp(other.stamp);
+  }
+
+  /** Lowers the entries to the offsets and stamps of the records in a range of {@code array}. */
   public void lowerToRecords(byte[] array, int position, int end) {
     for (int start = position; start < end; start += Records.getLength(array, start)) {
       lowerOffset(Records.getOrigin(array, start), Records.getOffset(array, start));
+      lowerStamp(Records.getStamp(array, start));
     }
   }
 
@@ -83,5 +119,11 @@ public final class Frontier {
 
   public void forEachEntry(EntryConsumer consumer) {
     offsets.forEachLong((origin, offset) -> consumer.acceptEntry((int) origin, offset));
+  }
+
+  private void lowerStamp(@Nullable Stamp limit) {
+    if (stamp == null || (limit != null && !stamp.isNone() && limit.isBefore(stamp))) {
+      stamp = limit;
+    }
   }
 }

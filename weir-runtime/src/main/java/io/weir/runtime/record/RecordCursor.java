@@ -42,8 +42,13 @@ public final class RecordCursor {
     return true;
   }
 
-  /** Moves past the next record, which has no header, and returns a reader of its value. */
+  /**
+   * Moves past the next record, which has a header only if it has a stamp, and returns its value.
+   */
   public ByteReader readBareRecord() {
+    if (Records.hasStamp(array, position) && advance()) {
+      return getValue();
+    }
     start = position;
     position += Records.getLength(array, start);
     visitedCount++;
@@ -98,7 +103,8 @@ public final class RecordCursor {
   /** Returns a reader of the current value, valid until the next call. */
   public ByteReader getValue() {
     int valueStart = Records.getKeyStart(start) + Records.getKeyLength(array, start);
-    return value.wrapRange(array, valueStart, position - valueStart);
+    int stampLength = Records.hasStamp(array, start) ? Stamp.getLengthBefore(array, position) : 0;
+    return value.wrapRange(array, valueStart, position - stampLength - valueStart);
   }
 
   /** Appends the current record to {@code output}. */

@@ -8,8 +8,10 @@ import io.weir.api.io.Bytes;
  *
  * <pre>
  * int length (of the whole record), int origin, long offset, long timestamp, long logTime,
- * unsigned short keyLength, key, value
+ * unsigned short keyLength, key, value, optional stamp
  * </pre>
+ *
+ * <p>The sign bit of the length is set if the record ends with a {@link Stamp}.
  */
 public final class Records {
   public static final int MAX_KEY_BYTES = 32 * 1024;
@@ -17,6 +19,7 @@ public final class Records {
   /** Precedes a chunk among the bare records of a keyed sink. No record has this length. */
   public static final int CHUNK_PREFIX = 0;
 
+  private static final int STAMP_FLAG = Integer.MIN_VALUE;
   private static final int ORIGIN = 4;
   private static final int OFFSET = 8;
   private static final int TIMESTAMP = 16;
@@ -59,6 +62,12 @@ public final class Records {
     Bytes.putInt(output.getArray(), start, output.getPosition() - start);
   }
 
+  /** Like {@link #finishRecord}, but appends {@code stamp} to the value. */
+  public static void finishStampedRecord(ByteWriter output, int start, Stamp stamp) {
+    stamp.writeTo(output);
+    Bytes.putInt(output.getArray(), start, (output.getPosition() - start) | STAMP_FLAG);
+  }
+
   /** Appends a bare record whose value is {@code recordCount} and a sink's {@code chunk}. */
   public static void writeChunk(ByteWriter output, int recordCount, byte[] chunk) {
     int start = startBareRecord(output);
@@ -76,10 +85,21 @@ public final class Records {
     record.offset = getOffset(array, start);
     record.timestamp = getTimestamp(array, start);
     record.logTime = getLogTime(array, start);
+    record.setStamp(getStamp(array, start));
   }
 
   public static int getLength(byte[] array, int start) {
-    return Bytes.getInt(array, start);
+    return Bytes.getInt(array, start) & ~STAMP_FLAG;
+  }
+
+  public static boolean hasStamp(byte[] array, int start) {
+    return Bytes.getInt(array, start) < 0;
+  }
+
+  public static Stamp getStamp(byte[] array, int start) {
+    return hasStamp(array, start)
+        ? Stamp.readBefore(array, start + getLength(array, start))
+        : Stamp.NONE;
   }
 
   public static int getOrigin(byte[] array, int start) {

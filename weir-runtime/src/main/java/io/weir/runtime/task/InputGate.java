@@ -11,17 +11,29 @@ import io.weir.runtime.plan.StreamProperties;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.RecordCursor;
+import io.weir.runtime.record.Stamp;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A task's input channels: it serves them in turn, and merges their progress. */
 final class InputGate {
+  /** The result of {@link #processRecords}. */
+  enum Outcome {
+    NO_CHANNEL_READY,
+    /** A frame without records or a new time. Stamps advance with each marker of an idle job. */
+    CONSUMED_ONLY_STAMP,
+    CONSUMED_INPUT
+  }
+
   /** The channels of one edge, by source task. */
   private record Edge(
       int index, int port, StreamProperties properties, List<InputChannel> channels) {}
@@ -34,6 +46,11 @@ final class InputGate {
   private final ArrayDeque<ReadyChannel> readyChannels = new ArrayDeque<>();
   private final CreditWindow window;
   private final RecordCursor cursor;
+  private final List<InputChannel> stampedChannels = new ArrayList<>();
+
+  /** The stamped channel with the lowest stamp, or null if it must be searched. */
+  private @Nullable InputChannel slowestChannel;
+
   private int markerCount;
 
   InputGate(TaskSetup setup) {
@@ -69,6 +86,9 @@ final class InputGate {
               edgeChannels);
       edges.put(index, edge);
       channels.addAll(edgeChannels);
+      if (setup.graph().carriesStamps(graphEdges.get(index))) {
+        stampedChannels.addAll(edgeChannels);
+      }
       portTimes.get(edge.port()).addChannels(edgeChannels);
     }
   }
@@ -120,11 +140,8 @@ final class InputGate {
     markerCount = 0;
   }
 
-  /**
-   * Passes some records of one channel to {@code operator}. Returns false if no channel can
-   * proceed.
-   */
-  boolean processRecords(Operator operator) {
+  /** Passes some records of one channel to {@code operator}. */
+  Outcome processRecords(Operator operator) {
     for (int remaining = readyChannels.size(); remaining > 0; remaining--) {
       ReadyChannel ready = readyChannels.removeFirst();
       InputChannel channel = ready.channel();
@@ -134,22 +151,38 @@ final class InputGate {
         requeueChannel(ready);
         continue;
       }
-      if (cursor.hasNext()) {
+      boolean hasRecords = cursor.hasNext();
+      if (hasRecords) {
         operator.processRecords(ready.port(), cursor);
       }
       long previousTime = channel.getTime();
       if (!channel.closeRecords(cursor)) {
         readyChannels.addFirst(ready);
-        return true;
+        return Outcome.CONSUMED_INPUT;
+      }
+      if (channel.equals(slowestChannel)) {
+        slowestChannel = null;
       }
       requeueChannel(ready);
       PortTime portTime = portTimes.get(ready.port());
       if (portTime.updateTime(previousTime, channel.getTime())) {
         operator.advanceTime(ready.port(), portTime.getTime());
       }
-      return true;
+      return hasRecords || channel.getTime() != previousTime || stampedChannels.isEmpty()
+          ? Outcome.CONSUMED_INPUT
+          : Outcome.CONSUMED_ONLY_STAMP;
     }
-    return false;
+    return Outcome.NO_CHANNEL_READY;
+  }
+
+  /** Returns the lowest stamp that can still arrive on port 0, which must carry stamps. */
+  Stamp getFrontierStamp() {
+    if (slowestChannel == null) {
+      slowestChannel =
+          Collections.min(
+              stampedChannels, Comparator.comparing(channel -> channel.getFrontier().getStamp()));
+    }
+    return slowestChannel.getFrontier().getStamp();
   }
 
   /** Returns the lowest offset of {@code origin} that can still arrive on port 0. */
@@ -175,6 +208,9 @@ final class InputGate {
   /** Returns the frontier of port 0, for the origins that any channel has mentioned. */
   Frontier computeFrontier() {
     var frontier = new Frontier();
+    if (!stampedChannels.isEmpty()) {
+      frontier.setStamp(getFrontierStamp());
+    }
     for (InputChannel channel : channels) {
       channel
           .getFrontier()

@@ -16,7 +16,10 @@ import io.weir.runtime.operator.Stages;
 import io.weir.runtime.operator.join.TemporalJoinOperator;
 import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.runtime.operator.keyed.ProcessOperator;
+import io.weir.runtime.operator.order.ClockStamper;
+import io.weir.runtime.operator.order.InputStamper;
 import io.weir.runtime.operator.order.OrderedOperator;
+import io.weir.runtime.operator.order.Stamper;
 import io.weir.runtime.operator.sink.SinkOperator;
 import io.weir.runtime.operator.source.SourceOperator;
 import io.weir.runtime.operator.window.CombiningOperators;
@@ -24,6 +27,7 @@ import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Times;
+import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.KeyedStore;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,13 +61,16 @@ final class OperatorChain {
   @Nullable SinkOperator sink;
   @Nullable KeyedStore store;
   private final Emitter.Targets headTargets;
+  private final @Nullable Stamper stamper;
 
   OperatorChain(TaskSetup setup, InputGate gate) {
     this.setup = setup;
     this.gate = gate;
     this.vertex = setup.graph().getVertices().get(setup.vertexIndex());
     this.store = setup.store();
-    headTargets = createTargets(vertex.head(), 1);
+    stamper = createStamper();
+    Emitter.Targets targets = createTargets(vertex.head(), 1);
+    headTargets = stamper == null ? targets : stamper.wrapTargets(targets);
     boolean loading = store == null && setup.context().vertex().kind() == JobPlan.VertexKind.KEYED;
     operators.addFirst(loading ? new LoadingOperator() : createHeadOperator());
     if (source != null && operators.size() > 1) {
@@ -91,11 +98,51 @@ final class OperatorChain {
     return vertex.head().name();
   }
 
+  /** Calls {@link Stamper#finishRound}. */
+  void finishRound(long checkpointId) {
+    if (stamper != null) {
+      stamper.finishRound(checkpointId);
+    }
+  }
+
+  void writeSnapshot(SnapshotWriter snapshot) {
+    outputEdges.values().forEach(edge -> edge.writeSnapshot(snapshot));
+    operators.forEach(operator -> operator.writeSnapshot(snapshot));
+    if (stamper != null && !isLoading()) {
+      stamper.writeSnapshot(snapshot);
+    }
+  }
+
+  private @Nullable Stamper createStamper() {
+    Node head = vertex.head();
+    if (!setup.graph().emitsStamps(head)) {
+      return null;
+    }
+    if (!setup.graph().receivesStamps(head)) {
+      return new ClockStamper(setup.context());
+    }
+    return PhysicalGraph.isStatefulProcess(head)
+        ? new InputStamper(
+            setup.context(), setup.graph().getInputProperties(head, 0).statefulDepth() + 1)
+        : null;
+  }
+
   private Operator createHeadOperator() {
-    Operator operator = createOperator(vertex.head(), headTargets);
-    return setup.graph().needsReordering(vertex.head())
-        ? new OrderedOperator(setup.context(), operator, gate::getFrontierOffset)
-        : operator;
+    Node head = vertex.head();
+    OperatorContext context = setup.context();
+    Operator operator = createOperator(head, headTargets);
+    if (stamper != null) {
+      stamper.restoreSnapshot();
+    }
+    boolean needsOffsetOrder = setup.graph().needsReordering(head);
+    if (setup.graph().needsStampOrder(head)) {
+      return OrderedOperator.orderByStamp(
+          context, operator, gate::getFrontierStamp, sink != null && !needsOffsetOrder);
+    }
+    if (needsOffsetOrder) {
+      return new OrderedOperator(context, operator, gate::getFrontierOffset);
+    }
+    return OrderedOperator.releaseRestoredRecords(context, operator, sink != null);
   }
 
   @SuppressWarnings("unchecked")
@@ -175,7 +222,12 @@ final class OperatorChain {
     TemporalJoinOperator join = createJoin(node, createTargets(node, operatorCount + 1));
     operators.add(join);
     return join.createFusedInput(
-        new RecordEncoder(setup.context().vertex(), node, node.inputs().getFirst(), record));
+        new RecordEncoder(
+            setup.context().vertex(),
+            node,
+            node.inputs().getFirst(),
+            record,
+            setup.graph().receivesStamps(node)));
   }
 
   private OutputEdge createOutputEdge(int edgeIndex, int operatorCount) {
@@ -192,8 +244,12 @@ final class OperatorChain {
               @Override
               public Frontier computeFrontier() {
                 Frontier frontier = gate.computeFrontier();
+                operators.getFirst().updateFrontier(frontier);
+                if (stamper != null) {
+                  stamper.updateFrontier(frontier);
+                }
                 operators
-                    .subList(0, operatorCount)
+                    .subList(1, operatorCount)
                     .forEach(operator -> operator.updateFrontier(frontier));
                 return frontier;
               }

@@ -43,11 +43,12 @@ abstract class OutputEdge implements Consumer<Object> {
   private final JobPlan.Edge plan;
   final String consumerName;
   private final boolean carriesFrontier;
+  final boolean carriesStamps;
   final boolean hasLog;
 
   /**
-   * Output is visible only at a commit, so only the versions of a join, which records wait for,
-   * gain from an early flush.
+   * Output is visible only at a commit, so only what records wait for gains from an early flush:
+   * the versions of a join, and the stamps of a merge.
    */
   private final boolean flushesEagerly;
 
@@ -60,10 +61,13 @@ abstract class OutputEdge implements Consumer<Object> {
     this.plan = setup.getPlan().edges().get(edgeIndex);
     this.consumerName = edge.consumer().name();
     this.carriesFrontier = setup.graph().carriesFrontier(edge);
+    this.carriesStamps = setup.graph().carriesStamps(edge);
     this.hasLog = setup.host().getEdgeLog(edgeIndex) != null;
     this.progress = progress;
     channels = new OutputChannel[setup.getPlan().vertices().get(edge.targetVertex()).parallelism()];
-    flushesEagerly = edge.input().port() == 1 && channels.length <= MAX_CHANNELS_WITH_EAGER_FLUSH;
+    flushesEagerly =
+        (edge.input().port() == 1 || carriesStamps)
+            && channels.length <= MAX_CHANNELS_WITH_EAGER_FLUSH;
     int maxBatchBytes =
         (int) Math.min(MAX_BATCH_BYTES, setup.channelMemoryBytes() / 4 / channels.length);
     for (int targetTask = 0; targetTask < channels.length; targetTask++) {
@@ -82,6 +86,7 @@ abstract class OutputEdge implements Consumer<Object> {
           new UnkeyedSinkEdge(setup, edgeIndex, progress, write.sink());
       case Operation.Write<?> write ->
           PackingSinkEdge.supportsEdge(setup, edgeIndex)
+                  && !setup.graph().carriesStamps(setup.graph().getEdges().get(edgeIndex))
               ? new PackingSinkEdge(setup, edgeIndex, progress, write.sink())
               : new SinkEdge(setup, edgeIndex, progress);
       case Operation.AggregateWindows<?, ?, ?> windows ->
@@ -170,11 +175,8 @@ abstract class OutputEdge implements Consumer<Object> {
   private void flushChannels(FlushMode mode) {
     boolean beforeMarker = mode != FlushMode.WITHIN_CREDIT;
     long time = getTime();
-    if (carriesFrontier && (beforeMarker || updatesFrontierBetweenMarkers())) {
-      byte[] frontier = encodeFrontier();
-      for (OutputChannel channel : channels) {
-        channel.setFrontier(frontier);
-      }
+    if (carriesStamps || (carriesFrontier && (beforeMarker || updatesFrontierBetweenMarkers()))) {
+      updateFrontier();
     }
     if (beforeMarker || flushesEagerly) {
       for (OutputChannel channel : channels) {
@@ -202,6 +204,13 @@ abstract class OutputEdge implements Consumer<Object> {
       unsentFrames.add(channel.sendMarker(marker));
     }
     links.values().forEach(BundlingLink::closeBundle);
+  }
+
+  /** Lets the next batches carry the current frontier, if that is only a stamp and so is cheap. */
+  final void refreshStamp() {
+    if (carriesStamps && !carriesFrontier) {
+      updateFrontier();
+    }
   }
 
   /** Sends the references of completed appends. */
@@ -245,9 +254,18 @@ abstract class OutputEdge implements Consumer<Object> {
     }
   }
 
-  private byte[] encodeFrontier() {
+  private void updateFrontier() {
+    Frontier frontier = progress.computeFrontier();
     var output = new ByteWriter();
-    progress.computeFrontier().writeTo(output);
-    return output.toByteArray();
+    if (carriesFrontier) {
+      frontier.writeOffsets(output);
+    }
+    if (carriesStamps) {
+      frontier.writeStamp(output);
+    }
+    byte[] encoded = output.toByteArray();
+    for (OutputChannel channel : channels) {
+      channel.setFrontier(encoded);
+    }
   }
 }

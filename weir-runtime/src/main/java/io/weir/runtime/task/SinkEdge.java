@@ -27,7 +27,9 @@ final class SinkEdge extends OutputEdge {
             .sink()
             .createEncoder();
     record = setup.context().record();
-    reordered = setup.graph().needsReordering(setup.graph().getEdges().get(edgeIndex).consumer());
+    reordered =
+        carriesStamps
+            || setup.graph().needsReordering(setup.graph().getEdges().get(edgeIndex).consumer());
   }
 
   @Override
@@ -42,7 +44,11 @@ final class SinkEdge extends OutputEdge {
             ? Records.startRecord(batch, record, key, 0, key.length)
             : Records.startBareRecord(batch);
     batch.writeBytes(encoded.getArray(), 0, encoded.getPosition());
-    Records.finishRecord(batch, start);
+    if (carriesStamps) {
+      Records.finishStampedRecord(batch, start, record.getStamp());
+    } else {
+      Records.finishRecord(batch, start);
+    }
     finishRecord(channel);
   }
 }

@@ -225,7 +225,8 @@ public final class Task {
     if (isOverBudget() || (store != null && store.isPrefetching())) {
       return false;
     }
-    boolean worked = gate.processRecords(inputOperator);
+    InputGate.Outcome input = gate.processRecords(inputOperator);
+    boolean worked = input == InputGate.Outcome.CONSUMED_INPUT;
     for (int index = 0; index < chain.operators.size() && !signals.isBlocked(); index++) {
       Operator operator = chain.operators.get(index);
       worked |= !operator.hasOnlyBackgroundWork() && !isReadingAhead() && operator.runPendingWork();
@@ -233,7 +234,7 @@ public final class Task {
     if (worked) {
       activity.recordWork();
     }
-    return worked;
+    return worked || input == InputGate.Outcome.CONSUMED_ONLY_STAMP;
   }
 
   /** Returns true if the snapshot was taken now, which can unblock inputs. */
@@ -247,6 +248,8 @@ public final class Task {
     if (sliceStartNanos - lastFlushNanos >= flushIntervalNanos) {
       lastFlushNanos = sliceStartNanos;
       chain.outputEdges.values().forEach(edge -> edge.flushChannels(false));
+    } else if (!checkpointer.isAligning()) {
+      chain.outputEdges.values().forEach(OutputEdge::refreshStamp);
     }
     setup.context().record().setDerived(0, 0);
     long waitedNanos = backpressured ? sliceStartNanos - sliceEndNanos : 0;

@@ -169,6 +169,7 @@ final class TaskCheckpointer {
     setup.context().signals().setDraining(false);
     // The markers go first, so that the next tasks do not wait for this task's snapshot.
     var outputs = new ArrayList<ChannelState>(outputChannels.size());
+    chain.finishRound(current.checkpointId());
     chain.outputEdges.values().forEach(edge -> edge.sendMarkers(current, outputs));
     var writer = new SnapshotWriter(current.checkpointId(), setup.context().storage());
     RestoredState restored = setup.context().restored();
@@ -178,8 +179,7 @@ final class TaskCheckpointer {
     long outputBytes = ChannelSnapshots.writeStates(writer, ChannelSnapshots.OUTPUTS, outputs);
     List<ChannelState> inputs =
         gate.getChannels().stream().map(InputChannel::captureState).toList();
-    chain.outputEdges.values().forEach(edge -> edge.writeSnapshot(writer));
-    chain.operators.forEach(operator -> operator.writeSnapshot(writer));
+    chain.writeSnapshot(writer);
     boolean finished =
         chain.operators.stream().allMatch(operator -> operator.getOutputTime() == Times.END);
     KeyedStore store = chain.store;
@@ -219,6 +219,7 @@ final class TaskCheckpointer {
   }
 
   private void flushOutputs(Marker current) {
+    chain.finishRound(current.checkpointId());
     chain.outputEdges.values().forEach(edge -> edge.flushBefore(current));
   }
 }

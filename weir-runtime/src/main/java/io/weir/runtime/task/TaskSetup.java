@@ -35,7 +35,8 @@ public record TaskSetup(
         getPlan().vertices().get(edge.targetVertex()),
         edge.consumer(),
         edge.input(),
-        context.record());
+        context.record(),
+        graph.carriesStamps(edge));
   }
 
   /** Returns a builder for {@code sink}, which is the target of edge {@code edgeIndex}. */

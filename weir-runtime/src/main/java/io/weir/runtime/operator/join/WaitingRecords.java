@@ -90,18 +90,18 @@ final class WaitingRecords {
     return true;
   }
 
-  /** Returns the lowest waiting offset of each origin. */
+  /** Returns the lowest waiting offset of each origin, and the lowest stamp. */
   Frontier computeMinOffsets() {
     Frontier sealed = chunkOffsets;
     if (sealed == null) {
       sealed = new Frontier();
       for (Chunk chunk : listChunks()) {
-        chunk.minOffsets().forEachEntry(sealed::lowerOffset);
+        sealed.lowerTo(chunk.minOffsets());
       }
       chunkOffsets = sealed;
     }
     var result = new Frontier();
-    sealed.forEachEntry(result::lowerOffset);
+    result.lowerTo(sealed);
     result.lowerToRecords(tail.getArray(), 0, tail.getPosition());
     return result;
   }

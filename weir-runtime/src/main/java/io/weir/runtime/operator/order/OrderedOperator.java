@@ -6,6 +6,7 @@ import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Records;
+import io.weir.runtime.record.Stamp;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
@@ -13,8 +14,13 @@ import io.weir.state.Blob;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Restores the input order of each key in front of a sink or a process function. */
+/**
+ * Restores the order of records in front of a sink or a process function: either the offset order
+ * of each key and input partition, or the order of their {@link Stamp}s, which implies it.
+ */
 public final class OrderedOperator implements Operator {
   private static final String SECTION = "reorder";
   private static final int MAX_BYTES_BETWEEN_RELEASES = 1024 * 1024;
@@ -32,6 +38,9 @@ public final class OrderedOperator implements Operator {
   private final OperatorContext context;
   private final Operator delegate;
   private final IntToLongFunction inputFrontier;
+  private final @Nullable Supplier<Stamp> inputStamp;
+  private final boolean forwardsBareRecords;
+  private final MergeBuffer stamped;
   private final ReorderBuffer buffer = new ReorderBuffer();
   private final SpilledRecords spilled;
   private final RecordCursor released;
@@ -39,14 +48,27 @@ public final class OrderedOperator implements Operator {
   private long releasedLogTime = Times.END;
   private long inputTime = Times.UNKNOWN;
   private long bytesAfterRelease;
+  private long stampedBytesAtSnapshot;
   private boolean preparedSnapshot;
 
   /**
-   * Wraps {@code delegate}. {@code inputFrontier} returns the lowest offset that an origin can
-   * still deliver.
+   * Orders by offset. {@code inputFrontier} returns the lowest offset that an origin can still
+   * deliver.
    */
   public OrderedOperator(
       OperatorContext context, Operator delegate, IntToLongFunction inputFrontier) {
+    this(context, delegate, inputFrontier, null, false);
+  }
+
+  private OrderedOperator(
+      OperatorContext context,
+      Operator delegate,
+      IntToLongFunction inputFrontier,
+      @Nullable Supplier<Stamp> inputStamp,
+      boolean forwardsBareRecords) {
+    this.inputStamp = inputStamp;
+    this.forwardsBareRecords = forwardsBareRecords;
+    this.stamped = new MergeBuffer(context.storage(), context.memoryBytes());
     this.context = context;
     this.delegate = delegate;
     this.inputFrontier = inputFrontier;
@@ -61,27 +83,70 @@ public final class OrderedOperator implements Operator {
     }
   }
 
+  /**
+   * Orders by stamp. {@code inputStamp} returns the lowest stamp that can still arrive.
+   *
+   * <p>A checkpoint can hold records from before its job used stamps. Those leave first, in offset
+   * order, or at once if {@code forwardsBareRecords} declares that they have no header.
+   */
+  public static OrderedOperator orderByStamp(
+      OperatorContext context,
+      Operator delegate,
+      Supplier<Stamp> inputStamp,
+      boolean forwardsBareRecords) {
+    return new OrderedOperator(
+        context,
+        delegate,
+        _ -> inputStamp.get().isNone() ? 0 : Long.MAX_VALUE,
+        inputStamp,
+        forwardsBareRecords);
+  }
+
+  /**
+   * Returns {@code delegate}, which needs no order, or a wrapper if it held records before an
+   * update of the job.
+   */
+  public static Operator releaseRestoredRecords(
+      OperatorContext context, Operator delegate, boolean forwardsBareRecords) {
+    return context.restored().readSections(SECTION, State.class).stream()
+            .anyMatch(section -> !section.value().recordBlobs().isEmpty())
+        ? new OrderedOperator(context, delegate, _ -> Long.MAX_VALUE, null, forwardsBareRecords)
+        : delegate;
+  }
+
   @Override
   public boolean acceptsInput(int port) {
-    return !released.hasNext() && delegate.acceptsInput(port);
+    return !released.hasNext() && !canReleaseStampedRecords() && delegate.acceptsInput(port);
   }
 
   /** Over budget, accepts only the channels that hold the frontier back. */
   @Override
   public boolean acceptsChannel(Frontier channelFrontier) {
-    if (spilled.getByteCount() <= MAX_SPILLED_BYTES || context.signals().isDraining()) {
+    if (context.signals().isDraining()) {
       return true;
     }
-    return awaitedOrigins.anyEntryMatches(
-        (origin, offset) ->
-            channelFrontier.getOffset(origin, offset == 0 ? 0 : Long.MAX_VALUE) <= offset);
+    if (inputStamp != null) {
+      // The limit rises with each snapshot, in case the frontier waits for a refused producer.
+      return stamped.getByteCount()
+              <= Math.min(MAX_SPILLED_BYTES, stampedBytesAtSnapshot + context.memoryBytes() / 2)
+          || !inputStamp.get().isBefore(channelFrontier.getStamp());
+    }
+    return spilled.getByteCount() <= MAX_SPILLED_BYTES
+        || awaitedOrigins.anyEntryMatches(
+            (origin, offset) ->
+                channelFrontier.getOffset(origin, offset == 0 ? 0 : Long.MAX_VALUE) <= offset);
   }
 
   @Override
   public void processRecords(int port, RecordCursor cursor) {
-    for (int start = cursor.getPosition(); cursor.advance(); start = cursor.getPosition()) {
-      buffer.addRecord(cursor.getArray(), start);
+    if (forwardsBareRecords && !Records.hasStamp(cursor.getArray(), cursor.getPosition())) {
+      delegate.processRecords(port, cursor);
+      return;
     }
+    for (int start = cursor.getPosition(); cursor.advance(); start = cursor.getPosition()) {
+      addRecord(cursor.getArray(), start, context.record().getStamp());
+    }
+    stamped.finishRun();
   }
 
   @Override
@@ -112,7 +177,7 @@ public final class OrderedOperator implements Operator {
       releaseRecords();
       feedDelegate();
     }
-    return released.hasNext() || canReleaseSpilledRecords();
+    return released.hasNext() || canReleaseSpilledRecords() || canReleaseStampedRecords();
   }
 
   @Override
@@ -128,6 +193,7 @@ public final class OrderedOperator implements Operator {
     limits.lowerToRecords(held.getArray(), 0, held.getPosition());
     limits.lowerToRecords(released.getArray(), released.getPosition(), released.getEnd());
     frontier.limitTo(limits);
+    stamped.limitFrontier(frontier);
   }
 
   @Override
@@ -142,6 +208,8 @@ public final class OrderedOperator implements Operator {
     if (held.getPosition() > 0) {
       blobs.add(snapshot.addCopy(held.getArray(), 0, held.getPosition()));
     }
+    stamped.writeRecords(snapshot, blobs);
+    stampedBytesAtSnapshot = stamped.getByteCount();
     snapshot.putSection(SECTION, State.class, new State(blobs));
     delegate.writeSnapshot(snapshot);
   }
@@ -155,20 +223,27 @@ public final class OrderedOperator implements Operator {
   public long getBufferedBytes() {
     return buffer.getHeldRecords().getPosition()
         + spilled.getByteCount()
+        + stamped.getByteCount()
         + delegate.getBufferedBytes();
   }
 
   @Override
   public void close() {
     spilled.listBlobs().forEach(Blob::releaseBlob);
+    stamped.releaseBlobs();
     delegate.close();
   }
 
-  /** Between snapshots, releases only to bound memory and to empty the disk. */
+  /** Between snapshots, releases by offset only to bound memory and to empty the disk. */
   private boolean isReleaseDue() {
     return buffer.getHeldRecords().getPosition() - bytesAfterRelease
             > Math.min(MAX_BYTES_BETWEEN_RELEASES, context.memoryBytes())
-        || canReleaseSpilledRecords();
+        || canReleaseSpilledRecords()
+        || canReleaseStampedRecords();
+  }
+
+  private boolean canReleaseStampedRecords() {
+    return inputStamp != null && stamped.hasRecordBefore(inputStamp.get());
   }
 
   private boolean canReleaseSpilledRecords() {
@@ -187,6 +262,9 @@ public final class OrderedOperator implements Operator {
     }
     if (spilled.isEmpty()) {
       awaitedOrigins = buffer.releaseRecords(inputFrontier, output);
+      if (inputStamp != null) {
+        stamped.releaseRecords(inputStamp.get(), output);
+      }
     }
     released.wrapRange(output.getArray(), 0, output.getPosition());
     spillIfFull();
@@ -207,7 +285,8 @@ public final class OrderedOperator implements Operator {
   }
 
   private long getMinHeldLogTime() {
-    return Math.min(buffer.getMinLogTime(), spilled.getMinLogTime());
+    return Math.min(
+        stamped.getMinLogTime(), Math.min(buffer.getMinLogTime(), spilled.getMinLogTime()));
   }
 
   private boolean feedDelegate() {
@@ -231,9 +310,24 @@ public final class OrderedOperator implements Operator {
     for (int start = 0; start < records.length; start += Records.getLength(records, start)) {
       if (!context.restored().isRescaled()
           || context.getKeyGroups().containsHash(Records.computeKeyHash(records, start))) {
-        buffer.addRecord(records, start);
+        addRecord(records, start, Records.getStamp(records, start));
       }
     }
+    stamped.finishRun();
     spillIfFull();
+  }
+
+  private void addRecord(byte[] array, int start, Stamp stamp) {
+    if (forwardsBareRecords && !Records.hasStamp(array, start)) {
+      // The delegate recognizes a header only by the stamp.
+      var copy = new ByteWriter();
+      Records.copyRecord(array, start, copy);
+      Records.finishStampedRecord(copy, 0, Stamp.NONE);
+      buffer.addRecord(copy.getArray(), 0);
+    } else if (inputStamp == null || stamp.isNone()) {
+      buffer.addRecord(array, start);
+    } else {
+      stamped.addRecord(array, start, stamp);
+    }
   }
 }

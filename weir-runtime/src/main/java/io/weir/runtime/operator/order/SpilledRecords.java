@@ -65,7 +65,7 @@ final class SpilledRecords {
   }
 
   void lowerFrontier(Frontier frontier) {
-    chunks.forEach(chunk -> chunk.minOffsets().forEachEntry(frontier::lowerOffset));
+    chunks.forEach(chunk -> frontier.lowerTo(chunk.minOffsets()));
   }
 
   /** Moves all records of {@code buffer} behind those that are spilled. */

@@ -1,0 +1,12 @@
+package io.weir.simulation;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs {@link UpdateOrderJob} under random faults. */
+final class UpdateOrderTest {
+  @SeededTest(seedCount = 60)
+  void keepsTheOrderOfUpdatesAndOfOffsets(long seed, @TempDir Path directory) {
+    new Simulation(seed, directory, UpdateOrderJob::new).runSimulation();
+  }
+}

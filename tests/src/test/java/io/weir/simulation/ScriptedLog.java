@@ -1,0 +1,191 @@
+package io.weir.simulation;
+
+import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.InvalidPositionException;
+import io.weir.api.connector.InvalidPositionException.Reason;
+import io.weir.api.connector.OffsetRange;
+import io.weir.api.connector.Source;
+import io.weir.api.connector.SourceOutput;
+import io.weir.api.connector.SourceReader;
+import io.weir.api.connector.SourceRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A remote log that a test appends to, replaces, expires, repartitions and disconnects. */
+final class ScriptedLog implements Source<ScriptedLog.Item> {
+  private static final int POLL_INTERVAL_MILLIS = 20;
+  private static final int MAX_RESPONSE_MILLIS = 200;
+
+  record Item(int id, int partition, long timestamp) {}
+
+  boolean reachable = true;
+  int requestCount;
+
+  private final EventQueue queue;
+  private final List<List<Item>> partitions = new ArrayList<>();
+  private final Map<Integer, Integer> startOffsets = new TreeMap<>();
+  private String identity = "log";
+  private int itemCount;
+
+  ScriptedLog(EventQueue queue) {
+    this.queue = queue;
+  }
+
+  void addPartition() {
+    partitions.add(new ArrayList<>());
+  }
+
+  /** Appends an item with the current time. */
+  Item appendItem(int partition) {
+    var item = new Item(itemCount++, partition, queue.getMillis());
+    partitions.get(partition).add(item);
+    return item;
+  }
+
+  void replaceLog() {
+    identity += "'";
+    partitions.forEach(List::clear);
+    startOffsets.clear();
+  }
+
+  void expireItems(int partition) {
+    startOffsets.put(partition, partitions.get(partition).size());
+  }
+
+  @Override
+  public Class<Item> getRecordType() {
+    return Item.class;
+  }
+
+  @Override
+  public int fetchPartitionCount() {
+    return partitions.size();
+  }
+
+  @Override
+  public Optional<OffsetRange> fetchOffsetRange(int partition) {
+    return Optional.of(
+        new OffsetRange(getStartOffset(partition), partitions.get(partition).size()));
+  }
+
+  @Override
+  public SourceReader<Item> createReader(ConnectorContext context, Runnable wakeUp) {
+    return new Reader(wakeUp);
+  }
+
+  private int getStartOffset(int partition) {
+    return startOffsets.getOrDefault(partition, 0);
+  }
+
+  /** Observes the log once it is reachable, and delivers the result later. */
+  private <R> CompletableFuture<R> respondLater(Supplier<R> query, CompletableFuture<R> response) {
+    if (reachable) {
+      requestCount++;
+      R result = query.get();
+      queue.scheduleAfterMillis(
+          1 + queue.random.nextInt(MAX_RESPONSE_MILLIS), () -> response.complete(result));
+    } else {
+      queue.scheduleAfterMillis(
+          POLL_INTERVAL_MILLIS,
+          () -> {
+            var _ = respondLater(query, response);
+          });
+    }
+    return response;
+  }
+
+  private final class Reader implements SourceReader<Item> {
+    private final Runnable wakeUp;
+    private final Map<Integer, Integer> offsets = new TreeMap<>();
+    private final Map<Integer, String> identities = new TreeMap<>();
+    private boolean closed;
+
+    Reader(Runnable wakeUp) {
+      this.wakeUp = wakeUp;
+      scheduleWakeUp();
+    }
+
+    @Override
+    public void addPartition(int partition, long startOffset) {
+      restorePartition(partition, startOffset, identity);
+    }
+
+    @Override
+    public void restorePartition(int partition, long startOffset, String logIdentity) {
+      offsets.put(partition, startOffset < 0 ? getStartOffset(partition) : (int) startOffset);
+      identities.put(partition, logIdentity);
+    }
+
+    @Override
+    public String getLogIdentity(int partition) {
+      return identities.get(partition);
+    }
+
+    @Override
+    public CompletableFuture<Long> fetchEndOffset(int partition) {
+      return respondLater(() -> (long) partitions.get(partition).size(), new CompletableFuture<>());
+    }
+
+    @Override
+    public CompletableFuture<Integer> fetchPartitionCount() {
+      return respondLater(partitions::size, new CompletableFuture<>());
+    }
+
+    @Override
+    public boolean pollRecords(SourceOutput<Item> output) throws InvalidPositionException {
+      if (!reachable) {
+        return false;
+      }
+      for (Map.Entry<Integer, Integer> position : offsets.entrySet()) {
+        checkPosition(position.getKey(), position.getValue());
+        List<Item> items = partitions.get(position.getKey());
+        while (position.getValue() < items.size()) {
+          Item item = items.get(position.getValue());
+          var record = new SourceRecord();
+          record.partition = position.getKey();
+          record.offset = position.setValue(position.getValue() + 1);
+          record.nextOffset = position.getValue();
+          record.array = new byte[1];
+          record.valueLength = 1;
+          if (!output.emitRecord(record, (_, _, _) -> item)) {
+            return true;
+          }
+        }
+      }
+      return false;
+    }
+
+    @Override
+    public void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {}
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+
+    private void checkPosition(int partition, int offset) throws InvalidPositionException {
+      if (!identities.get(partition).equals(identity)) {
+        throw new InvalidPositionException(partition, Reason.LOG_CHANGED, "injected replacement");
+      }
+      if (offset < getStartOffset(partition)) {
+        throw new InvalidPositionException(partition, Reason.RECORDS_REMOVED, "injected retention");
+      }
+    }
+
+    private void scheduleWakeUp() {
+      queue.scheduleAfterMillis(
+          POLL_INTERVAL_MILLIS,
+          () -> {
+            if (!closed) {
+              wakeUp.run();
+              scheduleWakeUp();
+            }
+          });
+    }
+  }
+}

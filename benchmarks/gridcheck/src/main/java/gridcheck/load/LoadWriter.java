@@ -116,7 +116,9 @@ public final class LoadWriter {
     Map<String, Object> config = cluster.createClientConfig();
     config.put(
         "linger.ms", settings.paced() && topic == Topic.FEEDER_EVENTS ? 0 : settings.lingerMs());
-    config.put("batch.size", settings.paced() ? 128 << 10 : 256 << 10);
+    // A broker serves a connection's requests one at a time, so further ones would only queue.
+    config.put("max.in.flight.requests.per.connection", settings.paced() ? 1 : 5);
+    config.put("batch.size", 256 << 10);
     config.put("compression.type", "lz4");
     config.put("buffer.memory", 64 << 20);
     config.put("max.request.size", 8 << 20);

@@ -1,6 +1,7 @@
 package io.weir.connector.file;
 
 import io.weir.api.io.Decoder;
+import java.io.IOException;
 import java.util.Collection;
 
 /** Splits the text of one file into records. */
@@ -14,5 +15,5 @@ interface BlockParser<T> {
   /**
    * Adds the complete records of {@code block} to {@code rows}, and returns the consumed length.
    */
-  int parseBlock(Block block, Collection<Row<T>> rows);
+  int parseBlock(Block block, Collection<Row<T>> rows) throws IOException;
 }

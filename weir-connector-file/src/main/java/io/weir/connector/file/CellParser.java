@@ -2,19 +2,8 @@ package io.weir.connector.file;
 
 import io.weir.api.io.MalformedRecordException;
 import java.math.BigDecimal;
-import java.time.DateTimeException;
-import java.time.LocalDate;
-import java.time.LocalTime;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
-import java.time.temporal.ChronoField;
-import java.time.temporal.TemporalAccessor;
-import java.time.temporal.TemporalQueries;
 import java.util.Locale;
-import java.util.Objects;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -23,20 +12,15 @@ import org.jspecify.annotations.Nullable;
  * Converts a CSV cell, as people and spreadsheets write it, to a JSON value.
  *
  * @param decimalSeparator 0 if it is inferred from each number
+ * @param timeColumns by name, the columns whose times are not in ISO 8601
  * @param prefersPoint whether {@code 1.234} is taken as a fraction when the separator is inferred
  */
-record CellParser(char decimalSeparator, DateTimeFormatter timeFormat, boolean prefersPoint) {
-  private static final DateTimeFormatter ISO_TIME_FORMAT =
-      new DateTimeFormatterBuilder()
-          .parseCaseInsensitive()
-          .appendPattern("[uuuu-M-d][uuuu/M/d]")
-          .optionalStart()
-          .appendPattern("['T'][' ']")
-          .append(DateTimeFormatter.ISO_LOCAL_TIME)
-          .appendPattern("[' '][XXX][XX][X]['UTC']")
-          .toFormatter(Locale.ROOT)
-          .withResolverStyle(ResolverStyle.STRICT);
-  static final CellParser DEFAULT = new CellParser('\0', ISO_TIME_FORMAT);
+record CellParser(
+    char decimalSeparator, Map<String, TimeColumn> timeColumns, boolean prefersPoint) {
+  /** The time format of a column, and whether values of another form are read as integers. */
+  record TimeColumn(TimeParser parser, boolean acceptsIntegers) {}
+
+  static final CellParser DEFAULT = new CellParser('\0', Map.of());
 
   private static final int MAX_NUMBER_LENGTH = 400;
   private static final int MAX_QUOTED_LENGTH = 200;
@@ -44,13 +28,13 @@ record CellParser(char decimalSeparator, DateTimeFormatter timeFormat, boolean p
   private static final Pattern COMMA_NUMBER = createNumberPattern(",", ".");
   private static final Pattern ROUNDED_INTEGER = Pattern.compile(".*[.,][0-9]+[eE]\\+[0-9]+");
 
-  CellParser(char decimalSeparator, DateTimeFormatter timeFormat) {
-    this(decimalSeparator, timeFormat, true);
+  CellParser(char decimalSeparator, Map<String, TimeColumn> timeColumns) {
+    this(decimalSeparator, timeColumns, true);
   }
 
   /** Spreadsheets use semicolons in the locales where a point separates thousands. */
   CellParser adaptToDelimiter(char delimiter) {
-    return new CellParser(decimalSeparator, timeFormat, delimiter != ';');
+    return new CellParser(decimalSeparator, timeColumns, delimiter != ';');
   }
 
   /** Both {@code cell} and the result hold one character per byte of UTF-8. */
@@ -58,13 +42,12 @@ record CellParser(char decimalSeparator, DateTimeFormatter timeFormat, boolean p
     if (column.type() == String.class) {
       return cell.isEmpty() && column.nullable() ? "null" : quoteJson(cell);
     }
-    if (isPlainNumber(cell, column.type())) {
+    boolean hasTimeFormat = timeColumns.containsKey(column.name());
+    if (!hasTimeFormat && isPlainNumber(cell, column.type())) {
       return cell;
     }
     Long plainTime =
-        column.type() == Long.class && timeFormat == ISO_TIME_FORMAT
-            ? PlainTime.parseTime(cell)
-            : null;
+        column.type() == Long.class && !hasTimeFormat ? PlainTime.parseTime(cell) : null;
     if (plainTime != null) {
       return plainTime.toString();
     }
@@ -119,7 +102,7 @@ record CellParser(char decimalSeparator, DateTimeFormatter timeFormat, boolean p
         default -> throw new MalformedRecordException("is not true or false");
       };
     }
-    Long epochMillis = column.type() == Long.class ? parseTime(text) : null;
+    Long epochMillis = column.type() == Long.class ? parseTime(text, column) : null;
     if (epochMillis != null) {
       return epochMillis.toString();
     }
@@ -164,25 +147,17 @@ record CellParser(char decimalSeparator, DateTimeFormatter timeFormat, boolean p
     return fitsComma ? createDecimal(signed.replace(".", "").replace(',', '.')) : null;
   }
 
-  private @Nullable Long parseTime(String text) {
-    try {
-      TemporalAccessor time = timeFormat.parse(text);
-      LocalTime timeOfDay = time.query(TemporalQueries.localTime());
-      if (timeOfDay == null && time.isSupported(ChronoField.MINUTE_OF_HOUR)) {
-        return null;
-      }
-      ZoneId zone = time.query(TemporalQueries.offset());
-      return LocalDate.from(time)
-          .atTime(Objects.requireNonNullElse(timeOfDay, LocalTime.MIDNIGHT))
-          .atZone(
-              zone != null
-                  ? zone
-                  : Objects.requireNonNullElse(time.query(TemporalQueries.zone()), ZoneOffset.UTC))
-          .toInstant()
-          .toEpochMilli();
-    } catch (DateTimeException | ArithmeticException _) {
-      return null;
+  /** Returns null for a value that may be an integer. */
+  private @Nullable Long parseTime(String text, CsvColumn column) throws MalformedRecordException {
+    TimeColumn timeColumn = timeColumns.get(column.name());
+    if (timeColumn == null) {
+      return TimeParser.ISO.parseTime(text);
     }
+    Long epochMillis = timeColumn.parser().parseTime(text);
+    if (epochMillis == null && !timeColumn.acceptsIntegers()) {
+      throw new MalformedRecordException("is not a time in the format of withTimeFormat");
+    }
+    return epochMillis;
   }
 
   private static BigDecimal createDecimal(String text) {
@@ -197,10 +172,7 @@ record CellParser(char decimalSeparator, DateTimeFormatter timeFormat, boolean p
       return false;
     }
     if (end == cell.length()) {
-      // A custom time format may consist of digits.
-      return type == Long.class
-          ? timeFormat == ISO_TIME_FORMAT
-          : type == Integer.class || type == Double.class;
+      return type == Long.class || type == Integer.class || type == Double.class;
     }
     return type == Double.class
         && (decimalSeparator == '.' || (decimalSeparator != ',' && prefersPoint))

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.format.DateTimeFormatter;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -40,16 +42,40 @@ public final class CsvFormat<T extends Record> extends FileFormat<T> {
       throw new IllegalArgumentException("decimal separator=" + separator + " is not . or ,");
     }
     return new CsvFormat<>(
-        type, new CellParser(separator, cellParser.timeFormat()), escapesFormulas);
+        type, new CellParser(separator, cellParser.timeColumns()), escapesFormulas);
   }
 
   /**
    * Returns this format reading times with {@code timeFormat} instead of ISO 8601. A time in a
    * {@code long} column becomes epoch milliseconds, in UTC unless it or the formatter has a zone.
+   *
+   * @throws IllegalArgumentException if the times consist of digits and the record has several
+   *     {@code long} components, whose integers could be taken for times
    */
   public CsvFormat<T> withTimeFormat(DateTimeFormatter timeFormat) {
-    return new CsvFormat<>(
-        type, new CellParser(cellParser.decimalSeparator(), timeFormat), escapesFormulas);
+    var parser = new TimeParser(timeFormat);
+    List<String> names = listLongColumns();
+    if (parser.isNumeric() && names.size() > 1) {
+      throw new IllegalArgumentException(
+          "timeFormat has only digits, so it could apply to any of columns="
+              + names
+              + ": use withTimeFormat(columnName, timeFormat)");
+    }
+    return withTimeColumns(names, new CellParser.TimeColumn(parser, !parser.isNumeric()));
+  }
+
+  /** Returns this format reading only times in {@code timeFormat} from one {@code long} column. */
+  public CsvFormat<T> withTimeFormat(String columnName, DateTimeFormatter timeFormat) {
+    List<String> names =
+        listLongColumns().stream()
+            .filter(
+                name -> CsvColumn.normalizeName(name).equals(CsvColumn.normalizeName(columnName)))
+            .toList();
+    if (names.isEmpty()) {
+      throw new IllegalArgumentException(
+          "columnName=" + columnName + " is not one of the long columns " + listLongColumns());
+    }
+    return withTimeColumns(names, new CellParser.TimeColumn(new TimeParser(timeFormat), false));
   }
 
   /**
@@ -80,6 +106,22 @@ public final class CsvFormat<T extends Record> extends FileFormat<T> {
   BlockParser<T> createParser(Block head) throws IOException {
     CsvHeader header = CsvHeader.findHeader(head, columns);
     return new CsvParser<>(type, naming, header, cellParser.adaptToDelimiter(header.delimiter()));
+  }
+
+  private List<String> listLongColumns() {
+    return columns.stream()
+        .filter(column -> column.type() == Long.class)
+        .map(CsvColumn::name)
+        .toList();
+  }
+
+  private CsvFormat<T> withTimeColumns(List<String> names, CellParser.TimeColumn timeColumn) {
+    var timeColumns = new HashMap<>(cellParser.timeColumns());
+    names.forEach(name -> timeColumns.put(name, timeColumn));
+    return new CsvFormat<>(
+        type,
+        new CellParser(cellParser.decimalSeparator(), Map.copyOf(timeColumns)),
+        escapesFormulas);
   }
 
   private void encodeRow(T value, ByteWriter output) {

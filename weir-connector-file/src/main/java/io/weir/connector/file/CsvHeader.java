@@ -1,6 +1,7 @@
 package io.weir.connector.file;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -21,15 +22,17 @@ record CsvHeader(
 
   /** Finds the first row that names all required columns; what is above it is a title. */
   static CsvHeader findHeader(Block head, List<CsvColumn> columns) throws IOException {
-    List<CsvRows> splits =
-        DELIMITERS.stream().map(delimiter -> CsvRows.splitBlock(head, delimiter)).toList();
+    var splits = new ArrayList<List<CsvRows.Row>>();
+    for (char delimiter : DELIMITERS) {
+      splits.add(CsvRows.splitBlock(head, delimiter, MAX_ROW_COUNT).getRows());
+    }
     var closest = matchColumns(',', 0, List.of(), columns);
     for (int rowIndex = 0; rowIndex < MAX_ROW_COUNT; rowIndex++) {
       for (int index = 0; index < splits.size(); index++) {
-        CsvRows rows = splits.get(index);
-        if (rowIndex < rows.records().size()) {
-          List<String> cells = rows.records().get(rowIndex).toList();
-          var header = matchColumns(DELIMITERS.get(index), rows.getEnd(rowIndex), cells, columns);
+        if (rowIndex < splits.get(index).size()) {
+          CsvRows.Row row = splits.get(index).get(rowIndex);
+          var header =
+              matchColumns(DELIMITERS.get(index), row.end(), List.of(row.cells()), columns);
           if (header.countMatches() > closest.countMatches()) {
             closest = header;
           }

@@ -4,10 +4,10 @@ import io.weir.api.io.Decoder;
 import io.weir.api.io.MalformedRecordException;
 import io.weir.codec.json.Json;
 import io.weir.codec.json.JsonNaming;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
-import org.apache.commons.csv.CSVRecord;
 
 /**
  * Reads the rows of one CSV file. Each is converted to JSON, whose decoder checks UTF-8, the
@@ -35,37 +35,18 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   }
 
   @Override
-  public int parseBlock(Block block, Collection<Row<T>> rows) {
-    CsvRows split = CsvRows.splitBlock(block, header.delimiter());
-    for (int index = 0; index < split.records().size(); index++) {
-      CSVRecord record = split.records().get(index);
-      if (hasData(record.values())) {
-        int end = split.getEnd(index);
+  public int parseBlock(Block block, Collection<Row<T>> rows) throws IOException {
+    CsvRows split = CsvRows.splitBlock(block, header.delimiter(), Integer.MAX_VALUE);
+    for (CsvRows.Row row : split.getRows()) {
+      if (row.error() != null || hasData(row.cells())) {
+        int end = row.end();
         while (TextFile.isLineBreak(block.array()[end - 1])) {
           end--;
         }
-        rows.add(
-            new Row<>(
-                (int) record.getCharacterPosition(),
-                end,
-                (array, offset, length) ->
-                    decodeRow(
-                        hasTrailingSpace(record.values())
-                            ? CsvRows.splitStrictly(array, offset, length, header.delimiter())
-                            : record.values())));
+        rows.add(new Row<>(row.start(), end, (_, _, _) -> decodeRow(row)));
       }
     }
-    if (block.last() && split.length() < block.length()) {
-      rows.add(
-          new Row<>(
-              split.length(),
-              block.length(),
-              (_, _, _) -> {
-                throw new MalformedRecordException("a quote is not closed before the file ends");
-              }));
-      return block.length();
-    }
-    return split.length();
+    return split.getLength();
   }
 
   /** Returns false for an empty row, and for the repeated header of concatenated files. */
@@ -75,7 +56,11 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
             && header.cells().equals(List.of(cells)));
   }
 
-  private T decodeRow(String[] cells) throws MalformedRecordException {
+  private T decodeRow(CsvRows.Row row) throws MalformedRecordException {
+    if (row.error() != null) {
+      throw new MalformedRecordException(row.error());
+    }
+    String[] cells = row.cells();
     if (countUsedCells(cells) > header.cells().size()) {
       throw new MalformedRecordException(
           "the row has cellCount=%d and the header has %d: quote values that contain the delimiter"
@@ -95,15 +80,6 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
     }
     byte[] bytes = json.append('}').toString().getBytes(StandardCharsets.ISO_8859_1);
     return jsonDecoder.decodeValue(bytes, 0, bytes.length);
-  }
-
-  private static boolean hasTrailingSpace(String[] cells) {
-    for (String cell : cells) {
-      if (cell.endsWith(" ")) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private static int countUsedCells(String[] cells) {

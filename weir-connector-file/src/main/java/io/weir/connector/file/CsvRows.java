@@ -1,59 +1,93 @@
 package io.weir.connector.file;
 
-import io.weir.api.io.MalformedRecordException;
+import java.io.CharArrayReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a block. Cells hold one character per byte of the file, so that the parser's
- * positions are byte offsets, and UTF-8 is decoded later.
+ * Splits a block into rows by the quoting rules of RFC 4180. Where a row violates them, its first
+ * line is a malformed row, and parsing resumes at the next line.
  *
- * @param length where the rows end; before the block's end if a quoted cell is not closed in it
+ * <p>Cells hold one character per byte of the file, so that positions are byte offsets, and UTF-8
+ * is decoded later.
  */
-record CsvRows(List<CSVRecord> records, int length) {
-  static CsvRows splitBlock(Block block, char delimiter) {
-    CSVFormat format = createFormat(delimiter).setTrailingData(true).setLenientEof(true).get();
-    // The appended row is the last record, unless an open quote makes it part of an earlier one.
-    String text = new String(block.array(), 0, block.length(), StandardCharsets.ISO_8859_1) + "\n.";
-    try (CSVParser parser = CSVParser.parse(text, format)) {
-      var records = new ArrayList<>(parser.getRecords());
-      long length = records.removeLast().getCharacterPosition();
-      return new CsvRows(records, (int) Math.min(length, block.length()));
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+final class CsvRows {
+  /** The parser reads this far ahead, so a shorter scan does not count as a rescan. */
+  private static final int READ_AHEAD_LENGTH = 16 * 1024;
+
+  /** Each unclosed quote can cause a scan to the end of the block, which takes quadratic time. */
+  private static final long MAX_RESCANNED_LENGTH = 2L * FileSource.MAX_RECORD_BYTES;
+
+  /**
+   * One row, with the offset after its line break as {@code end}.
+   *
+   * @param error why the row has no cells, or null
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Row(int start, int end, String[] cells, @Nullable String error) {}
+
+  /** Reports how far the parser has read. */
+  private static final class TrackingReader extends CharArrayReader {
+    private boolean reachedEnd;
+
+    TrackingReader(char[] text, int start) {
+      super(text, start, text.length - start);
+    }
+
+    @Override
+    public int read(char[] target, int offset, int length) throws IOException {
+      int count = super.read(target, offset, length);
+      reachedEnd |= count < 0;
+      return count;
+    }
+
+    int getPosition() {
+      return pos;
     }
   }
 
-  /** Splits one row again, without the spaces after closing quotes that splitBlock keeps. */
-  static String[] splitStrictly(byte[] array, int offset, int length, char delimiter)
-      throws MalformedRecordException {
-    String text = new String(array, offset, length, StandardCharsets.ISO_8859_1);
-    try (CSVParser parser = CSVParser.parse(text, createFormat(delimiter).get())) {
-      return parser.getRecords().getFirst().values();
-    } catch (IOException | UncheckedIOException _) {
-      throw new MalformedRecordException("a closing quote is followed by text");
+  private final Block block;
+  private final char[] text;
+  private final List<Row> rows = new ArrayList<>();
+  private int length;
+  private long rescannedLength;
+
+  private CsvRows(Block block) {
+    this.block = block;
+    text = new String(block.array(), 0, block.length(), StandardCharsets.ISO_8859_1).toCharArray();
+  }
+
+  /** Splits the start of {@code block} into at most {@code maxRowCount} rows. */
+  static CsvRows splitBlock(Block block, char delimiter, int maxRowCount) throws IOException {
+    CSVFormat format =
+        CSVFormat.DEFAULT
+            .builder()
+            .setDelimiter(delimiter)
+            .setIgnoreEmptyLines(false)
+            .setIgnoreSurroundingSpaces(true)
+            .get();
+    var split = new CsvRows(block);
+    for (boolean resuming = true; resuming; ) {
+      resuming = split.parseUntilError(format, maxRowCount);
     }
+    return split;
   }
 
-  /** Returns the offset after the line break of the row {@code index}. */
-  int getEnd(int index) {
-    return index + 1 < records.size()
-        ? (int) Math.min(length, records.get(index + 1).getCharacterPosition())
-        : length;
+  List<Row> getRows() {
+    return rows;
   }
 
-  private static CSVFormat.Builder createFormat(char delimiter) {
-    return CSVFormat.DEFAULT
-        .builder()
-        .setDelimiter(delimiter)
-        .setIgnoreEmptyLines(false)
-        .setIgnoreSurroundingSpaces(true);
+  /** Returns where the rows end: before the block's end if a quoted cell continues beyond it. */
+  int getLength() {
+    return length;
   }
 
   static String encodeCell(String text) {
@@ -62,5 +96,50 @@ record CsvRows(List<CSVRecord> records, int length) {
 
   static String decodeCell(String cell) {
     return new String(cell.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
+  }
+
+  /** Returns true if the last row that it has added is malformed. */
+  private boolean parseUntilError(CSVFormat format, int maxRowCount) throws IOException {
+    var reader = new TrackingReader(text, length);
+    try (CSVParser parser = CSVParser.parse(reader, format)) {
+      long lineCount = 0;
+      for (Iterator<CSVRecord> records = parser.iterator();
+          rows.size() < maxRowCount && records.hasNext();
+          lineCount = parser.getCurrentLineNumber()) {
+        addRow(parser.getCurrentLineNumber() - lineCount, records.next().values(), null);
+      }
+      return false;
+    } catch (UncheckedIOException exception) {
+      if (reader.reachedEnd && !block.last()) {
+        return false;
+      }
+      rescannedLength += Math.max(0, reader.getPosition() - length - READ_AHEAD_LENGTH);
+      if (rescannedLength > MAX_RESCANNED_LENGTH) {
+        throw new IOException(
+            "the search for closing quotes exceeds %d bytes: many rows have an unclosed quote"
+                .formatted(MAX_RESCANNED_LENGTH),
+            exception);
+      }
+      addRow(
+          1,
+          new String[0],
+          reader.reachedEnd
+              ? "a quote is not closed before the file ends"
+              : "a quote is not closed, or a closing quote is followed by text: write a quote in a quoted value as \"\"");
+      return true;
+    }
+  }
+
+  /** Adds the row that consists of the next {@code lineCount} lines. */
+  private void addRow(long lineCount, String[] cells, @Nullable String error) {
+    int end = length;
+    for (long remaining = lineCount; remaining > 0 && end < text.length; end++) {
+      if (text[end] == '\n'
+          || (text[end] == '\r' && (end + 1 == text.length || text[end + 1] != '\n'))) {
+        remaining--;
+      }
+    }
+    rows.add(new Row(length, end, cells, error));
+    length = end;
   }
 }

@@ -1,5 +1,7 @@
 package io.weir.network;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.transport.ByteStream;
 import io.weir.api.transport.StreamListener;
 import io.weir.api.transport.Transport;
@@ -109,7 +111,10 @@ public final class NodeNetwork implements Network, Closeable {
     var endpoints = new TreeMap<String, String>();
     InetSocketAddress boundAddress = tcpAddress;
     for (Transport transport : transports.values()) {
-      StreamListener listener = transport.openListener(boundAddress);
+      StreamListener listener = openListener(transport, boundAddress);
+      if (listener == null) {
+        continue;
+      }
       if (endpoints.isEmpty()) {
         boundAddress =
             new InetSocketAddress(
@@ -144,22 +149,19 @@ public final class NodeNetwork implements Network, Closeable {
         && (transport.equals(AUTO_TRANSPORT) || transport.equals(LOCAL))) {
       return localLink;
     }
-    boolean shared =
-        peer.hostLabel().equals(localAddress.hostLabel())
-            && peer.endpoints().containsKey(ShmTransport.NAME)
-            && transports.containsKey(ShmTransport.NAME);
-    String name =
-        transport.equals(AUTO_TRANSPORT)
-            ? shared ? ShmTransport.NAME : TcpTransport.NAME
-            : transport;
+    String name = resolveTransport(peer, transport);
     Transport chosen = transports.get(name);
     if (chosen == null || !peer.endpoints().containsKey(name)) {
       throw new IllegalArgumentException(
           "transport=" + name + " cannot connect " + localAddress.id() + " to " + peer.id());
     }
+    Transport fallback =
+        name.equals(ShmTransport.NAME) && peer.endpoints().containsKey(TcpTransport.NAME)
+            ? requireNonNull(transports.get(TcpTransport.NAME))
+            : chosen;
     return links.computeIfAbsent(
         new LinkKey(peer.id(), peer.incarnation(), name),
-        _ -> new OutboundLink(this, peer, chosen, sessionCount.incrementAndGet()));
+        _ -> new OutboundLink(this, peer, chosen, fallback, sessionCount.incrementAndGet()));
   }
 
   @Override
@@ -223,12 +225,38 @@ public final class NodeNetwork implements Network, Closeable {
 
   void removeLink(OutboundLink link) {
     links.remove(
-        new LinkKey(link.getPeer().id(), link.getPeer().incarnation(), link.getTransportName()),
+        new LinkKey(
+            link.getPeer().id(), link.getPeer().incarnation(), link.getRequestedTransportName()),
         link);
   }
 
   void notifyListeners(Consumer<PeerListener> notification) {
     peerListeners.forEach(notification);
+  }
+
+  /** Returns null if shared memory is unavailable, since TCP can replace it. */
+  private static @Nullable StreamListener openListener(
+      Transport transport, InetSocketAddress tcpAddress) throws IOException {
+    try {
+      return transport.openListener(tcpAddress);
+    } catch (IOException exception) {
+      if (!(transport instanceof ShmTransport)) {
+        throw exception;
+      }
+      LOGGER.warn("cannot listen on shm, so peers use tcp: {}", exception.toString());
+      return null;
+    }
+  }
+
+  private String resolveTransport(NodeAddress peer, String transport) {
+    boolean sameHost = worker && peer.hostLabel().equals(localAddress.hostLabel());
+    String name =
+        transport.equals(AUTO_TRANSPORT)
+            ? sameHost ? ShmTransport.NAME : TcpTransport.NAME
+            : transport;
+    return name.equals(ShmTransport.NAME) && !peer.endpoints().containsKey(name)
+        ? TcpTransport.NAME
+        : name;
   }
 
   private void acceptStreams(String transportName, StreamListener listener) {

@@ -9,6 +9,7 @@ import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.SocketTimeoutException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -45,12 +46,14 @@ final class OutboundLink implements Link {
 
   private final NodeNetwork network;
   private final NodeAddress peer;
-  private final Transport transport;
+  private final Transport requestedTransport;
+  private final Transport fallbackTransport;
   private final long sessionId;
   private final Queue<byte[]> submitted = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final ArrayDeque<byte[]> unacknowledged = new ArrayDeque<>(2);
   private final AtomicInteger bufferedBytes = new AtomicInteger();
+  private volatile Transport transport;
   private volatile boolean failed;
   private volatile boolean usesSharedMemory;
   private @Nullable Connection connection;
@@ -63,10 +66,20 @@ final class OutboundLink implements Link {
   private int reconnectCount;
   private String disconnectionCause = "none";
 
-  OutboundLink(NodeNetwork network, NodeAddress peer, Transport transport, long sessionId) {
+  /**
+   * Creates a link that uses {@code fallbackTransport} whenever {@code transport} cannot connect.
+   */
+  OutboundLink(
+      NodeNetwork network,
+      NodeAddress peer,
+      Transport transport,
+      Transport fallbackTransport,
+      long sessionId) {
     this.network = network;
     this.peer = peer;
     this.peerIncarnation = peer.incarnation();
+    this.requestedTransport = transport;
+    this.fallbackTransport = fallbackTransport;
     this.transport = transport;
     this.sessionId = sessionId;
   }
@@ -79,6 +92,10 @@ final class OutboundLink implements Link {
   @Override
   public String getTransportName() {
     return transport.getName();
+  }
+
+  String getRequestedTransportName() {
+    return requestedTransport.getName();
   }
 
   @Override
@@ -139,7 +156,7 @@ final class OutboundLink implements Link {
     } else if (current == null) {
       openConnection();
     } else if (silenceMillis % RECONNECT_MILLIS == 0) {
-      current.closeConnection(new IOException("silent for " + silenceMillis + " ms"));
+      current.closeConnection(new SocketTimeoutException("silent for " + silenceMillis + " ms"));
     }
     if (!failed && silenceMillis >= SILENCE_REPORT_MILLIS) {
       network.notifyListeners(listener -> listener.handlePeerSilence(this, silenceMillis));
@@ -250,10 +267,23 @@ final class OutboundLink implements Link {
   }
 
   private void handleDisconnection(Exception cause) {
+    boolean failedToConnect =
+        (connection == null || !connection.authenticated)
+            && !(cause instanceof SocketTimeoutException);
+    boolean fallsBack = failedToConnect && !failed && !transport.equals(fallbackTransport);
+    transport = failedToConnect ? fallbackTransport : requestedTransport;
     connection = null;
     awaitingReply = true;
     disconnectionCause = cause.toString();
-    if (cause instanceof ConnectException
+    if (fallsBack) {
+      LOGGER.warn(
+          "cannot reach peer={} over {}, so the link tries {}: {}",
+          peer.id(),
+          requestedTransport.getName(),
+          transport.getName(),
+          disconnectionCause);
+      openConnection();
+    } else if (cause instanceof ConnectException
         && !String.valueOf(cause.getMessage()).contains("timed out")) {
       failLink(true);
     } else if (!failed && reconnectCount++ < IMMEDIATE_RECONNECT_COUNT) {

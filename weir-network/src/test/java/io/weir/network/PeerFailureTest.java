@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.protocol.net.Link;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -109,6 +111,41 @@ class PeerFailureTest {
 
       assertThat(takeElement(node.failures)).isEqualTo(new TestNode.LinkFailure(link, true));
       assertThat(peer.messages).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"shm", Network.AUTO_TRANSPORT})
+  void usesTcpIfThePeersSocketFileWasDeleted(String transport) throws Exception {
+    try (var node = new TestNode("node");
+        var peer = new TestNode("peer")) {
+      Files.delete(Path.of(peer.getAddress().endpoints().get("shm")));
+      Link link = node.network.getLink(peer.getAddress(), transport);
+      link.sendMessage(createMessage(0, 100_000));
+      peer.expectMessage(createMessage(0, 100_000));
+      assertThat(link.getTransportName()).isEqualTo("tcp");
+      assertThat(node.failures).isEmpty();
+    }
+  }
+
+  @Test
+  void usesTcpIfThePeerCannotListenOnSharedMemory() throws Exception {
+    NodeAddress address;
+    try (var former = new TestNode("peer")) {
+      address = former.getAddress();
+    }
+    // The next node cannot replace a directory that has an entry.
+    Path socketFile = Path.of(address.endpoints().get("shm"));
+    Path entry = Files.createDirectories(socketFile.resolve("entry"));
+    try (var peer = new TestNode("peer", TestNode.getTcpPort(address), TestNode.SECRET);
+        var node = new TestNode("node")) {
+      Link link = node.network.getLink(peer.getAddress(), "shm");
+      link.sendMessage(createMessage(0, 16));
+      peer.expectMessage(createMessage(0, 16));
+      assertThat(link.getTransportName()).isEqualTo("tcp");
+    } finally {
+      Files.delete(entry);
+      Files.delete(socketFile);
     }
   }
 

@@ -27,12 +27,15 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Stores each object as a file. It is written under a temporary name, synced, and then linked into
  * a directory that is synced too. Only its owner can read it.
  */
 public final class DirectoryStore implements ScanningStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryStore.class);
   private static final String TEMPORARY_PREFIX = ".writing-";
   private static final Duration ABANDONED_FILE_AGE = Duration.ofMinutes(10);
 
@@ -153,7 +156,7 @@ public final class DirectoryStore implements ScanningStore {
     } catch (FileAlreadyExistsException _) {
       created = false;
     } finally {
-      Files.deleteIfExists(temporary);
+      deleteTemporaryFile(temporary);
     }
     syncDirectory(directory);
     return created;
@@ -212,7 +215,16 @@ public final class DirectoryStore implements ScanningStore {
         .toInstant()
         .plus(ABANDONED_FILE_AGE)
         .isBefore(Instant.now())) {
+      deleteTemporaryFile(temporary);
+    }
+  }
+
+  /** A file that remains is no object, so it must not fail a write or a listing. */
+  private static void deleteTemporaryFile(Path temporary) {
+    try {
       Files.deleteIfExists(temporary);
+    } catch (IOException exception) {
+      LOGGER.warn("cannot delete file={}: {}", temporary, exception.toString());
     }
   }
 

@@ -104,10 +104,14 @@ final class LeaderContext implements Executor {
         });
   }
 
-  /** Writes a record to the store and then to the log. */
+  /** Writes a record to the store and then to the log, without waiting for the clean-up. */
   CompletableFuture<?> saveRecord(JobRecord record) {
-    return runInStore(() -> services.store().putRecord(record))
-        .thenCompose(_ -> services.log().appendEntry(new LogEntry.Put(record)));
+    return callStore(() -> services.store().putRecord(record))
+        .thenCompose(
+            earlierVersions -> {
+              var _ = runInStore(() -> services.store().deleteVersions(earlierVersions));
+              return services.log().appendEntry(new LogEntry.Put(record));
+            });
   }
 
   void sendMessage(NodeAddress worker, byte[] message) {

@@ -7,6 +7,7 @@ import io.weir.protocol.job.StoredFormat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -64,13 +65,19 @@ public final class LogWitness {
     }
   }
 
-  /** Also deletes the earlier records. */
-  synchronized void recordPosition(TermIndex entry) throws IOException {
-    if (entry.compareTo(applied) > 0) {
+  /** Also deletes the earlier records, without the lock that an election needs. */
+  void recordPosition(TermIndex entry) throws IOException {
+    Set<String> earlier;
+    synchronized (this) {
+      if (entry.compareTo(applied) <= 0) {
+        return;
+      }
       writePosition(Math.max(currentTerm, entry.getTerm()), entry);
-      List<String> earlier = objectNames.subList(0, objectNames.size() - 1);
-      store.deleteObjects(List.copyOf(earlier));
-      earlier.clear();
+      earlier = Set.copyOf(objectNames.subList(0, objectNames.size() - 1));
+    }
+    store.deleteObjects(earlier);
+    synchronized (this) {
+      objectNames.removeAll(earlier);
     }
   }
 

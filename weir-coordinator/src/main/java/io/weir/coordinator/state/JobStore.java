@@ -15,12 +15,15 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The coordinator's use of the store, which is its witness against replicas that have lost log
  * entries. Blocking.
  */
 public final class JobStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JobStore.class);
   private static final String RECORD_PREFIX = "coordinator/jobs/";
 
   private final ObjectStore store;
@@ -29,8 +32,12 @@ public final class JobStore {
     this.store = store;
   }
 
-  /** Stores the next version of a record, and fails if another leader has stored that version. */
-  public void putRecord(JobRecord record) throws IOException {
+  /**
+   * Stores the next version of a record, and fails if another leader has stored that version.
+   *
+   * @return the objects of the earlier versions, for {@link #deleteVersions}
+   */
+  public List<String> putRecord(JobRecord record) throws IOException {
     String prefix = RECORD_PREFIX + record.getJobId() + "/";
     String name = getRecordName(record);
     byte[] bytes = StoredFormat.encodeValue(JobRecord.class, record);
@@ -41,7 +48,16 @@ public final class JobStore {
     if (!names.getLast().equals(name)) {
       throw new IOException("another leader has written " + names.getLast());
     }
-    store.deleteObjects(names.subList(0, names.size() - 1));
+    return names.subList(0, names.size() - 1);
+  }
+
+  /** Only logs a failure, since the deletion after the next version includes these objects. */
+  public void deleteVersions(List<String> names) {
+    try {
+      store.deleteObjects(names);
+    } catch (IOException exception) {
+      LOGGER.warn("cannot delete earlier versions of a job record: {}", exception.toString());
+    }
   }
 
   /**

@@ -19,6 +19,7 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.retries.api.RetryStrategy;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -78,9 +79,11 @@ record S3Location(
             .overrideConfiguration(
                 configuration -> configuration.retryStrategy(createRetryStrategy()));
     if (endpoint != null) {
-      // Compatible servers often lack bucket host names and trailing checksums.
+      // Compatible servers often lack bucket host names and trailing checksums, and require
+      // Content-MD5 for DeleteObjects.
       builder
           .endpointOverride(endpoint)
+          .addPlugin(LegacyMd5Plugin.create())
           .forcePathStyle(true)
           .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
           .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -106,6 +107,19 @@ class S3FaultTest {
     assertThatThrownBy(() -> store.deleteObjects(List.of("a")))
         .isInstanceOf(IOException.class)
         .hasMessageContaining("AccessDenied");
+  }
+
+  @Test
+  void sendsContentMd5WithADeletion() throws IOException {
+    var header = new AtomicReference<String>();
+    responses.add(
+        exchange -> {
+          header.set(exchange.getRequestHeaders().getFirst("Content-MD5"));
+          responses.remove().handle(exchange);
+        });
+    addResponse(200, "<DeleteResult/>", 0);
+    store.deleteObjects(List.of("a"));
+    assertThat(header.get()).asBase64Decoded().hasSize(16);
   }
 
   @Test

@@ -19,15 +19,26 @@ public final class InvalidPositionException extends IOException {
 
   private final int partition;
   private final Reason reason;
+  private final long resumeOffset;
 
   public InvalidPositionException(int partition, Reason reason, String message) {
+    this(partition, reason, SourceReader.EARLIEST_OFFSET, message);
+  }
+
+  /** {@code resumeOffset} is that of the first record of the present log that was not read. */
+  public InvalidPositionException(int partition, Reason reason, long resumeOffset, String message) {
     super(message);
+    this.resumeOffset = resumeOffset;
     this.partition = partition;
     this.reason = reason;
   }
 
   public int getPartition() {
     return partition;
+  }
+
+  public long getResumeOffset() {
+    return resumeOffset;
   }
 
   public Reason getReason() {

@@ -87,6 +87,11 @@ public interface SourceReader<T> extends AutoCloseable {
     return 0;
   }
 
+  /** Returns the error, without secrets, that the reader is retrying, or "" if there is none. */
+  default String getStallCause() {
+    return "";
+  }
+
   @Override
   void close();
 }

@@ -97,7 +97,7 @@ public final class FileSource<T extends Record> implements Source<T> {
   static Path selectFile(List<Path> files, int partition) throws IOException {
     if (partition >= files.size()) {
       throw new IOException(
-          "partition=%d has no file, since only fileCount=%d remain in %s"
+          "partition=%d has no file, since only fileCount=%d remain in %s: restore the removed file, or create an empty one of its name"
               .formatted(partition, files.size(), files.getFirst().getParent()));
     }
     return files.get(partition);

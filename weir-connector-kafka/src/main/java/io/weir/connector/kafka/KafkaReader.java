@@ -112,6 +112,11 @@ final class KafkaReader<T> implements SourceReader<T> {
   }
 
   @Override
+  public String getStallCause() {
+    return fetcher.getStallCause();
+  }
+
+  @Override
   public void close() {
     fetcher.stopThread();
     monitor.close();

@@ -3,6 +3,7 @@ package io.weir.connector.kafka;
 import io.weir.api.connector.InvalidPositionException;
 import io.weir.api.connector.InvalidPositionException.Reason;
 import io.weir.api.connector.OffsetRange;
+import io.weir.api.connector.SourceReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.kafka.common.Node;
@@ -57,13 +58,13 @@ final class PositionValidator {
           TopicMonitor.fetchOffsetRange(
               client, leader, new TopicPartition(topic, cursor.partition));
       if (diverged) {
+        long divergingOffset = Math.min(cursor.offset, data.divergingEpoch().endOffset());
         throw createFailure(
             cursor,
             Reason.LOG_CHANGED,
+            divergingOffset > range.startOffset() ? divergingOffset : SourceReader.EARLIEST_OFFSET,
             "was read in leaderEpoch=%d, and the log diverges at or before offset=%d: it was truncated, as by an unclean leader election"
-                .formatted(
-                    cursor.identity.getLeaderEpoch().orElseThrow(),
-                    Math.min(cursor.offset, data.divergingEpoch().endOffset())));
+                .formatted(cursor.identity.getLeaderEpoch().orElseThrow(), divergingOffset));
       }
       checkRemovedPredecessor(cursor, range);
       return false;
@@ -121,10 +122,16 @@ final class PositionValidator {
   }
 
   private UncheckedIOException createFailure(PartitionCursor cursor, Reason reason, String detail) {
+    return createFailure(cursor, reason, SourceReader.EARLIEST_OFFSET, detail);
+  }
+
+  private UncheckedIOException createFailure(
+      PartitionCursor cursor, Reason reason, long resumeOffset, String detail) {
     return new UncheckedIOException(
         new InvalidPositionException(
             cursor.partition,
             reason,
+            resumeOffset,
             "offset=%d of topic=%s partition=%d %s"
                 .formatted(cursor.offset, topic, cursor.partition, detail)));
   }

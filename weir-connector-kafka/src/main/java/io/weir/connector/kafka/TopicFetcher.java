@@ -79,6 +79,7 @@ final class TopicFetcher {
   private final Map<Node, Long> lastFetchNanos = new HashMap<>();
   private volatile int partitionCount;
   private volatile @Nullable RuntimeException failure;
+  private volatile String stallCause = "";
   private volatile long pacingNanos = MIN_PACING_NANOS;
   private long acknowledgedNanos = System.nanoTime();
   private int rotation;
@@ -103,7 +104,7 @@ final class TopicFetcher {
         new ClientThread(
             settings,
             "kafka-fetch-" + topic,
-            this::fetchUntilStopped,
+            this::runSession,
             exception -> {
               failure = exception;
               wakeUp.run();
@@ -126,6 +127,10 @@ final class TopicFetcher {
 
   String getTopic() {
     return topic;
+  }
+
+  String getStallCause() {
+    return stallCause;
   }
 
   int getPartitionCount() {
@@ -185,6 +190,15 @@ final class TopicFetcher {
     lastBatch = nextBatch;
   }
 
+  private void runSession(BrokerClient client) throws IOException {
+    try {
+      fetchUntilStopped(client);
+    } catch (IOException exception) {
+      stallCause = String.valueOf(exception.getMessage());
+      throw exception;
+    }
+  }
+
   private void fetchUntilStopped(BrokerClient client) throws IOException {
     fetchingNodes.clear();
     for (PartitionCursor cursor : cursors) {
@@ -216,6 +230,9 @@ final class TopicFetcher {
                 ? startFetches(client, selectCursors(active, leaders), maxBytes)
                 : MAX_WAIT_MILLIS);
       }
+      int leaderless = leaders.indexOf(Node.noNode());
+      stallCause =
+          leaderless < 0 ? "" : "topic=" + topic + " partition=" + leaderless + " has no leader";
     }
     committer.commitLatest(client);
     client.awaitResponses();

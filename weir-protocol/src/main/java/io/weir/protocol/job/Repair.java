@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id increases with each repair of a job, also after a savepoint
  * @param partition null for all partitions
- * @param offset the next offset to read, {@link #EARLIEST_OFFSET} or {@link #LATEST_OFFSET}
+ * @param offset the next offset to read, one of the constants, or the offset of the record to skip
  */
 public record Repair(
     int id,
@@ -24,10 +24,14 @@ public record Repair(
   public static final long EARLIEST_OFFSET = -1;
   public static final long LATEST_OFFSET = -2;
 
+  /** Moves a position to the start of the log only if it lies before it. */
+  public static final long SKIP_REMOVED_OFFSET = -3;
+
   /** What a repair does, to which kind of operator, and with which arguments. */
   public enum Action {
     SET_POSITION,
     ACCEPT_LOG,
+    SKIP_RECORD,
     RESET_TIME,
     TAKE_OVER_SINK,
     RESET_SINK,
@@ -57,14 +61,14 @@ public record Repair(
 
     private JobPlan.VertexKind getVertexKind() {
       return switch (this) {
-        case SET_POSITION, ACCEPT_LOG, RESET_TIME -> JobPlan.VertexKind.SOURCE;
+        case SET_POSITION, ACCEPT_LOG, SKIP_RECORD, RESET_TIME -> JobPlan.VertexKind.SOURCE;
         case TAKE_OVER_SINK, RESET_SINK, DIVERT_RECORD -> JobPlan.VertexKind.SINK;
       };
     }
 
     private Set<String> getArgumentNames() {
       return switch (this) {
-        case SET_POSITION -> Set.of("partition", "offset");
+        case SET_POSITION, SKIP_RECORD -> Set.of("partition", "offset");
         case ACCEPT_LOG -> Set.of("partition");
         case RESET_TIME -> Set.of("partition", "time");
         case TAKE_OVER_SINK, RESET_SINK, DIVERT_RECORD -> Set.of();
@@ -110,6 +114,9 @@ public record Repair(
     if (action == Action.SET_POSITION && offset == null) {
       throw new IllegalArgumentException("set-position needs an offset");
     }
+    if (action == Action.SKIP_RECORD && (offset == null || offset < 0)) {
+      throw new IllegalArgumentException("skip-record needs a number as its offset");
+    }
     if (offset != null && offset >= 0 && partition == null) {
       throw new IllegalArgumentException("offset=" + offset + " needs a partition");
     }
@@ -124,6 +131,9 @@ public record Repair(
   private static String formatOffset(long offset) {
     if (offset >= 0) {
       return Long.toString(offset);
+    }
+    if (offset == SKIP_REMOVED_OFFSET) {
+      return "skip-removed";
     }
     return offset == EARLIEST_OFFSET ? "earliest" : "latest";
   }

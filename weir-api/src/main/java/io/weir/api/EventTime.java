@@ -11,11 +11,16 @@ import org.jspecify.annotations.Nullable;
  * than the lateness behind it is rejected. The watermark is the lowest log time of all partitions
  * minus the lateness, so an accepted record is never behind the watermark.
  *
+ * <p>A time that is more than {@link #DEFAULT_MAX_JUMP} ahead of the log time advances it only once
+ * the following records of the partition confirm the jump. See {@link #withMaxJump}.
+ *
  * @param timestampFunction null to use the log time
  * @param logTimeFromValues true if the log time is the largest result of {@code timestampFunction},
  *     false if it is the largest of the log's own timestamps
  * @param idleTimeoutMillis 0 for none
  * @param fixedPartitions true if the job declares that the source gains no partitions
+ * @param maxJumpMillis 0 for the job's default
+ * @param tombstonesAsHeartbeats true if a null value is a heartbeat even in a record with a key
  */
 public record EventTime<T>(
     @Nullable ToLongFunction<? super T> timestampFunction,
@@ -23,12 +28,19 @@ public record EventTime<T>(
     long latenessMillis,
     long maxSkewMillis,
     long idleTimeoutMillis,
-    boolean fixedPartitions) {
+    boolean fixedPartitions,
+    long maxJumpMillis,
+    boolean tombstonesAsHeartbeats) {
+  /**
+   * The largest advance of a log time that needs no confirmation, unless the source sets another.
+   */
+  public static final Duration DEFAULT_MAX_JUMP = Duration.ofMinutes(5);
+
   public EventTime {
-    if (latenessMillis < 0 || maxSkewMillis < 0 || idleTimeoutMillis < 0) {
+    if (latenessMillis < 0 || maxSkewMillis < 0 || idleTimeoutMillis < 0 || maxJumpMillis < 0) {
       throw new IllegalArgumentException(
-          "latenessMillis=%d, maxSkewMillis=%d and idleTimeoutMillis=%d must not be negative"
-              .formatted(latenessMillis, maxSkewMillis, idleTimeoutMillis));
+          "latenessMillis=%d, maxSkewMillis=%d, idleTimeoutMillis=%d and maxJumpMillis=%d must not be negative"
+              .formatted(latenessMillis, maxSkewMillis, idleTimeoutMillis, maxJumpMillis));
     }
   }
 
@@ -37,7 +49,7 @@ public record EventTime<T>(
    * late.
    */
   public static <T> EventTime<T> ofLogTime() {
-    return new EventTime<>(null, false, 0, 0, 0, false);
+    return new EventTime<>(null, false, 0, 0, 0, false, 0, false);
   }
 
   /**
@@ -47,7 +59,7 @@ public record EventTime<T>(
   public static <T> EventTime<T> withinLogTime(
       ToLongFunction<? super T> timestampFunction, Duration lateness, Duration maxSkew) {
     return new EventTime<>(
-        timestampFunction, false, lateness.toMillis(), maxSkew.toMillis(), 0, false);
+        timestampFunction, false, lateness.toMillis(), maxSkew.toMillis(), 0, false, 0, false);
   }
 
   /**
@@ -56,7 +68,8 @@ public record EventTime<T>(
    */
   public static <T> EventTime<T> withBoundedDisorder(
       ToLongFunction<? super T> timestampFunction, Duration lateness) {
-    return new EventTime<>(timestampFunction, true, lateness.toMillis(), Long.MAX_VALUE, 0, false);
+    return new EventTime<>(
+        timestampFunction, true, lateness.toMillis(), Long.MAX_VALUE, 0, false, 0, false);
   }
 
   /**
@@ -71,7 +84,9 @@ public record EventTime<T>(
         latenessMillis,
         maxSkewMillis,
         timeout.toMillis(),
-        fixedPartitions);
+        fixedPartitions,
+        maxJumpMillis,
+        tombstonesAsHeartbeats);
   }
 
   /**
@@ -86,6 +101,48 @@ public record EventTime<T>(
         latenessMillis,
         maxSkewMillis,
         idleTimeoutMillis,
+        true,
+        maxJumpMillis,
+        tombstonesAsHeartbeats);
+  }
+
+  /**
+   * Sets the largest advance of a partition's log time that needs no confirmation. A larger one
+   * takes effect once 4 consecutive records that span 5 seconds, or 1,000 records, are that far
+   * ahead. So a misdated record makes no other record late.
+   */
+  public EventTime<T> withMaxJump(Duration maxJump) {
+    if (maxJump.toMillis() < 1) {
+      throw new IllegalArgumentException("maxJump=" + maxJump + " is below 1 ms");
+    }
+    return new EventTime<>(
+        timestampFunction,
+        logTimeFromValues,
+        latenessMillis,
+        maxSkewMillis,
+        idleTimeoutMillis,
+        fixedPartitions,
+        maxJump.toMillis(),
+        tombstonesAsHeartbeats);
+  }
+
+  /**
+   * Lets any timestamp advance the log time at once. It suits only a log without misdated records.
+   */
+  public EventTime<T> withoutJumpConfirmation() {
+    return withMaxJump(Duration.ofMillis(Long.MAX_VALUE));
+  }
+
+  /** Treats a record with a key and a null value as a heartbeat, not as a deletion or a reject. */
+  public EventTime<T> withTombstonesAsHeartbeats() {
+    return new EventTime<>(
+        timestampFunction,
+        logTimeFromValues,
+        latenessMillis,
+        maxSkewMillis,
+        idleTimeoutMillis,
+        fixedPartitions,
+        maxJumpMillis,
         true);
   }
 }

@@ -23,7 +23,7 @@ public record RejectedRecord(
 
   /** Why a record was rejected. */
   public enum Reason {
-    /** The decoder refused its value. */
+    /** The decoder refused its value, or it is a tombstone that no temporal join can apply. */
     MALFORMED,
     /** Its timestamp is more than the allowed lateness behind its partition's log time. */
     LATE,

@@ -2,10 +2,19 @@ package io.weir.api.connector;
 
 import java.io.IOException;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A replayable log with numbered partitions. Constructing one performs no I/O. */
 public interface Source<T> {
   Class<T> getRecordType();
+
+  /**
+   * Returns the decoder with which tombstones delete keys from temporal joins, or null to reject
+   * them.
+   */
+  default @Nullable KeyDecoder<?> getKeyDecoder() {
+    return null;
+  }
 
   /** Returns the current partition count, at least 1. Called at submission; may block. */
   int fetchPartitionCount() throws IOException;

@@ -6,8 +6,8 @@ import java.io.IOException;
 /** Receives what a {@link SourceReader} reads. */
 public interface SourceOutput<T> {
   /**
-   * Consumes {@code record}, decoding its value with {@code decoder}. A null or empty value is a
-   * heartbeat.
+   * Consumes {@code record}, decoding its value with {@code decoder}. A null value with a key is a
+   * tombstone. Any other null or empty value is a heartbeat.
    *
    * @return false if the reader must return from {@code pollRecords} before the next record
    */

@@ -11,6 +11,11 @@ public final class SourceRecord {
   /** The log's own timestamp in epoch milliseconds, or 0 if it has none. */
   public long timestamp;
 
+  /**
+   * True if the log set {@link #timestamp}, not a producer. A time jump then needs no confirmation.
+   */
+  public boolean logAppendTime;
+
   /** Holds the key and the value. */
   public byte[] array = new byte[0];
 

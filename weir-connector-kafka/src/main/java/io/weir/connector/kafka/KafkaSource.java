@@ -1,6 +1,7 @@
 package io.weir.connector.kafka;
 
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.KeyDecoder;
 import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceReader;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a topic with {@code read_committed} isolation, from its earliest offsets, and discovers
@@ -21,18 +23,25 @@ public final class KafkaSource<T> implements Source<T> {
   private final String topic;
   private final Class<T> type;
   private final Decoder<T> decoder;
+  private final @Nullable KeyDecoder<?> keyDecoder;
   private final boolean bounded;
 
   public KafkaSource(KafkaSettings settings, String topic, Class<T> type, Decoder<T> decoder) {
-    this(settings, topic, type, decoder, false);
+    this(settings, topic, type, decoder, null, false);
   }
 
   private KafkaSource(
-      KafkaSettings settings, String topic, Class<T> type, Decoder<T> decoder, boolean bounded) {
+      KafkaSettings settings,
+      String topic,
+      Class<T> type,
+      Decoder<T> decoder,
+      @Nullable KeyDecoder<?> keyDecoder,
+      boolean bounded) {
     this.settings = settings;
     this.topic = topic;
     this.type = type;
     this.decoder = decoder;
+    this.keyDecoder = keyDecoder;
     this.bounded = bounded;
   }
 
@@ -41,7 +50,21 @@ public final class KafkaSource<T> implements Source<T> {
    * fetches it. After a recovery, an unfinished partition ends at its offset at that time.
    */
   public KafkaSource<T> toBounded() {
-    return new KafkaSource<>(settings, topic, type, decoder, true);
+    return new KafkaSource<>(settings, topic, type, decoder, keyDecoder, true);
+  }
+
+  /**
+   * Returns this source with tombstones that delete their key from each temporal join whose
+   * versions it feeds. {@code keyDecoder} must return the key by which the join knows the versions.
+   */
+  public <K> KafkaSource<T> withKeyDecoder(Class<K> keyType, Decoder<K> keyDecoder) {
+    return new KafkaSource<>(
+        settings, topic, type, decoder, new KeyDecoder<>(keyType, keyDecoder), bounded);
+  }
+
+  @Override
+  public @Nullable KeyDecoder<?> getKeyDecoder() {
+    return keyDecoder;
   }
 
   @Override

@@ -31,7 +31,6 @@ final class RecordDecoder {
   private int limit;
   private long baseOffset;
   private long baseTimestamp;
-  private boolean logAppendTime;
 
   void openBatches(FetchedBatches fetched) {
     batches.clear();
@@ -77,7 +76,7 @@ final class RecordDecoder {
     int end = position + length;
     position++;
     long timestampDelta = readVarLong();
-    record.timestamp = logAppendTime ? baseTimestamp : baseTimestamp + timestampDelta;
+    record.timestamp = record.logAppendTime ? baseTimestamp : baseTimestamp + timestampDelta;
     record.offset = baseOffset + readVarLong();
     record.nextOffset = record.offset + 1;
     record.keyLength = (int) readVarLong();
@@ -132,10 +131,11 @@ final class RecordDecoder {
 
   private void openBatch(ByteBuffer batch) {
     short attributes = batch.getShort(BatchFormat.ATTRIBUTES);
-    logAppendTime = (attributes & BatchFormat.LOG_APPEND_TIME_FLAG) != 0;
+    record.logAppendTime = (attributes & BatchFormat.LOG_APPEND_TIME_FLAG) != 0;
     baseOffset = batch.getLong(BatchFormat.BASE_OFFSET);
     baseTimestamp =
-        batch.getLong(logAppendTime ? BatchFormat.MAX_TIMESTAMP : BatchFormat.BASE_TIMESTAMP);
+        batch.getLong(
+            record.logAppendTime ? BatchFormat.MAX_TIMESTAMP : BatchFormat.BASE_TIMESTAMP);
     remainingCount = batch.getInt(BatchFormat.RECORD_COUNT);
     record.array = batch.array();
     position = batch.arrayOffset() + BatchFormat.RECORDS;

@@ -1,5 +1,6 @@
 package io.weir.protocol.job;
 
+import io.weir.codec.DefaultFor;
 import io.weir.protocol.net.TransportScope;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,13 +16,21 @@ public record JobPlan(
     List<Vertex> vertices,
     List<Edge> edges,
     long checkpointIntervalMillis,
-    List<OperatorDescription> operators) {
+    List<OperatorDescription> operators,
+    InputRules inputRules) {
+  @DefaultFor("inputRules")
+  static final InputRules VERSION_1_INPUT_RULES = new InputRules(false, false);
+
   public JobPlan(List<Vertex> vertices, List<Edge> edges, long checkpointIntervalMillis) {
-    this(vertices, edges, checkpointIntervalMillis, List.of());
+    this(vertices, edges, checkpointIntervalMillis, List.of(), InputRules.DEFAULT);
   }
 
   public JobPlan withOperators(List<OperatorDescription> descriptions) {
-    return new JobPlan(vertices, edges, checkpointIntervalMillis, descriptions);
+    return new JobPlan(vertices, edges, checkpointIntervalMillis, descriptions, inputRules);
+  }
+
+  public JobPlan withInputRules(InputRules rules) {
+    return new JobPlan(vertices, edges, checkpointIntervalMillis, operators, rules);
   }
 
   public boolean isDescribed() {
@@ -97,7 +106,8 @@ public record JobPlan(
         vertices.stream().map(vertex -> vertex.keepPartitionCount(earlier)).toList(),
         edges,
         checkpointIntervalMillis,
-        operators);
+        operators,
+        inputRules);
   }
 
   /** What the first operator of a vertex is. */

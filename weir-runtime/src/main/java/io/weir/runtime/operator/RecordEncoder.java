@@ -16,6 +16,7 @@ import io.weir.runtime.record.KeyHash;
 import io.weir.runtime.record.Records;
 import io.weir.state.StateKey;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the records of a keyed input in their binary form. */
 public final class RecordEncoder {
@@ -89,10 +90,12 @@ public final class RecordEncoder {
     return key.wrapRange(KeyHash.computeHash(array, 0, length), array, 0, length);
   }
 
-  /** Appends a record with the last encoded key. */
-  public void writeRecord(Object value, ByteWriter output) {
+  /** Appends a record with the last encoded key. A null {@code value} has no bytes. */
+  public void writeRecord(@Nullable Object value, ByteWriter output) {
     int start = Records.startRecord(output, record, key.array, key.offset, key.length);
-    valueCodec.writeValue(value, output);
+    if (value != null) {
+      valueCodec.writeValue(value, output);
+    }
     if (stamped) {
       Records.finishStampedRecord(output, start, record.getStamp());
     } else {

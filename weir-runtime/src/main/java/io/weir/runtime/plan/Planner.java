@@ -3,6 +3,7 @@ package io.weir.runtime.plan;
 import io.weir.api.Parameters;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
+import io.weir.protocol.job.InputRules;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.OperatorDescription;
@@ -88,7 +89,19 @@ public final class Planner {
             .toList();
     Duration interval = graph.getLogicalGraph().checkpointInterval();
     long intervalMillis = interval != null ? interval.toMillis() : DEFAULT_INTERVAL_MILLIS;
-    return new JobPlan(List.of(vertices), edges, intervalMillis, operators);
+    return new JobPlan(List.of(vertices), edges, intervalMillis, operators, planInputRules());
+  }
+
+  private InputRules planInputRules() {
+    InputRules rules =
+        (previousPlan == null ? InputRules.DEFAULT : previousPlan.inputRules())
+            .applyParameters(job.parameters());
+    for (PhysicalGraph.Vertex vertex : graph.getVertices()) {
+      if (vertex.head().operation() instanceof Operation.Read) {
+        var _ = SourceRules.deriveRules(graph, vertex.head(), rules);
+      }
+    }
+    return rules;
   }
 
   /** Plans a sink after its producers, and any other vertex after the operators that it feeds. */

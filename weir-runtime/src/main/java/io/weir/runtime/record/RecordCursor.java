@@ -14,6 +14,8 @@ public final class RecordCursor {
   private int position;
   private int end;
   private long visitedCount;
+  private long minTimestamp = Times.UNKNOWN;
+  private long minLogTime = Times.UNKNOWN;
 
   /** Creates a cursor that loads each record's metadata into {@code record}. */
   public RecordCursor(CurrentRecord record) {
@@ -24,6 +26,12 @@ public final class RecordCursor {
     this.array = array;
     this.position = position;
     this.end = end;
+  }
+
+  /** Makes {@link #advance} fail on a record with a lower timestamp or log time. */
+  public void setMinTimes(long minTimestamp, long minLogTime) {
+    this.minTimestamp = minTimestamp;
+    this.minLogTime = minLogTime;
   }
 
   public boolean hasNext() {
@@ -38,6 +46,9 @@ public final class RecordCursor {
     start = position;
     position += Records.getLength(array, start);
     Records.readMetadata(array, start, record);
+    if (record.timestamp < minTimestamp || record.logTime < minLogTime) {
+      throw createWatermarkFailure();
+    }
     visitedCount++;
     return true;
   }
@@ -124,5 +135,11 @@ public final class RecordCursor {
       hashes[count++] = Records.computeKeyHash(array, next);
     }
     return count;
+  }
+
+  private IllegalStateException createWatermarkFailure() {
+    return new IllegalStateException(
+        "a record with timestamp=%d and logTime=%d is behind watermark=%d, up to which the operator has emitted its results"
+            .formatted(record.timestamp, record.logTime, Math.max(minTimestamp, minLogTime)));
   }
 }

@@ -12,6 +12,7 @@ import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Stamp;
+import io.weir.runtime.snapshot.SnapshotWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,6 +52,7 @@ final class InputGate {
   /** The stamped channel with the lowest stamp, or null if it must be searched. */
   private @Nullable InputChannel slowestChannel;
 
+  private final @Nullable StoredWatermarks watermarks;
   private int markerCount;
 
   InputGate(TaskSetup setup) {
@@ -67,6 +69,7 @@ final class InputGate {
             Arrays.stream(edgeIndexes).map(countChannels).sum(),
             setup.context().deployment().placement().spansHosts());
     window.openReserve(setup.reserveBytes());
+    watermarks = StoredWatermarks.restoreWatermarks(setup);
     cursor = new RecordCursor(setup.context().record());
     for (int index : edgeIndexes) {
       List<InputChannel> edgeChannels =
@@ -153,6 +156,9 @@ final class InputGate {
       }
       boolean hasRecords = cursor.hasNext();
       if (hasRecords) {
+        if (watermarks != null) {
+          watermarks.limitCursor(ready.port(), cursor);
+        }
         operator.processRecords(ready.port(), cursor);
       }
       long previousTime = channel.getTime();
@@ -167,6 +173,9 @@ final class InputGate {
       PortTime portTime = portTimes.get(ready.port());
       if (portTime.updateTime(previousTime, channel.getTime())) {
         operator.advanceTime(ready.port(), portTime.getTime());
+        if (watermarks != null) {
+          watermarks.advanceTime(ready.port(), portTime.getTime());
+        }
       }
       return hasRecords || channel.getTime() != previousTime || stampedChannels.isEmpty()
           ? Outcome.CONSUMED_INPUT
@@ -222,6 +231,12 @@ final class InputGate {
               });
     }
     return frontier;
+  }
+
+  void writeSnapshot(SnapshotWriter snapshot) {
+    if (watermarks != null) {
+      watermarks.writeSnapshot(snapshot);
+    }
   }
 
   void closeReserve() {

@@ -3,6 +3,7 @@ package io.weir.runtime.task;
 import io.weir.protocol.job.JobPlan;
 import io.weir.runtime.channel.OutputChannel;
 import io.weir.runtime.operator.RecordEncoder;
+import org.jspecify.annotations.Nullable;
 
 /** Sends each record to the task that owns its key, or to all tasks on a broadcast edge. */
 final class KeyedEdge extends OutputEdge {
@@ -27,7 +28,15 @@ final class KeyedEdge extends OutputEdge {
 
   @Override
   void writeRecord(Object value) {
-    long hash = encoder.encodeKey(value).hash;
+    routeRecord(encoder.encodeKey(value).hash, value);
+  }
+
+  /** Deletes {@code key} from the versions of a temporal join. */
+  void writeDeletion(Object key) {
+    routeRecord(encoder.encodeSelectedKey(key).hash, null);
+  }
+
+  private void routeRecord(long hash, @Nullable Object value) {
 
     if (broadcast) {
       for (OutputChannel channel : channels) {
@@ -38,7 +47,7 @@ final class KeyedEdge extends OutputEdge {
     }
   }
 
-  private void appendRecord(OutputChannel channel, Object value) {
+  private void appendRecord(OutputChannel channel, @Nullable Object value) {
     encoder.writeRecord(value, channel.getBatch());
     finishRecord(channel);
   }

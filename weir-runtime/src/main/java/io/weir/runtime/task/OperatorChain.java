@@ -22,8 +22,10 @@ import io.weir.runtime.operator.order.OrderedOperator;
 import io.weir.runtime.operator.order.Stamper;
 import io.weir.runtime.operator.sink.SinkOperator;
 import io.weir.runtime.operator.source.SourceOperator;
+import io.weir.runtime.operator.source.SourceSetup;
 import io.weir.runtime.operator.window.CombiningOperators;
 import io.weir.runtime.plan.PhysicalGraph;
+import io.weir.runtime.plan.SourceRules;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Times;
@@ -150,7 +152,7 @@ final class OperatorChain {
     OperatorContext context = setup.context();
     return switch (node.operation()) {
       case Operation.Read<?> read ->
-          source = new SourceOperator(context, (Operation.Read<Object>) read, targets);
+          source = createSource(node, (Operation.Read<Object>) read, targets);
       case Operation.Write<?> write ->
           sink = new SinkOperator(context, write.sink(), setup.graph().needsReordering(node));
       case Operation.ProcessKeys<?, ?, ?> process ->
@@ -163,6 +165,20 @@ final class OperatorChain {
       case Operation.Stateless _ ->
           throw new IllegalStateException("stateless operator " + node.name() + " heads a vertex");
     };
+  }
+
+  private SourceOperator createSource(
+      Node node, Operation.Read<Object> read, Emitter.Targets targets) {
+    var rules = SourceRules.deriveRules(setup.graph(), node, setup.getPlan().inputRules());
+    List<KeyedEdge> deletionEdges =
+        rules.deletionEdges().stream().map(index -> (KeyedEdge) outputEdges.get(index)).toList();
+    return new SourceOperator(
+        new SourceSetup(
+            setup.context(),
+            read,
+            rules,
+            targets,
+            key -> deletionEdges.forEach(edge -> edge.writeDeletion(key))));
   }
 
   private KeyedSetup createKeyedSetup(Node node, Emitter.Targets targets) {

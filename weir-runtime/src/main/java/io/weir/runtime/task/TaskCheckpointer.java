@@ -179,6 +179,7 @@ final class TaskCheckpointer {
     long outputBytes = ChannelSnapshots.writeStates(writer, ChannelSnapshots.OUTPUTS, outputs);
     List<ChannelState> inputs =
         gate.getChannels().stream().map(InputChannel::captureState).toList();
+    gate.writeSnapshot(writer);
     chain.writeSnapshot(writer);
     boolean finished =
         chain.operators.stream().allMatch(operator -> operator.getOutputTime() == Times.END);

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The production runtime for one attempt, with a coordinator that commits every proposal. */
 final class EmbeddedWorker implements CoordinatorClient {
+  /** As on a cluster, the first record of a partition is a time jump if it is far ahead of this. */
+  private static final long SUBMISSION_MILLIS = System.currentTimeMillis();
+
   private static final long MEMORY_BYTES = 256L << 20;
 
   /** Covers several checkpoints, and the age of a task's report. */
@@ -75,7 +78,8 @@ final class EmbeddedWorker implements CoordinatorClient {
             _ -> job,
             MEMORY_BYTES,
             List.of());
-    var spec = new JobSpec(Savepoint.JOB_ID, 1, "test", "", parameters, List.of(), 1);
+    var spec =
+        new JobSpec(Savepoint.JOB_ID, SUBMISSION_MILLIS, "test", "", parameters, List.of(), 1);
     JobPlan plan =
         planJob(
             spec,

@@ -3,6 +3,7 @@ package io.weir.testing.job;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.KeyDecoder;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
@@ -17,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The partitions that replace a job's source. Offsets count a partition's entries from 0. */
 final class InputLog {
-  /** A null value is a heartbeat. */
-  private record Entry(long logTime, @Nullable Object value) {}
+  /** A null value is a tombstone if there is a key, and otherwise a heartbeat. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Entry(long logTime, byte @Nullable [] key, @Nullable Object value) {}
 
   final int partitionCount;
   private final Map<Integer, List<Entry>> entriesByPartition = new HashMap<>();
@@ -30,7 +32,7 @@ final class InputLog {
     this.partitionCount = partitionCount;
   }
 
-  void appendEntry(int partition, long logTime, @Nullable Object value) {
+  void appendEntry(int partition, long logTime, byte @Nullable [] key, @Nullable Object value) {
     if (finished) {
       throw new IllegalStateException("finishInput has been called");
     }
@@ -38,7 +40,7 @@ final class InputLog {
       throw new IllegalArgumentException(
           "partition=" + partition + " is not below partitionCount=" + partitionCount);
     }
-    getEntries(partition).add(new Entry(logTime, recordType.cast(value)));
+    getEntries(partition).add(new Entry(logTime, key, recordType.cast(value)));
     wakeUps.forEach(Runnable::run);
   }
 
@@ -48,11 +50,20 @@ final class InputLog {
   }
 
   <T> Source<T> createSource(Class<T> type) {
+    return createSource(type, null);
+  }
+
+  <T> Source<T> createSource(Class<T> type, @Nullable KeyDecoder<?> keyDecoder) {
     recordType = type;
     return new Source<>() {
       @Override
       public Class<T> getRecordType() {
         return type;
+      }
+
+      @Override
+      public @Nullable KeyDecoder<?> getKeyDecoder() {
+        return keyDecoder;
       }
 
       @Override
@@ -121,6 +132,11 @@ final class InputLog {
       if (entry.value() != null) {
         record.array = ("<" + entry.value() + ">").getBytes(StandardCharsets.UTF_8);
         record.valueLength = record.array.length;
+      } else if (entry.key() != null) {
+        record.array = entry.key();
+        record.keyLength = record.array.length;
+      } else {
+        record.logAppendTime = true;
       }
       return output.emitRecord(record, (_, _, _) -> type.cast(requireNonNull(entry.value())));
     }

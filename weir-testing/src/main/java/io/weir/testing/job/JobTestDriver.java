@@ -78,17 +78,23 @@ public final class JobTestDriver implements AutoCloseable {
 
   /** Appends {@code value} to a partition, with the log's own timestamp {@code logTime}. */
   public void pipeInputAt(String sourceId, int partition, long logTime, Object value) {
-    getById(inputs, sourceId).appendEntry(partition, logTime, value);
+    getById(inputs, sourceId).appendEntry(partition, logTime, null, value);
+  }
+
+  /** Appends a tombstone to a partition. The source's key decoder receives {@code key}. */
+  public void pipeTombstone(String sourceId, int partition, long logTime, byte[] key) {
+    getById(inputs, sourceId).appendEntry(partition, logTime, key, null);
   }
 
   /**
-   * Appends a heartbeat to each partition of a source. It advances the watermark unless the source
-   * uses {@code EventTime.withBoundedDisorder}, whose time comes only from the records.
+   * Appends a heartbeat to each partition of a source. It advances the watermark, by any amount,
+   * unless the source uses {@code EventTime.withBoundedDisorder}, whose time comes only from the
+   * records.
    */
   public void advanceLogTime(String sourceId, long logTime) {
     InputLog input = getById(inputs, sourceId);
     for (int partition = 0; partition < input.partitionCount; partition++) {
-      input.appendEntry(partition, logTime, null);
+      input.appendEntry(partition, logTime, null, null);
     }
   }
 
@@ -182,7 +188,8 @@ public final class JobTestDriver implements AutoCloseable {
     InputLog input =
         inputs.computeIfAbsent(id, _ -> new InputLog(partitionCounts.getOrDefault(id, 1)));
     return new Operation.Read<>(
-        input.createSource(read.source().getRecordType()), read.eventTime());
+        input.createSource(read.source().getRecordType(), read.source().getKeyDecoder()),
+        read.eventTime());
   }
 
   /** Runs until three consecutive rounds end with the same counters. */

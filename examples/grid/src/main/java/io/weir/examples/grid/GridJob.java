@@ -44,14 +44,19 @@ public final class GridJob implements Job, Bootstrap {
                 Reading::ts,
                 Duration.ofMillis(parameters.getLong("lateness-ms", 60_000, 0)),
                 Duration.ofMillis(parameters.getLong("max-skew-ms", 60_000, 0)))
-            .withFixedPartitions();
+            .withFixedPartitions()
+            .withoutJumpConfirmation()
+            .withTombstonesAsHeartbeats();
     SourceStream<Reading> readings =
         graph.readFrom("readings", topics.createSource("readings", Reading.class), readingTime);
     SourceStream<FeederEvent> events =
         graph.readFrom(
             "feeder-events",
             topics.createSource("feeder-events", FeederEvent.class),
-            EventTime.<FeederEvent>ofLogTime().withFixedPartitions());
+            EventTime.<FeederEvent>ofLogTime()
+                .withFixedPartitions()
+                .withoutJumpConfirmation()
+                .withTombstonesAsHeartbeats());
 
     KeyedStream<String, Reading> readingsByFeeder = readings.keyBy(String.class, Reading::feeder);
     KeyedStream<String, FeederEvent> eventsByFeeder =

@@ -168,7 +168,7 @@ public final class TemporalJoinOperator implements Operator {
   @Override
   public boolean runPendingWork() {
     if (passTime == releasedTime) {
-      return false;
+      return versions.pruneDeletedKey(minLookupTime);
     }
     if (released.hasNext() || waiting.releaseRecords(passTime, released)) {
       joinRecords(released, passTime);

@@ -1,90 +1,198 @@
 package io.weir.runtime.operator.join;
 
+import io.weir.api.io.Codec;
 import io.weir.runtime.record.Times;
 import io.weir.state.StateKey;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The versions of one key, sorted by log time, then partition, then offset. */
+/**
+ * The versions of one key, in segments that load on demand. So the cost of a lookup or an addition
+ * does not depend on the history's length. Changes are written through to the storage.
+ */
 final class VersionHistory {
+  private static final int MAX_SEGMENT_LENGTH = 32;
   private static final int MIN_PRUNING_COUNT = 4;
+  private static final int OVERHEAD_BYTES = 160;
+  private static final int INDEX_ENTRY_BYTES = 12;
 
-  /** One version with its position in the input. */
-  record Version(long logTime, int origin, long offset, Object value) {}
+  final StateKey key;
+  private final VersionStorage storage;
 
-  private static final Comparator<Version> ORDER =
-      Comparator.comparingLong(Version::logTime)
-          .thenComparingInt(Version::origin)
-          .thenComparingLong(Version::offset);
+  /** Each segment but the first has a version at its start. */
+  private long[] starts;
 
-  final long keyHash;
-  final byte[] key;
-  private final List<Version> versions = new ArrayList<>(1);
-  private int pruningCount = MIN_PRUNING_COUNT;
+  private @Nullable VersionSegment[] segments;
+  private int segmentCount;
+  private long segmentBytes;
 
-  VersionHistory(StateKey key) {
-    this.keyHash = key.hash;
-    this.key = Arrays.copyOfRange(key.array, key.offset, key.offset + key.length);
+  /** The size of the value that {@link RecentLookups} may refer to. */
+  private long lookupBytes;
+
+  VersionHistory(StateKey view, VersionStorage storage) {
+    byte[] keyBytes = Arrays.copyOfRange(view.array, view.offset, view.offset + view.length);
+    this.key = new StateKey().wrapRange(view.hash, keyBytes, 0, keyBytes.length);
+    this.storage = storage;
+    starts = storage.readIndex(key);
+    segmentCount = starts.length;
+    segments = new VersionSegment[segmentCount];
   }
 
-  void addVersion(Version version) {
-    int index = Collections.binarySearch(versions, version, ORDER);
-    while (index >= 0
-        && index < versions.size()
-        && ORDER.compare(versions.get(index), version) == 0) {
-      index++;
+  /** Adds {@code version}. No later lookup is for a time below {@code minLookupTime}. */
+  void addVersion(Version version, long minLookupTime) {
+    int index = findSegmentIndex(version.logTime);
+    VersionSegment segment = getSegment(index);
+    if (index == segmentCount - 1
+        && segment.versions.size() >= MAX_SEGMENT_LENGTH
+        && version.logTime > segment.versions.getLast().logTime) {
+      insertSegment(index + 1, List.of(version));
+    } else {
+      segment.addVersion(version);
+      segmentBytes += version.estimateHeapBytes();
+      storage.appendVersion(key, starts[index], version);
+      if (segment.storedCount >= 2 * MAX_SEGMENT_LENGTH) {
+        splitSegment(index, segment.versions);
+      }
     }
-    versions.add(index < 0 ? -index - 1 : index, version);
+    if (isPruningDue(minLookupTime)) {
+      pruneVersions(minLookupTime);
+    }
   }
 
   /**
    * Returns the value of the last version whose log time is at most {@code time}, and enters it in
    * {@code lookups} under {@code lookupKey}.
    */
-  @Nullable Object findValue(long time, StateKey lookupKey, RecentLookups lookups) {
-    int count = countVersionsThrough(time);
-    Object value = count == 0 ? null : versions.get(count - 1).value();
-    lookups.putValue(
-        lookupKey,
-        count == 0 ? Times.UNKNOWN : versions.get(count - 1).logTime(),
-        count == versions.size() ? Times.END : versions.get(count).logTime(),
-        value);
+  @Nullable Object findValue(
+      long time, Codec<Object> codec, StateKey lookupKey, RecentLookups lookups) {
+    int index = findSegmentIndex(time);
+    VersionSegment segment = getSegment(index);
+    int count = segment.countVersionsThrough(time);
+    long segmentEnd = index + 1 < segmentCount ? starts[index + 1] : Times.END;
+    long untilTime =
+        count < segment.versions.size() ? segment.versions.get(count).logTime : segmentEnd;
+    if (count == 0) {
+      lookups.putValue(lookupKey, Times.UNKNOWN, untilTime, null);
+      return null;
+    }
+    Version version = segment.versions.get(count - 1);
+    segmentBytes -= version.estimateHeapBytes();
+    Object value = version.getValue(codec);
+    segmentBytes += version.estimateHeapBytes();
+    lookupBytes = version.estimateValueBytes();
+    lookups.putValue(lookupKey, version.logTime, untilTime, value);
     return value;
   }
 
-  /**
-   * Each time the history has doubled, drops the versions that no lookup from {@code minTime} on
-   * can return. Returns true if it dropped any.
-   */
-  boolean pruneVersions(long minTime) {
-    if (versions.size() < pruningCount) {
-      return false;
+  /** Drops the versions that affect no lookup from {@code minTime} on. */
+  void pruneVersions(long minTime) {
+    int firstIndex = findSegmentIndex(minTime);
+    VersionSegment first = getSegment(firstIndex);
+    List<Version> kept = first.selectVersionsFrom(minTime);
+    if (firstIndex > 0) {
+      removeSegments(1, firstIndex + 1);
     }
-    int obsoleteCount = Math.max(0, countVersionsThrough(minTime) - 1);
-    versions.subList(0, obsoleteCount).clear();
-    pruningCount = Math.max(MIN_PRUNING_COUNT, 2 * versions.size());
-    return obsoleteCount > 0;
+    if (firstIndex > 0 || kept.size() < first.storedCount) {
+      replaceSegment(0, kept);
+    }
   }
 
-  List<Version> getVersions() {
-    return versions;
+  void unloadSegments() {
+    Arrays.fill(segments, null);
+    segmentBytes = 0;
   }
 
-  private int countVersionsThrough(long time) {
-    int low = 0;
-    int high = versions.size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (versions.get(middle).logTime() <= time) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+  long estimateHeapBytes() {
+    return OVERHEAD_BYTES
+        + key.length
+        + (long) INDEX_ENTRY_BYTES * starts.length
+        + lookupBytes
+        + segmentBytes;
+  }
+
+  /** Returns true if about half of the history is obsolete. */
+  private boolean isPruningDue(long minTime) {
+    if (segmentCount > 1) {
+      return starts[segmentCount / 2] <= minTime;
     }
-    return low;
+    VersionSegment only = getSegment(0);
+    return only.storedCount >= MIN_PRUNING_COUNT
+        && only.versions.get(only.versions.size() / 2).logTime <= minTime;
+  }
+
+  private int findSegmentIndex(long time) {
+    int index = Arrays.binarySearch(starts, 0, segmentCount, time);
+    return index >= 0 ? index : -index - 2;
+  }
+
+  private VersionSegment getSegment(int index) {
+    VersionSegment segment = segments[index];
+    if (segment == null) {
+      segment = storage.readSegment(key, starts[index]);
+      cacheSegment(index, segment);
+    }
+    return segment;
+  }
+
+  private void cacheSegment(int index, @Nullable VersionSegment segment) {
+    VersionSegment previous = segments[index];
+    segmentBytes -= previous == null ? 0 : previous.estimateHeapBytes();
+    segmentBytes += segment == null ? 0 : segment.estimateHeapBytes();
+    segments[index] = segment;
+  }
+
+  private void splitSegment(int index, List<Version> versions) {
+    replaceSegment(index, versions.subList(0, Math.min(MAX_SEGMENT_LENGTH, versions.size())));
+    for (int start = MAX_SEGMENT_LENGTH; start < versions.size(); start += MAX_SEGMENT_LENGTH) {
+      insertSegment(
+          index + start / MAX_SEGMENT_LENGTH,
+          versions.subList(start, Math.min(start + MAX_SEGMENT_LENGTH, versions.size())));
+    }
+  }
+
+  private void insertSegment(int index, List<Version> versions) {
+    if (segmentCount == starts.length) {
+      starts = Arrays.copyOf(starts, segmentCount + segmentCount / 2 + 1);
+      segments = Arrays.copyOf(segments, starts.length);
+    }
+    System.arraycopy(starts, index, starts, index + 1, segmentCount - index);
+    System.arraycopy(segments, index, segments, index + 1, segmentCount - index);
+    segmentCount++;
+    starts[index] = versions.getFirst().logTime;
+    segments[index] = null;
+    storage.appendStart(key, starts[index]);
+    writeSegment(index, versions);
+  }
+
+  /** Removes the segments from {@code fromIndex}, which is at least 1, until {@code toIndex}. */
+  private void removeSegments(int fromIndex, int toIndex) {
+    for (int index = fromIndex; index < toIndex; index++) {
+      storage.removeSegment(key, starts[index]);
+      cacheSegment(index, null);
+    }
+    System.arraycopy(starts, toIndex, starts, fromIndex, segmentCount - toIndex);
+    System.arraycopy(segments, toIndex, segments, fromIndex, segmentCount - toIndex);
+    segmentCount -= toIndex - fromIndex;
+    starts = Arrays.copyOf(starts, segmentCount);
+    segments = Arrays.copyOf(segments, segmentCount);
+    storage.removeIndex(key);
+    for (int index = 1; index < segmentCount; index++) {
+      storage.appendStart(key, starts[index]);
+    }
+  }
+
+  private void replaceSegment(int index, List<Version> versions) {
+    storage.removeSegment(key, starts[index]);
+    writeSegment(index, versions);
+  }
+
+  private void writeSegment(int index, List<Version> versions) {
+    var segment = new VersionSegment();
+    for (Version version : versions) {
+      segment.addVersion(version);
+      storage.appendVersion(key, starts[index], version);
+    }
+    cacheSegment(index, segment);
   }
 }

@@ -1,7 +1,5 @@
 package io.weir.runtime.operator.join;
 
-import io.weir.api.io.ByteReader;
-import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import io.weir.api.io.Codec;
 import io.weir.runtime.operator.KeyBatch;
@@ -9,33 +7,32 @@ import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
-import io.weir.state.StateTable;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A temporal join's versions: lists in keyed state, behind a write-through cache of decoded
- * histories.
- */
+/** A temporal join's versions: keyed state behind a write-through cache of histories. */
 @SuppressWarnings("ReferenceEquality") // MISS is a sentinel.
 final class VersionTable {
   private static final int INITIAL_SLOT_COUNT = 64;
+  private static final int VERSION_HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
-  /** The estimated heap of a cached version, beyond its encoded size. */
-  private static final int VERSION_OVERHEAD_BYTES = 200;
-
-  private final StateTable table;
+  private final VersionStorage storage;
+  private final DeletedKeys deletedKeys;
   private final Codec<Object> codec;
   private final long cacheBudgetBytes;
-  private final ByteWriter buffer = new ByteWriter();
+
   private @Nullable VersionHistory[] slots = new VersionHistory[INITIAL_SLOT_COUNT];
   private RecentLookups lookups = new RecentLookups(INITIAL_SLOT_COUNT / 4);
   private int cachedCount;
   private long cachedBytes;
 
   VersionTable(KeyedStore store, Codec<Object> codec, long cacheBudgetBytes) {
-    this.table = store.getTable("versions", Integer.MAX_VALUE);
+    this.storage = new VersionStorage(store);
+    this.deletedKeys = new DeletedKeys(store);
     this.codec = codec;
     this.cacheBudgetBytes = cacheBudgetBytes;
   }
@@ -53,7 +50,15 @@ final class VersionTable {
   /** Returns the value of the key's last version whose log time is at most {@code time}. */
   @Nullable Object findValue(StateKey key, long time) {
     Object value = lookups.findValue(key, time);
-    return value != RecentLookups.MISS ? value : getHistory(key).findValue(time, key, lookups);
+    return value != RecentLookups.MISS ? value : findInHistory(key, time);
+  }
+
+  private @Nullable Object findInHistory(StateKey key, long time) {
+    VersionHistory history = getHistory(key);
+    long previousBytes = history.estimateHeapBytes();
+    Object value = history.findValue(time, codec, key, lookups);
+    accountChange(history, previousBytes);
+    return value;
   }
 
   private VersionHistory getHistory(StateKey key) {
@@ -64,61 +69,51 @@ final class VersionTable {
       if (history == null) {
         return loadHistory(key);
       }
-      if (history.keyHash == key.hash
+      if (history.key.hash == key.hash
           && history.key.length == key.length
-          && Bytes.equalRanges(history.key, 0, key.array, key.offset, key.length)) {
+          && Bytes.equalRanges(history.key.array, 0, key.array, key.offset, key.length)) {
         return history;
       }
     }
   }
 
   /**
-   * Adds the cursor's record as a version. No later lookup is for a time below {@code
-   * minLookupTime}.
+   * Adds the cursor's record as a version, or as a deletion if it has no value. No later lookup is
+   * for a time below {@code minLookupTime}.
    */
   void addVersion(RecordCursor cursor, CurrentRecord record, long minLookupTime) {
     StateKey key = cursor.getKey();
     VersionHistory history = getHistory(key);
-    var version =
-        new VersionHistory.Version(
-            record.logTime, record.origin, record.offset, codec.readValue(cursor.getValue()));
-    history.addVersion(version);
-    lookups.removeKey(key);
-    if (history.pruneVersions(minLookupTime)) {
-      table.removeEntry(0, key);
-      history.getVersions().forEach(kept -> appendVersion(key, kept));
-    } else {
-      appendVersion(key, version);
+    long previousBytes = history.estimateHeapBytes();
+    var version = new Version(record.logTime, record.origin, record.offset, cursor.getValue());
+    if (version.isDeletion()) {
+      deletedKeys.addKey(key, record.logTime);
     }
-    cachedBytes += VERSION_OVERHEAD_BYTES + buffer.getPosition();
-    evictIfFull();
+    history.addVersion(version, minLookupTime);
+    lookups.removeKey(key);
+    accountChange(history, previousBytes);
   }
 
-  private void appendVersion(StateKey key, VersionHistory.Version version) {
-    buffer.setPosition(0);
-    buffer.writeLong(version.logTime());
-    buffer.writeInt(version.origin());
-    buffer.writeLong(version.offset());
-    codec.writeValue(version.value(), buffer);
-    table.appendElement(0, key, buffer.getArray(), 0, buffer.getPosition());
+  /**
+   * Prunes one key whose deletion is before {@code minLookupTime}. Returns false if none is left.
+   */
+  boolean pruneDeletedKey(long minLookupTime) {
+    if (!deletedKeys.hasDueKeys(minLookupTime)) {
+      return false;
+    }
+    StateKey key = deletedKeys.pollKey();
+    if (key != null) {
+      VersionHistory history = getHistory(key);
+      long previousBytes = history.estimateHeapBytes();
+      history.pruneVersions(minLookupTime);
+      accountChange(history, previousBytes);
+    }
+    return true;
   }
 
   private VersionHistory loadHistory(StateKey key) {
-    evictIfFull();
-    var history = new VersionHistory(key);
-    buffer.setPosition(0);
-    table.getValue(0, key, buffer);
-    for (var input = new ByteReader().wrapRange(buffer.getArray(), 0, buffer.getPosition());
-        input.getRemaining() > 0; ) {
-      input.readVarInt();
-      history.addVersion(
-          new VersionHistory.Version(
-              input.readLong(), input.readInt(), input.readLong(), codec.readValue(input)));
-    }
-    cachedBytes +=
-        key.length
-            + buffer.getPosition()
-            + (1L + history.getVersions().size()) * VERSION_OVERHEAD_BYTES;
+    var history = new VersionHistory(key, storage);
+    cachedBytes += history.estimateHeapBytes();
     if (++cachedCount > slots.length / 4) {
       @Nullable VersionHistory[] previous = slots;
       slots = new VersionHistory[2 * previous.length];
@@ -130,22 +125,38 @@ final class VersionTable {
   }
 
   private void insertHistory(VersionHistory history) {
-    int slot = (int) history.keyHash & (slots.length - 1);
+    int slot = (int) history.key.hash & (slots.length - 1);
     while (slots[slot] != null) {
       slot = (slot + 1) & (slots.length - 1);
     }
     slots[slot] = history;
   }
 
+  private void accountChange(VersionHistory history, long previousBytes) {
+    cachedBytes += history.estimateHeapBytes() - previousBytes;
+    if (cachedBytes > cacheBudgetBytes) {
+      evictHistories();
+    }
+  }
+
   /**
-   * Empties a full cache. A single large history stays, since reloading it for every lookup would
-   * be quadratic.
+   * Unloads all segments, which keeps the recent lookups valid. If that frees little, it empties
+   * the cache. The largest index stays, outside the budget, since reloading it for every lookup
+   * would be quadratic.
    */
-  private void evictIfFull() {
-    if (cachedBytes > cacheBudgetBytes && cachedCount > 1) {
+  private void evictHistories() {
+    List<VersionHistory> histories = Arrays.stream(slots).filter(Objects::nonNull).toList();
+    histories.forEach(VersionHistory::unloadSegments);
+    VersionHistory largest =
+        Collections.max(histories, Comparator.comparingLong(VersionHistory::estimateHeapBytes));
+    cachedBytes =
+        histories.stream().mapToLong(VersionHistory::estimateHeapBytes).sum()
+            - largest.estimateHeapBytes();
+    if (cachedBytes > cacheBudgetBytes / 4 * 3) {
       slots = new VersionHistory[INITIAL_SLOT_COUNT];
       lookups = new RecentLookups(INITIAL_SLOT_COUNT / 4);
-      cachedCount = 0;
+      insertHistory(largest);
+      cachedCount = 1;
       cachedBytes = 0;
     }
   }

@@ -58,7 +58,7 @@ final class IdlenessDetector {
     }
     if (partition.measureSilenceMillis(nowNanos) >= timeoutMillis
         && observation.endOffset() <= Math.max(0, partition.nextOffset)) {
-      partition.advanceLogTime(observation.requestEpochMillis() - timeoutMillis);
+      partition.jumps.advanceTrustedTime(observation.requestEpochMillis() - timeoutMillis);
     }
     return true;
   }

@@ -3,13 +3,11 @@ package io.weir.runtime.operator.source;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.EventTime;
-import io.weir.api.RejectedRecord;
 import io.weir.api.connector.SourceCursor;
 import io.weir.api.connector.SourceRecord;
 import io.weir.api.io.Decoder;
 import io.weir.api.io.MalformedRecordException;
 import io.weir.runtime.channel.TaskSignals;
-import io.weir.runtime.operator.Emitter;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.record.CurrentRecord;
 import java.io.IOException;
@@ -27,12 +25,13 @@ final class InlinedSourceEmitter extends SourceEmitter {
   private final long latenessMillis;
   private final long maxSkewMillis;
 
-  InlinedSourceEmitter(
-      OperatorContext context, EventTime<Object> eventTime, Emitter.Targets targets) {
-    super(context, targets);
+  InlinedSourceEmitter(SourceSetup setup) {
+    super(setup);
+    OperatorContext context = setup.context();
+    EventTime<Object> eventTime = setup.read().eventTime();
     current = context.record();
     signals = context.signals();
-    next = targets.main();
+    next = setup.targets().main();
     timestampFunction = eventTime.timestampFunction();
     logTimeFromValues = eventTime.logTimeFromValues();
     latenessMillis = eventTime.latenessMillis();
@@ -54,42 +53,54 @@ final class InlinedSourceEmitter extends SourceEmitter {
   @Override
   boolean emitRecord(SourcePartition partition, SourceRecord record, Decoder<Object> decoder) {
     partition.nextOffset = record.nextOffset;
-    if (!logTimeFromValues) {
-      partition.advanceLogTime(record.timestamp);
-    }
+
+    current.origin = partition.origin;
+    current.offset = record.offset;
     if (record.valueLength > 0) {
-      current.origin = partition.origin;
-      current.offset = record.offset;
       try {
-        emitValue(
+        acceptValue(
             partition,
             record,
             decoder.decodeValue(record.array, record.valueOffset, record.valueLength));
       } catch (MalformedRecordException exception) {
-        rejectRecord(
-            partition,
-            record,
-            RejectedRecord.Reason.MALFORMED,
-            String.valueOf(exception.getMessage()));
+        acceptWithoutValue(partition, record, String.valueOf(exception.getMessage()));
       }
+    } else {
+      acceptWithoutValue(partition, record, null);
     }
     return --remainingCount > 0 && !signals.mustYield();
   }
 
-  private void emitValue(SourcePartition partition, SourceRecord record, Object value) {
-    long timestamp =
-        timestampFunction == null ? partition.logTime : timestampFunction.applyAsLong(value);
-    if (logTimeFromValues) {
-      partition.advanceLogTime(timestamp);
+  private void acceptValue(SourcePartition partition, SourceRecord record, Object value) {
+    requireNonNull(value, "result is null");
+    long time =
+        logTimeFromValues && timestampFunction != null
+            ? timestampFunction.applyAsLong(value)
+            : record.timestamp;
+    if (time < partition.minFilteredTime) {
+      partition.advanceLogTime(time);
+      emitValue(record, value, time, partition.logTime);
+    } else {
+      filterRecord(partition, record, time, value, null);
     }
-    long logTime = partition.logTime;
-    if (timestamp < logTime - latenessMillis
-        || (timestamp > logTime && timestamp - logTime > maxSkewMillis)) {
-      rejectTimestamp(partition, record, timestamp);
+  }
+
+  @Override
+  void emitValue(SourceRecord record, Object value, long time, long logTime) {
+    long timestamp =
+        logTimeFromValues
+            ? time
+            : timestampFunction != null
+                ? timestampFunction.applyAsLong(value)
+                : Math.max(logTime, Math.min(time, SourcePartition.MAX_LOG_TIME));
+    if (timestamp < logTime
+        ? timestamp < logTime - latenessMillis
+        : timestampFunction != null && timestamp - Math.max(0, logTime) > maxSkewMillis) {
+      rejectTimestamp(record, timestamp, logTime);
     } else {
       current.timestamp = timestamp;
       current.logTime = logTime;
-      next.accept(requireNonNull(value, "result is null"));
+      next.accept(value);
     }
   }
 }

@@ -1,11 +1,17 @@
 package io.weir.runtime.operator.source;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.EventTime;
 import io.weir.api.RejectedRecord;
+import io.weir.api.connector.KeyDecoder;
 import io.weir.api.connector.SourceCursor;
 import io.weir.api.connector.SourceRecord;
 import io.weir.api.graph.Operation;
+import io.weir.api.io.Codec;
 import io.weir.api.io.Decoder;
+import io.weir.api.io.MalformedRecordException;
+import io.weir.codec.Codecs;
 import io.weir.runtime.operator.ClassCopies;
 import io.weir.runtime.operator.Emitter;
 import io.weir.runtime.operator.OperatorContext;
@@ -14,6 +20,7 @@ import java.lang.invoke.MethodHandles;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes a source's records, assigns their times, and emits or rejects them. */
 abstract class SourceEmitter {
@@ -23,19 +30,21 @@ abstract class SourceEmitter {
 
   private final OperatorContext context;
   private final Emitter output;
+  private final SourceSetup setup;
 
   /** The records that the current poll can still take. */
   int remainingCount;
 
   private long pollEndCount;
 
-  SourceEmitter(OperatorContext context, Emitter.Targets targets) {
-    this.context = context;
-    this.output = new Emitter(context.record(), targets);
+  SourceEmitter(SourceSetup setup) {
+    this.setup = setup;
+    this.context = setup.context();
+    this.output = new Emitter(context.record(), setup.targets());
   }
 
-  static SourceEmitter createEmitter(
-      OperatorContext context, Operation.Read<Object> read, Emitter.Targets targets) {
+  static SourceEmitter createEmitter(SourceSetup setup) {
+    Operation.Read<Object> read = setup.read();
     EventTime<Object> eventTime = read.eventTime();
     List<Class<?>> calledClasses =
         List.of(
@@ -44,8 +53,8 @@ abstract class SourceEmitter {
             eventTime.timestampFunction() == null
                 ? Void.class
                 : eventTime.timestampFunction().getClass(),
-            targets.main().getClass());
-    return (SourceEmitter) COPIES.createInstance(calledClasses, context, eventTime, targets);
+            setup.targets().main().getClass());
+    return (SourceEmitter) COPIES.createInstance(calledClasses, setup);
   }
 
   /** Implements {@link io.weir.api.connector.SourceOutput#emitRecord}. */
@@ -57,6 +66,13 @@ abstract class SourceEmitter {
       SourcePartition partition, SourceCursor cursor, SourceRecord record, Decoder<Object> decoder)
       throws IOException;
 
+  /**
+   * Emits the current record, or rejects it for its timestamp.
+   *
+   * @param time the record's own contribution to the log time
+   */
+  abstract void emitValue(SourceRecord record, Object value, long time, long logTime);
+
   final void startPoll() {
     pollEndCount = getRecordCount() + RECORDS_PER_POLL;
     remainingCount = RECORDS_PER_POLL;
@@ -66,38 +82,143 @@ abstract class SourceEmitter {
     return pollEndCount - remainingCount;
   }
 
-  /** Rejects a record whose {@code timestamp} is too far from the log time of its partition. */
-  final void rejectTimestamp(SourcePartition partition, SourceRecord record, long timestamp) {
-    boolean late = timestamp < partition.logTime;
-    rejectRecord(
+  /** Consumes a heartbeat, a tombstone, or a record that the decoder refused with {@code error}. */
+  final void acceptWithoutValue(
+      SourcePartition partition, SourceRecord record, @Nullable String error) {
+    if (setup.read().eventTime().logTimeFromValues()) {
+      filterRecord(partition, record, TimeJumpFilter.NO_TIME, null, error);
+    } else if (record.timestamp < partition.minFilteredTime) {
+      partition.advanceLogTime(record.timestamp);
+      emitWithoutValue(record, error, partition.logTime);
+    } else {
+      filterRecord(partition, record, record.timestamp, null, error);
+    }
+  }
+
+  /** Consumes a record through the partition's {@link TimeJumpFilter}. */
+  final void filterRecord(
+      SourcePartition partition,
+      SourceRecord record,
+      long time,
+      @Nullable Object value,
+      @Nullable String error) {
+    TimeJumpFilter jumps = partition.jumps;
+    if (record.logAppendTime && !setup.read().eventTime().logTimeFromValues()) {
+      jumps.advanceTrustedTime(time);
+    }
+    boolean isJump = jumps.isJump(time);
+    boolean hasOutput = value != null || error != null || isTombstone(record);
+    if (hasOutput && (jumps.hasHeldRecords() || (isJump && setup.rules().holdsJumpRecords()))) {
+      byte[] decodedValue = value == null ? null : getValueCodec().toBytes(value);
+      jumps.addEntry(
+          new TimeJumpFilter.Entry(time, HeldRecord.copyRecord(record, decodedValue, error)));
+    } else {
+      long predictedLogTime = jumps.predictLogTime(time);
+      jumps.addEntry(new TimeJumpFilter.Entry(time, null));
+      emitDecoded(
+          partition, record, value, error, time, isJump ? predictedLogTime : partition.logTime);
+    }
+  }
+
+  /** Emits the held record of {@code entry} at the current log time of {@code partition}. */
+  final void emitHeldRecord(SourcePartition partition, TimeJumpFilter.Entry entry) {
+    HeldRecord held = requireNonNull(entry.record());
+    Object value =
+        held.decodedValue() == null ? null : getValueCodec().fromBytes(held.decodedValue());
+    emitDecoded(
         partition,
+        held.toSourceRecord(partition.index),
+        value,
+        held.error(),
+        entry.time(),
+        partition.logTime);
+  }
+
+  private void emitDecoded(
+      SourcePartition partition,
+      SourceRecord record,
+      @Nullable Object value,
+      @Nullable String error,
+      long time,
+      long logTime) {
+    context.record().origin = partition.origin;
+    context.record().offset = record.offset;
+    if (value != null) {
+      emitValue(record, value, time, logTime);
+    } else {
+      emitWithoutValue(record, error, logTime);
+    }
+  }
+
+  private void emitWithoutValue(SourceRecord record, @Nullable String error, long logTime) {
+    String detail = isTombstone(record) ? deleteKey(record, logTime) : error;
+    if (detail != null) {
+      rejectRecord(record, logTime, RejectedRecord.Reason.MALFORMED, detail);
+    }
+  }
+
+  private boolean isTombstone(SourceRecord record) {
+    return record.valueLength < 0 && record.keyLength >= 0 && setup.rules().detectsTombstones();
+  }
+
+  /**
+   * Sends a tombstone to the temporal joins. Returns null, or the reason why that is impossible.
+   */
+  private @Nullable String deleteKey(SourceRecord record, long logTime) {
+    KeyDecoder<?> keyDecoder = setup.read().source().getKeyDecoder();
+    if (keyDecoder == null || setup.rules().deletionEdges().isEmpty()) {
+      return "it is a tombstone (a key with a null value), which needs a source with a key decoder that feeds the versions of a temporal join, or EventTime.withTombstonesAsHeartbeats()";
+    }
+    Object key;
+    try {
+      key = keyDecoder.decoder().decodeValue(record.array, record.keyOffset, record.keyLength);
+    } catch (MalformedRecordException exception) {
+      return "key of a tombstone: " + exception.getMessage();
+    }
+    context.record().timestamp = logTime;
+    context.record().logTime = logTime;
+    setup.deletionOutput().accept(requireNonNull(key, "key is null"));
+    return null;
+  }
+
+  private Codec<Object> getValueCodec() {
+    return Codecs.forType(setup.read().source().getRecordType());
+  }
+
+  /** Rejects a record whose {@code timestamp} is too far from the log time of its partition. */
+  final void rejectTimestamp(SourceRecord record, long timestamp, long logTime) {
+    boolean late = timestamp < logTime;
+    rejectRecord(
         record,
+        logTime,
         late ? RejectedRecord.Reason.LATE : RejectedRecord.Reason.FUTURE,
         "timestamp="
             + timestamp
             + " is too far "
             + (late ? "behind" : "ahead of")
             + " logTime="
-            + partition.logTime);
+            + logTime);
   }
 
-  final void rejectRecord(
-      SourcePartition partition, SourceRecord record, RejectedRecord.Reason reason, String detail) {
+  private void rejectRecord(
+      SourceRecord record, long logTime, RejectedRecord.Reason reason, String detail) {
     if (!output.hasSideOutput(RejectedRecord.TAG)) {
       throw new IllegalStateException(
           "input record is %s: %s. To continue past such records, consume the source's getRejects(). A failing job accepts an update that adds getRejects().discard()"
               .formatted(reason.name().toLowerCase(Locale.ROOT), detail));
     }
-    context.record().timestamp = partition.logTime;
-    context.record().logTime = partition.logTime;
+    context.record().timestamp = logTime;
+    context.record().logTime = logTime;
     byte[] key =
         record.keyLength < 0
             ? null
             : Arrays.copyOfRange(
                 record.array, record.keyOffset, record.keyOffset + record.keyLength);
     byte[] value =
-        Arrays.copyOfRange(
-            record.array, record.valueOffset, record.valueOffset + record.valueLength);
+        record.valueLength <= 0
+            ? new byte[0]
+            : Arrays.copyOfRange(
+                record.array, record.valueOffset, record.valueOffset + record.valueLength);
     output.emit(
         RejectedRecord.TAG,
         new RejectedRecord(

@@ -8,7 +8,6 @@ import io.weir.api.connector.SourceRecord;
 import io.weir.api.graph.Operation;
 import io.weir.api.io.Decoder;
 import io.weir.protocol.job.AttemptReport;
-import io.weir.runtime.operator.Emitter;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.record.CurrentRecord;
@@ -46,6 +45,8 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final SourceReader<Object> reader;
   private final IdlenessDetector idleness;
   private final PartitionDiscovery discovery;
+  private final TimeJumpFilter.Settings jumpSettings;
+  private final StoredTimeJumps storedJumps;
   private final int parallelism;
   private final List<SourcePartition> partitions = new ArrayList<>();
   private final NavigableMap<Long, List<SourcePartition.Position>> positionsByCheckpoint =
@@ -54,12 +55,21 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private @Nullable Operator fusedOperator;
   private long time = Times.UNKNOWN;
 
-  public SourceOperator(
-      OperatorContext context, Operation.Read<Object> read, Emitter.Targets targets) {
-    this.context = context;
+  public SourceOperator(SourceSetup setup) {
+    Operation.Read<Object> read = setup.read();
+    this.context = setup.context();
     this.current = context.record();
     this.eventTime = read.eventTime();
-    this.emitter = SourceEmitter.createEmitter(context, read, targets);
+    this.emitter = SourceEmitter.createEmitter(setup);
+    this.jumpSettings =
+        new TimeJumpFilter.Settings(
+            setup.rules().maxJumpMillis(),
+            eventTime.latenessMillis(),
+            context.deployment().job().sequence(),
+            emitter::emitHeldRecord);
+    this.storedJumps =
+        new StoredTimeJumps(
+            read.source().getRecordType(), context.restored(), context::ownsPartition);
     this.parallelism = context.vertex().parallelism();
     this.reader = read.source().createReader(context.createConnectorContext(), context.wakeUp());
     this.idleness =
@@ -79,6 +89,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   public boolean runPendingWork() {
     if (fusedOperator != null && !fusedOperator.acceptsInput(0)) {
       return false;
+    }
+    if (storedJumps.hasRestoredRuns()) {
+      storedJumps.replayRuns(this::getPartition);
     }
     emitter.startPoll();
     boolean hasMore;
@@ -116,6 +129,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
 
   @Override
   public void finishPartition(int partition) {
+    getPartition(partition).jumps.confirmRunThrough(Times.END);
     getPartition(partition).finished = true;
   }
 
@@ -136,13 +150,17 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   @Override
   public void updateFrontier(Frontier frontier) {
     partitions.forEach(
-        partition -> frontier.lowerOffset(partition.origin, Math.max(0, partition.nextOffset)));
+        partition ->
+            frontier.lowerOffset(
+                partition.origin,
+                storedJumps.hasRestoredRuns() ? 0 : partition.findFrontierOffset()));
   }
 
   @Override
   public void writeSnapshot(SnapshotWriter snapshot) {
     List<SourcePartition.Position> positions = getPositions();
     snapshot.putSection(SECTION, State.class, new State(time, positions));
+    storedJumps.writeRuns(partitions, snapshot);
     PartitionNames.writeNames(reader, partitions, snapshot);
     try {
       LogIdentities.writeIdentities(reader, partitions, snapshot);
@@ -243,7 +261,8 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
               index,
               new SourcePartition.Position(
                   index, SourceReader.EARLIEST_OFFSET, time, time == Times.END));
-      partitions.add(new SourcePartition(sourceCode, start, context.scheduler().getNanoTime()));
+      partitions.add(
+          new SourcePartition(sourceCode, start, jumpSettings, context.scheduler().getNanoTime()));
       if (!start.finished()) {
         openPartition(index, start.nextOffset(), logIdentities.getOrDefault(index, ""));
       }

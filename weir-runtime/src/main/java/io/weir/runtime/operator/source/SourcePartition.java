@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The read position and log time of one partition. */
 final class SourcePartition {
-  private static final long MAX_LOG_TIME = 1L << 62;
+  static final long MAX_LOG_TIME = 1L << 62;
 
   /** The stored form. */
   record Position(int partition, long nextOffset, long logTime, boolean finished) {}
@@ -15,11 +15,17 @@ final class SourcePartition {
   long nextOffset;
   long logTime;
   boolean finished;
+  final TimeJumpFilter jumps;
+
+  /** A record with a lower time can bypass {@link #jumps}. */
+  long minFilteredTime = TimeJumpFilter.NO_TIME;
 
   private long observedOffset;
   private long lastAdvanceNanos;
 
-  SourcePartition(int sourceCode, Position position, long nowNanos) {
+  SourcePartition(
+      int sourceCode, Position position, TimeJumpFilter.Settings jumpSettings, long nowNanos) {
+    jumps = new TimeJumpFilter(this, jumpSettings);
     index = position.partition();
     origin = Origins.createOrigin(sourceCode, index);
     nextOffset = position.nextOffset();
@@ -33,10 +39,19 @@ final class SourcePartition {
     return new Position(index, nextOffset, logTime, finished);
   }
 
+  /** Returns the lowest offset that the partition can still emit. */
+  long findFrontierOffset() {
+    return Math.min(Math.max(0, nextOffset), jumps.findFirstHeldOffset());
+  }
+
   void advanceLogTime(long timestamp) {
     if (timestamp > logTime || logTime < 0) {
-      logTime = Math.max(0, Math.min(timestamp, MAX_LOG_TIME));
+      logTime = clampTime(timestamp);
     }
+  }
+
+  static long clampTime(long timestamp) {
+    return Math.max(0, Math.min(timestamp, MAX_LOG_TIME));
   }
 
   void restartSilence(long nowNanos) {

@@ -1,0 +1,95 @@
+package io.weir.runtime.operator.join;
+
+import io.weir.api.io.ByteReader;
+import io.weir.api.io.ByteWriter;
+import io.weir.runtime.operator.keyed.DerivedKey;
+import io.weir.runtime.record.Times;
+import io.weir.state.KeyedStore;
+import io.weir.state.StateKey;
+import io.weir.state.StateTable;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/**
+ * The stored form of version histories. Each segment is a list of versions in order of arrival. A
+ * key's first segment starts at {@link #FIRST_START}; an index lists the starts of any others.
+ */
+final class VersionStorage {
+  static final long FIRST_START = Times.UNKNOWN;
+
+  private final StateTable firstSegments;
+  private final StateTable laterSegments;
+  private final StateTable indexes;
+  private final DerivedKey derivedKey = new DerivedKey();
+  private final ByteWriter buffer = new ByteWriter();
+
+  VersionStorage(KeyedStore store) {
+    firstSegments = store.getTable("versions", Integer.MAX_VALUE);
+    laterSegments = store.getTable("version-segments", Integer.MAX_VALUE);
+    indexes = store.getTable("version-indexes", Integer.MAX_VALUE);
+  }
+
+  /** Returns the starts of the key's segments in ascending order. */
+  long[] readIndex(StateKey key) {
+    buffer.setPosition(0);
+    if (!indexes.getValue(0, key, buffer)) {
+      return new long[] {FIRST_START};
+    }
+    LongStream.Builder starts = LongStream.builder().add(FIRST_START);
+    visitElements(element -> starts.add(element.readLong()));
+    return starts.build().sorted().toArray();
+  }
+
+  void appendStart(StateKey key, long start) {
+    buffer.setPosition(0);
+    buffer.writeLong(start);
+    indexes.appendElement(0, key, buffer.getArray(), 0, buffer.getPosition());
+  }
+
+  void removeIndex(StateKey key) {
+    indexes.removeEntry(0, key);
+  }
+
+  VersionSegment readSegment(StateKey key, long start) {
+    var segment = new VersionSegment();
+    buffer.setPosition(0);
+    selectTable(start).getValue(0, deriveKey(key, start), buffer);
+    visitElements(element -> segment.addVersion(Version.readFrom(element)));
+    return segment;
+  }
+
+  void appendVersion(StateKey key, long start, Version version) {
+    buffer.setPosition(0);
+    version.writeTo(buffer);
+    selectTable(start)
+        .appendElement(0, deriveKey(key, start), buffer.getArray(), 0, buffer.getPosition());
+  }
+
+  void removeSegment(StateKey key, long start) {
+    selectTable(start).removeEntry(0, deriveKey(key, start));
+  }
+
+  private StateTable selectTable(long start) {
+    return start == FIRST_START ? firstSegments : laterSegments;
+  }
+
+  private StateKey deriveKey(StateKey key, long start) {
+    if (start == FIRST_START) {
+      return key;
+    }
+    derivedKey.startKey(key).writeLong(start);
+    return derivedKey.finishKey();
+  }
+
+  private void visitElements(Consumer<ByteReader> visitor) {
+    var reader = new ByteReader();
+    for (int position = 0; position < buffer.getPosition(); ) {
+      int length =
+          reader
+              .wrapRange(buffer.getArray(), position, buffer.getPosition() - position)
+              .readVarInt();
+      position = reader.getPosition() + length;
+      visitor.accept(reader.wrapRange(buffer.getArray(), position - length, length));
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.weir.runtime.operator.source;
+
+import io.weir.api.io.Codec;
+import io.weir.codec.Codecs;
+import io.weir.runtime.operator.source.TimeJumpFilter.Entry;
+import io.weir.runtime.snapshot.RestoredState;
+import io.weir.runtime.snapshot.SnapshotWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+
+/** Stores and restores the undecided runs of a source task's {@link TimeJumpFilter}s. */
+final class StoredTimeJumps {
+  private static final String SECTION = "time-jumps";
+
+  /** The stored form. {@code schema} is that of the held values, or "" if there are none. */
+  record State(String schema, List<Run> runs) {}
+
+  /** The stored form of one partition's run. */
+  record Run(int partition, List<Entry> entries) {}
+
+  private final Class<Object> recordType;
+
+  /** A task cannot emit while it is being built, so these wait for its first poll. */
+  private final List<Run> restoredRuns = new ArrayList<>();
+
+  StoredTimeJumps(Class<Object> recordType, RestoredState restored, IntPredicate ownsPartition) {
+    this.recordType = recordType;
+    for (RestoredState.Section<State> section : restored.readSections(SECTION, State.class)) {
+      String schema = section.value().schema();
+      section.value().runs().stream()
+          .filter(run -> ownsPartition.test(run.partition()))
+          .forEach(run -> restoredRuns.add(schema.isEmpty() ? run : migrateRun(run, schema)));
+    }
+  }
+
+  boolean hasRestoredRuns() {
+    return !restoredRuns.isEmpty();
+  }
+
+  /** Passes the restored entries to their filters, which emit them if the settings have changed. */
+  void replayRuns(IntFunction<SourcePartition> getPartition) {
+    for (Run run : restoredRuns) {
+      run.entries().forEach(getPartition.apply(run.partition()).jumps::addEntry);
+    }
+    restoredRuns.clear();
+  }
+
+  void writeRuns(List<SourcePartition> partitions, SnapshotWriter snapshot) {
+    var runs = new ArrayList<>(restoredRuns);
+    for (SourcePartition partition : partitions) {
+      if (!partition.jumps.getRun().isEmpty()) {
+        runs.add(new Run(partition.index, partition.jumps.getRun()));
+      }
+    }
+    if (!runs.isEmpty()) {
+      boolean hasValues =
+          runs.stream()
+              .flatMap(run -> run.entries().stream())
+              .anyMatch(entry -> entry.record() != null && entry.record().decodedValue() != null);
+      snapshot.putSection(
+          SECTION, State.class, new State(hasValues ? Codecs.getSchema(recordType) : "", runs));
+    }
+  }
+
+  private Run migrateRun(Run run, String schema) {
+    if (schema.equals(Codecs.getSchema(recordType))) {
+      return run;
+    }
+    Codec<Object> codec = Codecs.forStoredSchema(recordType, schema);
+    return new Run(
+        run.partition(), run.entries().stream().map(entry -> migrateEntry(entry, codec)).toList());
+  }
+
+  private static Entry migrateEntry(Entry entry, Codec<Object> codec) {
+    HeldRecord record = entry.record();
+    if (record == null || record.decodedValue() == null) {
+      return entry;
+    }
+    byte[] migrated = codec.toBytes(codec.fromBytes(record.decodedValue()));
+    return new Entry(entry.time(), record.withDecodedValue(migrated));
+  }
+}

@@ -1,0 +1,120 @@
+package io.weir.runtime.plan;
+
+import io.weir.api.EventTime;
+import io.weir.api.RejectedRecord;
+import io.weir.api.connector.KeyDecoder;
+import io.weir.api.graph.Input;
+import io.weir.api.graph.Node;
+import io.weir.api.graph.Operation;
+import io.weir.codec.Codecs;
+import io.weir.protocol.job.InputRules;
+import io.weir.runtime.record.Origins;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * How one source treats time jumps and tombstones, given the job's rules and its consumers.
+ *
+ * @param holdsJumpRecords true if the records of a time jump wait for its decision. A temporal join
+ *     needs their final log time; other operators use only their timestamps.
+ * @param deletionEdges the indexes of the edges into temporal joins that tombstones travel on
+ */
+public record SourceRules(
+    long maxJumpMillis,
+    boolean holdsJumpRecords,
+    boolean detectsTombstones,
+    List<Integer> deletionEdges) {
+
+  /** Throws an IllegalArgumentException if {@code source} cannot follow the rules. */
+  public static SourceRules deriveRules(PhysicalGraph graph, Node source, InputRules jobRules) {
+    var read = (Operation.Read<?>) source.operation();
+    EventTime<?> eventTime = read.eventTime();
+    long maxJumpMillis = eventTime.maxJumpMillis();
+    if (maxJumpMillis == 0) {
+      maxJumpMillis =
+          jobRules.confirmsTimeJumps() ? EventTime.DEFAULT_MAX_JUMP.toMillis() : Long.MAX_VALUE;
+    }
+    boolean holdsJumpRecords =
+        maxJumpMillis != Long.MAX_VALUE
+            && graph.getLogicalGraph().nodes().stream()
+                .filter(node -> node.operation() instanceof Operation.TemporalJoin)
+                .anyMatch(join -> receivesRecords(graph, join, source));
+    if (holdsJumpRecords) {
+      checkRecordType(source, read.source().getRecordType());
+    }
+    KeyDecoder<?> keyDecoder = read.source().getKeyDecoder();
+    if (keyDecoder != null && eventTime.tombstonesAsHeartbeats()) {
+      throw new IllegalArgumentException(
+          "source %s has both a key decoder and withTombstonesAsHeartbeats()"
+              .formatted(source.name()));
+    }
+    return new SourceRules(
+        maxJumpMillis,
+        holdsJumpRecords,
+        keyDecoder != null || (jobRules.detectsTombstones() && !eventTime.tombstonesAsHeartbeats()),
+        keyDecoder == null ? List.of() : findDeletionEdges(graph, source, keyDecoder));
+  }
+
+  private static boolean receivesRecords(PhysicalGraph graph, Node join, Node source) {
+    int code = Origins.computeSourceCode(source.name());
+    return IntStream.of(0, 1)
+        .anyMatch(port -> graph.getInputProperties(join, port).sourceCodes().contains(code));
+  }
+
+  private static void checkRecordType(Node source, Class<?> recordType) {
+    try {
+      var _ = Codecs.getSchema(recordType);
+    } catch (IllegalArgumentException exception) {
+      throw new IllegalArgumentException(
+          "source %s feeds a temporal join, so checkpoints store its records during a time jump: %s. Decode to a supported type, or use EventTime.withoutJumpConfirmation()"
+              .formatted(source.name(), exception.getMessage()),
+          exception);
+    }
+  }
+
+  private static List<Integer> findDeletionEdges(
+      PhysicalGraph graph, Node source, KeyDecoder<?> keyDecoder) {
+    List<PhysicalGraph.Edge> edges = graph.getEdges();
+    List<Integer> indexes =
+        IntStream.range(0, edges.size())
+            .filter(
+                index -> edges.get(index).consumer().operation() instanceof Operation.TemporalJoin)
+            .filter(index -> edges.get(index).input().port() == 1)
+            .filter(index -> carriesRecords(edges.get(index).input(), source))
+            .boxed()
+            .toList();
+    indexes.forEach(index -> checkDeletionEdge(graph, edges.get(index), source, keyDecoder));
+    return indexes;
+  }
+
+  private static void checkDeletionEdge(
+      PhysicalGraph graph, PhysicalGraph.Edge edge, Node source, KeyDecoder<?> keyDecoder) {
+    Node producer = graph.getVertices().get(edge.sourceVertex()).head();
+    if (producer.index() != source.index()) {
+      throw new IllegalArgumentException(
+          "the tombstones of source %s cannot reach join %s through the keyed operator %s"
+              .formatted(source.name(), edge.consumer().name(), producer.name()));
+    }
+    Class<?> keyType = StateCatalog.getKey(edge.consumer(), 1).type();
+    if (!keyType.equals(keyDecoder.type())) {
+      throw new IllegalArgumentException(
+          "source %s decodes keyType=%s, but join %s has keyType=%s"
+              .formatted(
+                  source.name(),
+                  keyDecoder.type().getName(),
+                  edge.consumer().name(),
+                  keyType.getName()));
+    }
+  }
+
+  /** Returns true if the records of {@code input} derive one by one from accepted ones. */
+  private static boolean carriesRecords(Input input, Node source) {
+    Node producer = input.output().node();
+    if (producer.index() == source.index()) {
+      return !RejectedRecord.TAG.equals(input.output().tag());
+    }
+    return !(producer.operation() instanceof Operation.Combining)
+        && producer.inputs().stream()
+            .anyMatch(previous -> previous.port() == 0 && carriesRecords(previous, source));
+  }
+}

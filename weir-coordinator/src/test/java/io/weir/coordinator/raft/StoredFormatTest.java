@@ -10,6 +10,7 @@ import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.InputRules;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
@@ -44,31 +45,39 @@ final class StoredFormatTest {
   private static final long COMMITTED_ID = 20_000_000_005L;
   private static final JobPlan PLAN =
       new JobPlan(
-          List.of(
-              new JobPlan.Vertex(
-                  "input",
-                  JobPlan.VertexKind.SOURCE,
-                  1,
-                  4,
-                  List.of("input", "input/map"),
-                  List.of(new JobPlan.StateSchema("offsets", "source", List.of("long")))),
-              new JobPlan.Vertex(
-                  "count",
-                  JobPlan.VertexKind.KEYED,
-                  2,
-                  0,
-                  List.of("count"),
-                  List.of(
-                      new JobPlan.StateSchema(
-                          "state/total", "value", List.of("record(sum:int)", "record(sum:long)")))),
-              new JobPlan.Vertex(
-                  "output", JobPlan.VertexKind.SINK, 1, 8, List.of("output"), List.of())),
-          List.of(
-              new JobPlan.Edge(
-                  "input->count", 0, 1, JobPlan.Routing.KEYED, "shm", TransportScope.HOST),
-              new JobPlan.Edge(
-                  "count->output", 1, 2, JobPlan.Routing.SHARDED, "auto", TransportScope.CLUSTER)),
-          25);
+              List.of(
+                  new JobPlan.Vertex(
+                      "input",
+                      JobPlan.VertexKind.SOURCE,
+                      1,
+                      4,
+                      List.of("input", "input/map"),
+                      List.of(new JobPlan.StateSchema("offsets", "source", List.of("long")))),
+                  new JobPlan.Vertex(
+                      "count",
+                      JobPlan.VertexKind.KEYED,
+                      2,
+                      0,
+                      List.of("count"),
+                      List.of(
+                          new JobPlan.StateSchema(
+                              "state/total",
+                              "value",
+                              List.of("record(sum:int)", "record(sum:long)")))),
+                  new JobPlan.Vertex(
+                      "output", JobPlan.VertexKind.SINK, 1, 8, List.of("output"), List.of())),
+              List.of(
+                  new JobPlan.Edge(
+                      "input->count", 0, 1, JobPlan.Routing.KEYED, "shm", TransportScope.HOST),
+                  new JobPlan.Edge(
+                      "count->output",
+                      1,
+                      2,
+                      JobPlan.Routing.SHARDED,
+                      "auto",
+                      TransportScope.CLUSTER)),
+              25)
+          .withInputRules(new InputRules(false, false));
   private static final Placement PLACEMENT =
       new Placement(
           List.of(

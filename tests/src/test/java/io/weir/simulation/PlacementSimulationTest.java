@@ -3,6 +3,7 @@ package io.weir.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.store.ObjectContent;
 import io.weir.coordinator.leader.Coordinator;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.state.JobRecord;
@@ -10,7 +11,9 @@ import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.StoreLayout;
 import io.weir.store.MemoryStore;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,13 +47,14 @@ final class PlacementSimulationTest {
               lastRecord = record;
             }
           });
+  private final MemoryStore objectStore = new MemoryStore(() -> {});
   private int attempt;
   private JobRecord lastRecord;
   private boolean fenced;
 
   @BeforeEach
   void startJob() {
-    var store = new JobStore(new MemoryStore(() -> {}));
+    var store = new JobStore(objectStore);
     for (String id : SimulatedCluster.COORDINATOR_IDS) {
       SimulatedNode node = createNode(id);
       var state = new ReplicatedState();
@@ -160,12 +164,24 @@ final class PlacementSimulationTest {
   }
 
   @Test
-  void refusesStopAfterTimeoutAndResumesCheckpoints() {
+  void stopsAtLastCommitIfNoCheckpointAligns() throws IOException {
+    commitFirstCheckpoint();
     CompletableFuture<?> stop = callLeader(leader -> leader.stopJob("job"));
+    advanceClock(25_000);
+    assertThat(stop).isCompleted();
+    assertThat(lastRecord.state()).isEqualTo(JobRecord.State.STOPPED);
+    assertThat(lastRecord.deployment().base().checkpointId()).isEqualTo(1);
+    assertThat(lastRecord.deployment().base().unaligned()).isTrue();
+  }
+
+  @Test
+  void refusesUpdateAfterTimeoutAndResumesCheckpoints() {
+    CompletableFuture<?> update =
+        callLeader(leader -> leader.updateJob("job", spec -> spec.withParallelism(8)));
     advanceClock(50_000);
     assertThat(workers.getFirst().halted).isTrue();
     advanceClock(15_000);
-    assertThat(stop.exceptionNow()).hasMessageContaining("continues unchanged");
+    assertThat(update.exceptionNow()).hasMessageContaining("continues unchanged");
     assertThat(workers.getFirst().halted).isFalse();
     assertThat(attempt).isEqualTo(1);
   }
@@ -177,9 +193,8 @@ final class PlacementSimulationTest {
   }
 
   @Test
-  void recordsLastCommitOfCancelledJob() {
-    workers.getFirst().proposeCommit(1);
-    advanceClock(1000);
+  void recordsLastCommitOfCancelledJob() throws IOException {
+    commitFirstCheckpoint();
     cancelJob();
     assertThat(lastRecord.deployment().base().checkpointId()).isEqualTo(1);
   }
@@ -240,8 +255,19 @@ final class PlacementSimulationTest {
     assertThat(attempt).isEqualTo(1);
   }
 
+  private void commitFirstCheckpoint() throws IOException {
+    for (int index = 0; index < workers.size(); index++) {
+      objectStore.putObject(
+          StoreLayout.getCheckpointObject(lastRecord.getJobId(), 1, index),
+          ObjectContent.wrapBytes(new byte[0]));
+    }
+    workers.getFirst().proposeCommit(1);
+    advanceClock(1000);
+  }
+
   private void cancelJob() {
-    var _ = callLeader(leader -> CompletableFuture.completedFuture(leader.cancelJob("job")));
+    CompletableFuture<?> cancellation = callLeader(leader -> leader.cancelJob("job", false));
+    queue.runUntil(MINUTE_MILLIS, cancellation::isDone);
     advanceClock(1000);
     assertThat(lastRecord.state()).isEqualTo(JobRecord.State.CANCELLED);
   }

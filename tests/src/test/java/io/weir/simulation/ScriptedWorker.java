@@ -152,7 +152,8 @@ final class ScriptedWorker implements JobHost {
                         0,
                         0,
                         List.of(),
-                        List.of()))
+                        List.of(),
+                        null))
             .toList();
     return List.of(
         new AttemptReport(

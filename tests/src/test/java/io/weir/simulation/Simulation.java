@@ -93,7 +93,7 @@ final class Simulation {
     requireOperation(leader -> leader.stopJob("job").handle((_, _) -> true));
     if (cluster.getLastRecord().state() != JobRecord.State.FINISHED) {
       requireOperation(leader -> leader.createSavepoint("job", savepoint));
-      requireOperation(leader -> CompletableFuture.completedFuture(leader.cancelJob("job")));
+      requireOperation(leader -> leader.cancelJob("job", false));
       queue.runUntil(1000 + queue.random.nextInt(2000), () -> false);
       requireOperation(leader -> leader.restoreJob(spec, savepoint, null));
     }

@@ -8,6 +8,7 @@ import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.leader.RefusalException;
 import io.weir.http.status.ClusterMonitor;
+import io.weir.http.status.JobStatus;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.SecretMask;
@@ -33,10 +34,12 @@ import org.jspecify.annotations.Nullable;
 final class ApiRoutes {
   private static final Pattern JOB_PATH =
       Pattern.compile("/api/jobs/([^/]+)(/[a-z]+)?(?:/([0-9]{1,9}))?");
-  private static final Map<String, Boolean> DONE = Map.of("done", true);
 
   /** The body of a savepoint request. */
   record SavepointRequest(@Nullable String location) {}
+
+  /** The body of a cancellation. */
+  record CancelRequest(@Nullable Boolean allowDroppedOutput) {}
 
   /** The body of a drain or undrain request. */
   record WorkerSelection(@Nullable Set<String> ids) {}
@@ -105,15 +108,27 @@ final class ApiRoutes {
                 () -> control.updateJob(jobId, request::applyTo));
         yield Map.of("done", true, "warnings", request.listWarnings(planned));
       }
-      case "POST/stop" -> {
-        control.stopJob(jobId);
-        yield DONE;
-      }
+      case "POST/stop" ->
+          Map.of(
+              "done",
+              true,
+              "warnings",
+              SavepointStatus.listWarnings(control.stopJob(jobId).deployment().base()));
+      case "POST/repairs" ->
+          JobStatus.Repair.describeEntry(
+              control.repairJob(jobId, parseRequest(body, RepairRequest.class).parseRepair()),
+              view.record().deployment().job().name());
       case "POST/savepoints" ->
           control.createSavepoint(
               jobId,
               body.length == 0 ? null : parseRequest(body, SavepointRequest.class).location());
-      case "POST/cancel" -> Map.of("done", control.cancelJob(jobId));
+      case "POST/cancel" -> {
+        boolean allowDroppedOutput =
+            body.length > 0
+                && Objects.requireNonNullElse(
+                    parseRequest(body, CancelRequest.class).allowDroppedOutput(), false);
+        yield Map.of("done", control.cancelJob(jobId, allowDroppedOutput));
+      }
       default -> throw createNotFound(method, path.group());
     };
   }

@@ -4,8 +4,10 @@ import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.session.Exclusion;
+import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.Repair;
 import io.weir.protocol.net.NodeAddress;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +43,9 @@ public interface ClusterControl {
 
   PlannedJob updateJob(String jobId, UnaryOperator<JobSpec> update);
 
-  void stopJob(String jobId);
+  JobRecord stopJob(String jobId);
 
-  boolean cancelJob(String jobId);
+  JobRecord.RepairEntry repairJob(String jobId, Repair repair);
+
+  boolean cancelJob(String jobId, boolean allowDroppedOutput);
 }

@@ -6,8 +6,10 @@ import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.session.Exclusion;
+import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.net.NodeAddress;
@@ -84,7 +86,11 @@ public final class LeaderControl implements ClusterControl {
                 System.currentTimeMillis());
     Savepoint savepoint =
         callWithStore(target, true, (leader, store) -> leader.createSavepoint(jobId, store));
-    return new SavepointStatus(target, savepoint.checkpointId(), savepoint.jobStopped());
+    return new SavepointStatus(
+        target,
+        savepoint.checkpointId(),
+        savepoint.jobStopped(),
+        SavepointStatus.listWarnings(savepoint.createBase()));
   }
 
   @Override
@@ -108,13 +114,18 @@ public final class LeaderControl implements ClusterControl {
   }
 
   @Override
-  public void stopJob(String jobId) {
-    var _ = callLeader(leader -> leader.stopJob(jobId));
+  public JobRecord stopJob(String jobId) {
+    return callLeader(leader -> leader.stopJob(jobId));
   }
 
   @Override
-  public boolean cancelJob(String jobId) {
-    return queryLeader(leader -> leader.cancelJob(jobId));
+  public JobRecord.RepairEntry repairJob(String jobId, Repair repair) {
+    return callLeader(leader -> leader.repairJob(jobId, repair));
+  }
+
+  @Override
+  public boolean cancelJob(String jobId, boolean allowDroppedOutput) {
+    return callLeader(leader -> leader.cancelJob(jobId, allowDroppedOutput));
   }
 
   private <T> T callWithStore(

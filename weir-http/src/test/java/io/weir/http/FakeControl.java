@@ -4,8 +4,10 @@ import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.leader.RefusalException;
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.session.Exclusion;
+import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.Repair;
 import io.weir.protocol.net.NodeAddress;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +65,7 @@ final class FakeControl implements ClusterControl {
 
   @Override
   public SavepointStatus createSavepoint(String jobId, String location) {
-    return new SavepointStatus(location, 1, false);
+    return new SavepointStatus(location, 1, false, List.of());
   }
 
   @Override
@@ -87,12 +89,17 @@ final class FakeControl implements ClusterControl {
   }
 
   @Override
-  public void stopJob(String jobId) {
+  public JobRecord.RepairEntry repairJob(String jobId, Repair repair) {
+    return new JobRecord.RepairEntry(repair, 0, JobRecord.RepairState.APPLIED, "");
+  }
+
+  @Override
+  public JobRecord stopJob(String jobId) {
     throw new IllegalStateException("this replica no longer leads");
   }
 
   @Override
-  public boolean cancelJob(String jobId) {
+  public boolean cancelJob(String jobId, boolean allowDroppedOutput) {
     return true;
   }
 }

@@ -93,6 +93,7 @@ final class SampleJob {
         true,
         checkpointId,
         250,
+        null,
         reports);
   }
 
@@ -126,7 +127,8 @@ final class SampleJob {
             ? List.of(
                 partitions.getOrDefault(
                     taskIndex, new PartitionReport(taskIndex, recordCount, 100_000, 0)))
-            : List.of());
+            : List.of(),
+        null);
   }
 
   private JobPlan.Vertex createVertex(String id, JobPlan.VertexKind kind) {

@@ -6,6 +6,7 @@ import io.weir.http.ApiServer;
 import io.weir.http.JobRequest;
 import io.weir.http.JsonFormat;
 import io.weir.http.Polling;
+import io.weir.http.RepairRequest;
 import io.weir.http.status.JobStatus;
 import io.weir.protocol.job.RuntimeParameters;
 import java.io.IOException;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Commands on jobs. Each returns once its change has taken effect. */
-@Command(name = "job", description = "Submit, inspect, change and cancel jobs.")
+@Command(name = "job", description = "Submit, inspect, change, repair and cancel jobs.")
 public final class JobCommand {
   private static final Duration TRANSITION_TIMEOUT = Duration.ofMinutes(5);
   private static final byte[] NO_BODY = new byte[0];
@@ -58,11 +59,19 @@ public final class JobCommand {
         description = "Discard the state of operators and states that the graph no longer has.")
     boolean allowDroppedState;
 
+    @Option(
+        names = "--allow-dropped-output",
+        description = "Discard the unpublished output of sinks that the graph no longer has.")
+    boolean allowDroppedOutput;
+
     byte[] createRequest(
         ApiClient client, @Nullable String name, @Nullable Path jar, @Nullable String savepoint)
         throws IOException {
       if (allowDroppedState) {
         parameters.put(RuntimeParameters.ALLOW_DROPPED_STATE, "true");
+      }
+      if (allowDroppedOutput) {
+        parameters.put(RuntimeParameters.ALLOW_DROPPED_OUTPUT, "true");
       }
       return JsonFormat.MAPPER.writeValueAsBytes(
           new JobRequest(
@@ -135,7 +144,7 @@ public final class JobCommand {
 
   @Command(
       name = "stop",
-      description = "Stop a job after a final checkpoint, and keep its state for job resume.")
+      description = "Stop a job, also a failing one, and keep its state for job resume.")
   void stopJob(
       @Mixin ClusterTarget target,
       @Parameters(paramLabel = "JOB") String job,
@@ -146,7 +155,7 @@ public final class JobCommand {
           @Nullable String savepoint)
       throws IOException {
     ApiClient client = target.createClient();
-    client.postBody(getPath(job) + "/stop", NO_BODY, false);
+    printWarnings(client.postBody(getPath(job) + "/stop", NO_BODY, false));
     System.out.println("job " + job + " has stopped");
     if (savepoint != null) {
       System.out.println(
@@ -155,14 +164,66 @@ public final class JobCommand {
     }
   }
 
-  @Command(name = "cancel", description = "End a job and delete its state.")
-  void cancelJob(@Mixin ClusterTarget target, @Parameters(paramLabel = "JOB") String job)
+  @Command(
+      name = "repair",
+      description = "Change the stored position, time or progress of a source or sink, once.")
+  void repairJob(
+      @Mixin ClusterTarget target,
+      @Parameters(
+              index = "0",
+              paramLabel = "ACTION",
+              description =
+                  "For a source: set-position, accept-log or reset-time. For a sink: take-over-sink, reset-sink or divert-record.")
+          String action,
+      @Parameters(index = "1", paramLabel = "JOB") String job,
+      @Option(
+              names = "--operator",
+              required = true,
+              paramLabel = "ID",
+              description = "The source or sink.")
+          String operator,
+      @Option(
+              names = "--partition",
+              paramLabel = "N",
+              description = "A partition of the source. Default: all.")
+          @Nullable Integer partition,
+      @Option(
+              names = "--offset",
+              paramLabel = "N|earliest|latest",
+              description = "For set-position: the next offset to read.")
+          @Nullable String offset,
+      @Option(
+              names = "--time",
+              paramLabel = "INSTANT",
+              description = "For reset-time: the new time, such as 2027-01-31T12:00:00Z.")
+          @Nullable String time)
+      throws IOException {
+    byte[] request =
+        JsonFormat.MAPPER.writeValueAsBytes(
+            new RepairRequest(action, operator, partition, offset, time));
+    JsonNode repair = target.createClient().postBody(getPath(job) + "/repairs", request, false);
+    System.out.println(
+        StatusText.formatRepair(JsonFormat.MAPPER.treeToValue(repair, JobStatus.Repair.class)));
+  }
+
+  @Command(
+      name = "cancel",
+      description = "Publish a job's committed output, end the job and delete its state.")
+  void cancelJob(
+      @Mixin ClusterTarget target,
+      @Parameters(paramLabel = "JOB") String job,
+      @Option(
+              names = "--allow-dropped-output",
+              description = "End the job at once, and discard the output that is not published.")
+          boolean allowDroppedOutput)
       throws IOException {
     ApiClient client = target.createClient();
+    byte[] request =
+        JsonFormat.MAPPER.writeValueAsBytes(Map.of("allow_dropped_output", allowDroppedOutput));
     Polling.waitUntil(
         TRANSITION_TIMEOUT,
         "job " + job + " has not ended",
-        () -> client.postBody(getPath(job) + "/cancel", NO_BODY, true).path("done").asBoolean());
+        () -> client.postBody(getPath(job) + "/cancel", request, true).path("done").asBoolean());
     System.out.println("job " + job + " has ended");
   }
 
@@ -199,7 +260,7 @@ public final class JobCommand {
     System.err.println("weir: warning: " + warning);
   }
 
-  private static void printWarnings(JsonNode response) {
+  static void printWarnings(JsonNode response) {
     response.path("warnings").forEach(warning -> printWarning(warning.asText()));
   }
 
@@ -220,7 +281,7 @@ public final class JobCommand {
                   throw new IllegalStateException(
                       "job "
                           + status.name()
-                          + " keeps restarting until you cancel it; "
+                          + " keeps restarting until you repair, update, stop or cancel it; "
                           + StatusText.formatFailure(failure));
                 }
               }

@@ -126,11 +126,14 @@ public final class SavepointCommand {
 
   static JsonNode requestSavepoint(ApiClient client, String job, @Nullable String location)
       throws IOException {
-    return client.postBody(
-        JobCommand.getPath(job) + "/savepoints",
-        JsonFormat.MAPPER.writeValueAsBytes(
-            location == null ? Map.of() : Map.of("location", resolveLocation(location))),
-        false);
+    JsonNode savepoint =
+        client.postBody(
+            JobCommand.getPath(job) + "/savepoints",
+            JsonFormat.MAPPER.writeValueAsBytes(
+                location == null ? Map.of() : Map.of("location", resolveLocation(location))),
+            false);
+    JobCommand.printWarnings(savepoint);
+    return savepoint;
   }
 
   static String formatSavepoint(JsonNode savepoint) {

@@ -6,6 +6,7 @@ import io.weir.http.status.JobStatus;
 import io.weir.http.status.Units;
 import io.weir.http.status.WorkerStatus;
 import io.weir.protocol.job.JobPlan;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -23,7 +24,13 @@ final class StatusText {
         new StringBuilder(
             "%s is %s at attempt %d; committed checkpoint %d\n"
                 .formatted(
-                    status.name(), status.state(), status.attempt(), status.committedCheckpoint()));
+                    status.name(),
+                    formatState(status),
+                    status.attempt(),
+                    status.committedCheckpoint()));
+    if (status.stallCause() != null) {
+      text.append("cause: ").append(status.stallCause()).append('\n');
+    }
     if (status.commitAgeMillis() != null) {
       text.append(
           "%s records/s in %d tasks on %d workers; last commit %s ago; source lag %s; watermark lag %s\n"
@@ -48,7 +55,18 @@ final class StatusText {
     if (!status.errors().isEmpty()) {
       text.append('\n').append(formatFailure(status.errors().getFirst())).append('\n');
     }
+    status.repairs().forEach(repair -> text.append(formatRepair(repair)).append('\n'));
     return text.toString();
+  }
+
+  static String formatRepair(JobStatus.Repair repair) {
+    return "repair %d of %s is %s: %s%s"
+        .formatted(
+            repair.id(),
+            Instant.ofEpochMilli(repair.epochMillis()),
+            repair.state(),
+            repair.command(),
+            repair.reason().isEmpty() ? "" : " (" + repair.reason() + ")");
   }
 
   static String formatJobs(List<JobStatus> jobs) {
@@ -59,7 +77,7 @@ final class StatusText {
                 job ->
                     List.of(
                         job.name(),
-                        job.state().name(),
+                        formatState(job),
                         Integer.toString(job.attempt()),
                         Units.formatCount(job.recordsPerSecond()),
                         formatMillis(job.commitAgeMillis()),
@@ -102,6 +120,10 @@ final class StatusText {
         + (failure.inputPosition().isEmpty() ? "" : " at " + failure.inputPosition())
         + ": "
         + (failure.stackTrace().isEmpty() ? failure.message() : failure.stackTrace().strip());
+  }
+
+  private static String formatState(JobStatus status) {
+    return status.state() + (status.stallCause() == null ? "" : " (stalled)");
   }
 
   private static String formatVertices(List<JobStatus.Vertex> vertices) {

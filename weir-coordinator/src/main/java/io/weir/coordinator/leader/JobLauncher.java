@@ -86,7 +86,37 @@ final class JobLauncher {
     Deployment.Base base = savepoint.createBase();
     SavepointLink link =
         linkPrefix == null ? null : new SavepointLink(linkPrefix, base.checkpointId());
-    return startJob(request, base, jobId -> savepoints.importCheckpoint(source, base, jobId, link));
+    return startJob(
+        applyChannelDefaults(request, savepoint.channels()),
+        base,
+        jobId -> savepoints.importCheckpoint(source, base, jobId, link));
+  }
+
+  private static JobSpec applyChannelDefaults(
+      JobSpec request, Savepoint.@Nullable Channels channels) {
+    if (channels == null) {
+      return request;
+    }
+    JobSpec spec =
+        request.parallelism() == 0 ? request.withParallelism(channels.parallelism()) : request;
+    return spec.transportOverrides().isEmpty()
+        ? spec.withTransportOverrides(channels.transportOverrides())
+        : spec;
+  }
+
+  /** Refuses a plan that would lose the savepoint's channel state or unpublished output. */
+  private static PlannedJob adaptToBase(JobSpec spec, PlannedJob planned, Deployment.Base base) {
+    var change = new JobChange(spec, planned.plan(), base.plan());
+    JobChange adapted = change.adaptToBase(base, base.plan());
+    if (adapted == null) {
+      throw new RefusalException(
+          "the savepoint has records in its channels, so the job must keep its sources, keyed operators, sinks, state types, parallelism and transports: change them with job update once it runs");
+    }
+    String droppedOutput = change.findDroppedOutput(base);
+    if (droppedOutput != null) {
+      throw new RefusalException("the savepoint " + droppedOutput);
+    }
+    return new PlannedJob(planned.jobId(), adapted.plan(), planned.readParameterNames());
   }
 
   private CompletableFuture<PlannedJob> reserveName(
@@ -122,6 +152,7 @@ final class JobLauncher {
                 request.parallelism()));
     return planning
         .planJob(spec, base == null ? null : base.plan())
+        .thenApply(planned -> base == null ? planned : adaptToBase(spec, planned, base))
         .thenCompose(planned -> importState.apply(spec.id()).thenApply(_ -> planned))
         .thenCompose(planned -> addJob(spec, planned, base));
   }

@@ -11,6 +11,7 @@ import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.Repair;
 import io.weir.protocol.net.NodeAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -91,7 +92,9 @@ final class JobSupervisor {
         !errors.isEmpty()
             && errors.getLast().error().causedByJob()
             && errors.getLast().attempt() >= deployment.attempt() - 1;
-    if (!failing || getState().committedCheckpointId() > (base == null ? 0 : base.checkpointId())) {
+    boolean advanced =
+        getState().committedCheckpointId() > (base == null ? 0 : base.checkpointId());
+    if (record.state() == JobRecord.State.RUNNING && (!failing || advanced)) {
       return deployment.plan();
     }
     return base == null ? null : base.plan();
@@ -106,12 +109,17 @@ final class JobSupervisor {
 
   JobView createView() {
     Deployment deployment = record.deployment();
+    var reports = new TaskReports(deployment.plan(), context.workers.listReports(deployment));
     return new JobView(
-        new JobRecord(record.version(), record.state(), deployment, listErrors()),
-        failure == null && !inTransition && deployer.isRunningOnAllMembers(),
+        createCurrentRecord(),
+        failure == null
+            && !inTransition
+            && deployment.mode() == Deployment.Mode.PROCESS
+            && deployer.isRunningOnAllMembers(),
         getReportedCheckpointId(),
         progress.getLastCommitAgeMillis(context.workers.getMillis()),
-        context.workers.listReports(deployment));
+        record.state() == JobRecord.State.RUNNING ? findStallCause(reports) : null,
+        reports.reports());
   }
 
   void handleStatus(NodeAddress sender, ControlMessage.AttemptStatus status) {
@@ -127,6 +135,8 @@ final class JobSupervisor {
         reconcileJob();
       } else if (status.proposal() != null) {
         handleProposal(status.proposal());
+      } else if (deployment.mode() == Deployment.Mode.PUBLISH && deployer.isRunningOnAllMembers()) {
+        reconcileJob();
       }
     }
   }
@@ -136,20 +146,20 @@ final class JobSupervisor {
     if (inTransition) {
       return;
     }
-    halts.refuseExpiredRequest();
-    if (record.state() == JobRecord.State.RUNNING) {
+    if (halts.hasRequest() && halts.advanceRequest(observeJob())) {
+      backoff = new RestartBackoff();
+      replaceAttempt(record.state() == JobRecord.State.STOPPED);
+    } else if (!inTransition && record.state() == JobRecord.State.RUNNING) {
       reconcileAttempt();
-    } else if (record.state() == JobRecord.State.STOPPED && halts.hasRequest()) {
-      serveHalt(requireNonNull(record.deployment().base()));
     }
   }
 
-  /** Stops, resumes, rescales or upgrades the job, or pins a checkpoint of it. */
-  CompletableFuture<Deployment.@Nullable Base> requestHalt(HaltRequest.Purpose purpose) {
+  /** The result is the checkpoint of a pin, and otherwise null. */
+  CompletableFuture<Deployment.@Nullable Base> requestHalt(HaltRequest request) {
     if (!record.isActive()) {
       throw new RefusalException("job " + getName() + " is " + record.state());
     }
-    var result = halts.startRequest(purpose);
+    var result = halts.startRequest(request, record.deployment().plan());
     restartMillis = context.workers.getMillis();
     reconcileJob();
     return result;
@@ -164,12 +174,58 @@ final class JobSupervisor {
     return update.whenComplete((_, _) -> updateCount--);
   }
 
-  /** Returns false if a transition is in progress, so that the caller must try again. */
-  boolean cancelJob() {
+  /** The result is false if another operation is in progress, so that the caller must try again. */
+  CompletableFuture<Boolean> cancelJob(boolean allowDroppedOutput) {
     if (record.isActive() && !inTransition) {
-      endJob(JobRecord.State.CANCELLED);
+      halts.yieldToCancellation();
+      if (allowDroppedOutput) {
+        LOGGER.warn("job={} is cancelled without waiting for its output", getName());
+        endJob(JobRecord.State.CANCELLED);
+      } else if (!halts.hasRequest()) {
+        return requestHalt(new HaltRequest.Cancel()).thenApply(_ -> true);
+      }
     }
-    return !record.isActive();
+    return CompletableFuture.completedFuture(!record.isActive());
+  }
+
+  /** Returns the record with the failure and the repairs' states since it was stored. */
+  JobRecord createCurrentRecord() {
+    return new JobRecord(
+        record.version(),
+        record.state(),
+        record.deployment(),
+        listErrors(),
+        new RepairLog(record).applyCheckpoint(getReportedCheckpointId()).listEntries());
+  }
+
+  private HaltController.Observation observeJob() {
+    return new HaltController.Observation(
+        createCurrentRecord(),
+        findLastCheckpoint(),
+        failure == null ? null : failure.error(),
+        deployer.isRunningOnAllMembers());
+  }
+
+  private Deployment.@Nullable Base findLastCheckpoint() {
+    Deployment deployment = record.deployment();
+    long checkpointId = getReportedCheckpointId();
+    return checkpointId >= CheckpointIds.getFirstId(deployment.attempt())
+        ? deployment.createBase(checkpointId)
+        : deployment.base();
+  }
+
+  private @Nullable String findStallCause(TaskReports reports) {
+    if (failure != null) {
+      return "attempt " + failure.attempt() + " failed: " + failure.error().message();
+    }
+    String taskStall = reports.findStall();
+    if (taskStall != null || !isStalled()) {
+      return taskStall;
+    }
+    return context.workers.listAvailable().isEmpty()
+        ? "no worker is available"
+        : "no checkpoint has committed for %d s"
+            .formatted(progress.getLastCommitAgeMillis(context.workers.getMillis()) / 1000);
   }
 
   /** Is at least what any earlier leader has reported, even if the log has lost commits. */
@@ -196,15 +252,20 @@ final class JobSupervisor {
     }
     if (failure != null) {
       if (context.workers.getMillis() >= restartMillis && migration.hasEnoughWorkers()) {
-        replaceAttempt(0, false);
+        replaceAttempt(false);
       }
+    } else if (record.deployment().mode() == Deployment.Mode.PUBLISH
+        && !halts.isPublishing()
+        && migration.hasEnoughWorkers()) {
+      // The request has ended with an earlier leader.
+      replaceAttempt(false);
     } else if (!halts.hasRequest() && migration.hasExcludedMember()) {
-      replaceAttempt(0, false);
+      replaceAttempt(false);
     } else if (!halts.hasRequest()
         && updateCount == 0
         && migration.hasIdleWorker()
         && warmUpWorkers().isDone()) {
-      replaceAttempt(0, true);
+      replaceAttempt(true);
     } else if (deployer.isRepetitionDue()) {
       deployer.sendDeployment();
       migration.excludeSlowWorker();
@@ -241,17 +302,10 @@ final class JobSupervisor {
     } else if (halts.hasRequest()
         && aligned != null
         && aligned.requestId() == halts.getRequestId(record.version())) {
-      serveHalt(record.deployment().createBase(aligned.checkpointId()));
+      halts.handleAligned(aligned);
+      reconcileJob();
     } else {
       sendDirective();
-    }
-  }
-
-  private void serveHalt(Deployment.Base aligned) {
-    if (halts.getChange() == null) {
-      halts.pinCheckpoint(aligned);
-    } else {
-      replaceAttempt(aligned.checkpointId(), record.state() == JobRecord.State.STOPPED);
     }
   }
 
@@ -262,9 +316,9 @@ final class JobSupervisor {
           new ControlMessage.Directive(
                   jobId,
                   record.deployment().attempt(),
-                  getState().committedCheckpointId(),
+                  Math.min(getState().committedCheckpointId(), halts.getMaxNotifiedCheckpointId()),
                   halts.getRequestId(record.version()),
-                  halts.hasRequest())
+                  halts.requiresHalt())
               .encodeMessage());
     }
   }
@@ -281,78 +335,33 @@ final class JobSupervisor {
                 error.causedByJob(), migration.getAttemptMillis(), proposedCheckpointId != 0);
   }
 
+  /** An ended job's checkpoints are deleted, so only its record can keep the id of the last one. */
   private void endJob(JobRecord.State state) {
     startTransition()
         .fenceAttempt(
             () ->
                 saveRecord(
-                    state, createFinalDeployment(), () -> halts.refuseRequest("is " + state)));
+                    state, record.deployment().withBase(findLastCheckpoint()), null, () -> {}));
   }
 
-  /** An ended job's checkpoints are deleted, so only its record can keep the id of the last one. */
-  private Deployment createFinalDeployment() {
-    Deployment last = record.deployment();
-    long checkpointId = getReportedCheckpointId();
-    return CheckpointIds.getAttempt(checkpointId) == last.attempt()
-        ? new Deployment(
-            last.job(),
-            last.attempt(),
-            last.plan(),
-            last.placement(),
-            last.createBase(checkpointId))
-        : last;
-  }
-
-  /**
-   * Starts the next attempt. It applies a requested change if the base is {@code
-   * alignedCheckpointId}, or if the change can repair a failing job.
-   */
-  private void replaceAttempt(long alignedCheckpointId, boolean rebalance) {
+  /** Ends the attempt, and continues as the pending request demands. */
+  private void replaceAttempt(boolean rebalance) {
+    HaltController.Observation job = observeJob();
     TransitionSteps steps = startTransition();
     steps.fenceAttempt(
         () ->
             steps.findBase(
                 getState().committedCheckpointId(),
-                base -> {
-                  HaltRequest.Change change = acceptChange(base, alignedCheckpointId);
-                  HaltRequest.Change target =
-                      change == null
-                          ? HaltRequest.Change.keepDeployment(
-                              JobRecord.State.RUNNING, record.deployment())
-                          : change;
-                  Deployment next = steps.placeNextAttempt(target, base, rebalance);
+                found -> {
+                  Deployment.Base base = halts.describeCheckpoint(found, job);
+                  Successor successor = halts.planSuccessor(job, base);
+                  Deployment next = steps.createDeployment(successor, base, rebalance);
                   if (next == null) {
                     context.endPeriod("no worker is available");
                   } else {
-                    saveRecord(
-                        target.state(), next, change == null ? () -> {} : halts::completeChange);
+                    saveRecord(successor.state(), next, successor.repair(), successor.listener());
                   }
                 }));
-  }
-
-  /**
-   * Returns the pending change if it can start from {@code base}. Refuses a request that a later
-   * checkpoint cannot serve either.
-   */
-  private HaltRequest.@Nullable Change acceptChange(
-      Deployment.@Nullable Base base, long alignedCheckpointId) {
-    boolean aligned = base != null && base.checkpointId() == alignedCheckpointId;
-    boolean failing = failure != null && failure.error().causedByJob();
-    HaltRequest.Change change = halts.getChange();
-    if (change != null && !(aligned && change.canRestore(base))) {
-      change = failing ? change.adaptForRepair(record.deployment(), base) : null;
-    }
-    if (change != null) {
-      backoff = new RestartBackoff();
-      return change;
-    }
-    if (aligned) {
-      halts.refuseRequest("has written other state since the request was planned: repeat it");
-    } else if (failing) {
-      halts.refuseRequest(
-          "is failing, so it accepts only an update that keeps its sources, keyed operators, sinks, state types, parallelism and transports");
-    }
-    return null;
   }
 
   private TransitionSteps startTransition() {
@@ -360,8 +369,24 @@ final class JobSupervisor {
     return new TransitionSteps(context, record.deployment());
   }
 
-  private void saveRecord(JobRecord.State state, Deployment deployment, Runnable listener) {
-    var next = new JobRecord(record.version() + 1, state, deployment, listErrors());
+  private void saveRecord(
+      JobRecord.State state, Deployment deployment, @Nullable Repair repair, Runnable listener) {
+    Deployment.Base base = deployment.base();
+    RepairLog repairs =
+        new RepairLog(record).applyCheckpoint(base == null ? 0 : base.checkpointId());
+    if (failure != null) {
+      repairs.applyError(failure.error());
+    }
+    if (repair != null) {
+      repairs.addRepair(repair, context.services.scheduler().getEpochMillis());
+    }
+    var next =
+        new JobRecord(
+            record.version() + 1,
+            state,
+            deployment.withRepairs(repairs.listPending()),
+            listErrors(),
+            repairs.listEntries());
     context.continueAfter(
         context.saveRecord(next),
         _ -> {
@@ -377,6 +402,9 @@ final class JobSupervisor {
             deployer.notifyFormerMembers(formerWorkers);
           }
           listener.run();
+          if (!next.isActive()) {
+            halts.handleEnd(state);
+          }
         });
   }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param running true if all tasks of the current attempt run
  * @param commitAgeMillis the time since this leader last committed, or since it took over
+ * @param stallCause why a job that should run makes no progress, or null
  * @param reports by worker index; null where none has arrived
  */
 public record JobView(
@@ -17,4 +18,5 @@ public record JobView(
     boolean running,
     long committedCheckpointId,
     long commitAgeMillis,
+    @Nullable String stallCause,
     List<@Nullable AttemptReport> reports) {}

@@ -8,6 +8,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.net.NodeAddress;
 import java.util.List;
@@ -103,22 +104,36 @@ public final class Leader {
                 .thenCompose(described -> applyUpdate(job, deployment, spec, described)));
   }
 
-  /** Stops a job after a final checkpoint whose output is published. It keeps its state. */
+  /** Stops a job. It keeps its state, with the records and output that it could not drain. */
   public CompletableFuture<JobRecord> stopJob(String nameOrId) {
     JobSupervisor job = jobs.findJob(nameOrId);
-    Deployment deployment = job.getRecord().deployment();
     return job.getRecord().state() == JobRecord.State.STOPPED
         ? CompletableFuture.completedFuture(job.getRecord())
-        : job.requestHalt(HaltRequest.Change.keepDeployment(JobRecord.State.STOPPED, deployment))
-            .thenApply(_ -> job.getRecord());
+        : job.requestHalt(new HaltRequest.Stop()).thenApply(_ -> job.getRecord());
   }
 
   /**
-   * Ends a job and deletes its state. Returns false until that has taken effect; the caller repeats
-   * the call.
+   * Adds {@code repair}, whose id is ignored, to a running or stopped job. The result is still
+   * pending if the job cannot commit a checkpoint now.
    */
-  public boolean cancelJob(String nameOrId) {
-    return jobs.findJob(nameOrId).cancelJob();
+  public CompletableFuture<JobRecord.RepairEntry> repairJob(String nameOrId, Repair repair) {
+    JobSupervisor job = jobs.findJob(nameOrId);
+    try {
+      repair.checkArguments(job.getRecord().deployment().plan());
+    } catch (IllegalArgumentException exception) {
+      throw new RefusalException(String.valueOf(exception.getMessage()));
+    }
+    return job.requestHalt(new HaltRequest.ApplyRepair(repair))
+        .thenApply(_ -> job.createCurrentRecord().repairs().getLast());
+  }
+
+  /**
+   * Ends a job and deletes its state, once its committed output is published or if {@code
+   * allowDroppedOutput}. The result is false until that has taken effect; the caller repeats the
+   * call.
+   */
+  public CompletableFuture<Boolean> cancelJob(String nameOrId, boolean allowDroppedOutput) {
+    return jobs.findJob(nameOrId).cancelJob(allowDroppedOutput);
   }
 
   /**
@@ -171,8 +186,7 @@ public final class Leader {
                     "job " + spec.name() + " was changed by another request");
               }
               return job.requestHalt(
-                      new HaltRequest.Change(
-                          JobRecord.State.RUNNING, spec, planned.plan(), statePlan))
+                      new HaltRequest.Update(new JobChange(spec, planned.plan(), statePlan)))
                   .thenApply(_ -> planned);
             });
   }

@@ -3,6 +3,7 @@ package io.weir.coordinator.leader;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.ReplicatedState;
+import io.weir.protocol.job.Deployment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -60,8 +61,28 @@ final class RecordAdoption {
 
   private static JobRecord raiseActiveVersion(JobRecord record) {
     return record.isActive()
-        ? new JobRecord(record.version() + 1, record.state(), record.deployment(), record.errors())
+        ? new JobRecord(
+            record.version() + 1,
+            record.state(),
+            markRollbackBase(record),
+            record.errors(),
+            record.repairs())
         : record;
+  }
+
+  /**
+   * A record of format version 1 does not say whether its base has channel state and unpublished
+   * output. Only the base of a rollback can.
+   */
+  private static Deployment markRollbackBase(JobRecord record) {
+    Deployment deployment = record.deployment();
+    Deployment.Base base = deployment.base();
+    return record.state() == JobRecord.State.RUNNING
+            && base != null
+            && !base.savepoint()
+            && deployment.keepsChannelsOfBase()
+        ? deployment.withBase(base.withUnaligned(true).withUnpublished(true))
+        : deployment;
   }
 
   private static CompletableFuture<?> adoptRecord(LeaderContext context, JobRecord record) {

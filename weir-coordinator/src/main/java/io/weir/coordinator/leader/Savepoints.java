@@ -55,10 +55,7 @@ final class Savepoints {
             cleanup, context.runInStore(() -> jobStore.deletePins(jobId)).exceptionally(_ -> null));
   }
 
-  /**
-   * Writes a savepoint of {@code job} to the empty store {@code target}. A running job halts its
-   * checkpoints only until the pin is written.
-   */
+  /** Writes a savepoint of {@code job} to the empty store {@code target}. */
   CompletableFuture<Savepoint> createSavepoint(JobSupervisor job, ObjectStore target, long pinId) {
     return CompletableFuture.allOf(cleanup, context.runInStore(() -> checkEmpty(target)))
         .thenComposeAsync(_ -> job.requestHalt(new HaltRequest.Pin(pinId)), context)
@@ -124,7 +121,18 @@ final class Savepoints {
             record.state() == JobRecord.State.STOPPED,
             base.checkpointId(),
             base.plan(),
-            base.placement().listTaskObjects());
+            base.placement().listTaskObjects(),
+            // A job without a checkpoint of its own still has the output that another one staged.
+            base.savepoint()
+                ? base.origin()
+                : new Deployment.Origin(
+                    spec.name(),
+                    spec.sequence(),
+                    record.deployment().attempt(),
+                    !base.unpublished()),
+            base.unaligned()
+                ? new Savepoint.Channels(spec.parallelism(), spec.transportOverrides())
+                : null);
     return copyCheckpoint(
             new Location(jobStore.getObjectStore(), spec.id()),
             base,

@@ -43,8 +43,21 @@ final class TransitionSteps {
   }
 
   /** Returns null if no worker is available. */
-  @Nullable Deployment placeNextAttempt(
-      HaltRequest.Change target, Deployment.@Nullable Base base, boolean rebalance) {
+  @Nullable Deployment createDeployment(
+      Successor successor, Deployment.@Nullable Base base, boolean rebalance) {
+    return switch (successor.state()) {
+      case RUNNING -> {
+        Deployment placed = placeNextAttempt(successor.change(), base, rebalance);
+        yield placed == null ? null : placed.withMode(successor.mode());
+      }
+      case STOPPED ->
+          new Deployment(old.job(), old.attempt() + 1, old.plan(), old.placement(), base);
+      case FINISHED, CANCELLED -> old.withBase(base);
+    };
+  }
+
+  private @Nullable Deployment placeNextAttempt(
+      JobChange target, Deployment.@Nullable Base base, boolean rebalance) {
     List<NodeAddress> workers = Placer.selectWorkers(target.plan(), context.listAvailableWorkers());
     if (workers.isEmpty()) {
       return null;

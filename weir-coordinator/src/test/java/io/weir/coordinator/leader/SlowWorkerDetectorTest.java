@@ -114,7 +114,8 @@ final class SlowWorkerDetectorTest {
                           0,
                           0,
                           -1)),
-                  List.of()));
+                  List.of(),
+                  null));
         }
         reports.add(new AttemptReport("job", 1, true, 0, 0, tasks, List.of()));
       }

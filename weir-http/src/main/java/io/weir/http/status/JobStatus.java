@@ -1,5 +1,6 @@
 package io.weir.http.status;
 
+import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.JobPlan;
 import java.util.List;
 import java.util.Map;
@@ -8,15 +9,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * The status document of a job. Its size does not depend on the task count, and it has no secrets.
  *
+ * @param stallCause why a job that should be running, or one of its sinks, makes no progress
  * @param commitAgeMillis null unless the job should be running
  * @param sourceLag unread offsets over all sources
  * @param watermarkLagMillis that of the vertex with the oldest known watermark
  * @param errors newest first
+ * @param repairs newest first
  */
 public record JobStatus(
     String id,
     String name,
     State state,
+    @Nullable String stallCause,
     int attempt,
     long committedCheckpoint,
     @Nullable Long commitAgeMillis,
@@ -30,13 +34,18 @@ public record JobStatus(
     Map<String, String> parameters,
     List<Vertex> vertices,
     List<Edge> edges,
-    List<Failure> errors) {
-  /** Returns this status with empty parameters, vertices, edges and errors, for a list of jobs. */
+    List<Failure> errors,
+    List<Repair> repairs) {
+  /**
+   * Returns this status with empty parameters, vertices, edges, errors and repairs, for a list of
+   * jobs.
+   */
   public JobStatus omitDetails() {
     return new JobStatus(
         id,
         name,
         state,
+        stallCause,
         attempt,
         committedCheckpoint,
         commitAgeMillis,
@@ -48,6 +57,7 @@ public record JobStatus(
         bottleneck,
         watermarkHolder,
         Map.of(),
+        List.of(),
         List.of(),
         List.of(),
         List.of());
@@ -140,4 +150,17 @@ public record JobStatus(
       String operator,
       String inputPosition,
       String stackTrace) {}
+
+  /** A requested repair. {@code reason} is that of a refusal, or empty. */
+  public record Repair(
+      int id, long epochMillis, String command, JobRecord.RepairState state, String reason) {
+    public static Repair describeEntry(JobRecord.RepairEntry entry, String jobName) {
+      return new Repair(
+          entry.repair().id(),
+          entry.epochMillis(),
+          entry.repair().formatCommand(jobName),
+          entry.state(),
+          entry.reason());
+    }
+  }
 }

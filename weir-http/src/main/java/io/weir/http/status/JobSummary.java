@@ -44,6 +44,7 @@ final class JobSummary {
         deployment.job().id(),
         deployment.job().name(),
         getState(),
+        view.stallCause() == null ? null : mask.maskText(view.stallCause()),
         deployment.attempt(),
         view.committedCheckpointId(),
         deployed ? view.commitAgeMillis() : null,
@@ -59,6 +60,9 @@ final class JobSummary {
         IntStream.range(0, plan.edges().size()).mapToObj(this::summarizeEdge).toList(),
         view.record().errors().reversed().stream()
             .map(failure -> describeFailure(failure, mask))
+            .toList(),
+        view.record().repairs().reversed().stream()
+            .map(entry -> JobStatus.Repair.describeEntry(entry, deployment.job().name()))
             .toList());
   }
 

@@ -28,7 +28,19 @@ final class TaskSampler {
     this.worker = worker;
     reports.add(
         new TaskReport(
-            vertexIndex, taskIndex, 0, 0, 0, 0, Long.MIN_VALUE, 0, 0, 0, List.of(), List.of()));
+            vertexIndex,
+            taskIndex,
+            0,
+            0,
+            0,
+            0,
+            Long.MIN_VALUE,
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(),
+            null));
   }
 
   void addReport(TaskReport report, long nowMillis) {

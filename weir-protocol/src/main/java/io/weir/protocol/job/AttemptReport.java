@@ -1,6 +1,7 @@
 package io.weir.protocol.job;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's view of an attempt. Counters are cumulative within the attempt.
@@ -24,6 +25,7 @@ public record AttemptReport(
    * @param sourceLag unread offsets of a source
    * @param bufferedBytes waiting join records, or a sink's unpublished output
    * @param partitions a source's partitions
+   * @param stallCause the error after which a source or sink retries a call, or null
    */
   public record TaskReport(
       int vertexIndex,
@@ -37,7 +39,8 @@ public record AttemptReport(
       long stateBytes,
       long bufferedBytes,
       List<EdgeReport> outputs,
-      List<PartitionReport> partitions) {}
+      List<PartitionReport> partitions,
+      @Nullable String stallCause) {}
 
   /**
    * One task's channels on one outgoing edge.

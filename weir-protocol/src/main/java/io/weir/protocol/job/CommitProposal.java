@@ -7,11 +7,12 @@ import org.jspecify.annotations.Nullable;
  * with {@code aligned} set.
  *
  * @param finished true if all input has ended and all output is published
- * @param aligned the latest requested aligned checkpoint, once it has committed and its output is
- *     published
+ * @param aligned the latest requested aligned checkpoint, once it has committed
  */
 public record CommitProposal(
     String jobId, int attempt, long checkpointId, boolean finished, @Nullable Aligned aligned) {
-  /** The result of {@link JobHost#requestAlignedCheckpoint}. */
-  public record Aligned(long requestId, long checkpointId) {}
+  /**
+   * The result of {@link JobHost#requestAlignedCheckpoint}. {@code published} refers to its output.
+   */
+  public record Aligned(long requestId, long checkpointId, boolean published) {}
 }

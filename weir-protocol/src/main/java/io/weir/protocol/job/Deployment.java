@@ -37,9 +37,10 @@ public record Deployment(
   /**
    * The job that staged the output in a savepoint.
    *
+   * @param attempt that of the job when the savepoint was taken
    * @param published true if that job is known to have published it
    */
-  public record Origin(String jobName, long jobSequence, boolean published) {}
+  public record Origin(String jobName, long jobSequence, int attempt, boolean published) {}
 
   /**
    * A checkpoint with the plan and placement that wrote it.

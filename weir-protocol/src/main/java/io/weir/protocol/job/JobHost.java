@@ -42,8 +42,8 @@ public interface JobHost {
   void notifyCommit(String jobId, long checkpointId);
 
   /**
-   * Asks the root for a last checkpoint with empty channels. Once its output is published, the root
-   * proposes it again as aligned.
+   * Asks the root for a last checkpoint with empty channels. The root proposes it again as aligned
+   * once it has committed, and once its output is published.
    *
    * @param requestId increases with each request
    */

@@ -28,4 +28,8 @@ public record JobSpec(
   public JobSpec withParallelism(int taskCount) {
     return new JobSpec(id, sequence, name, jarObject, parameters, transportOverrides, taskCount);
   }
+
+  public JobSpec withTransportOverrides(List<String> overrides) {
+    return new JobSpec(id, sequence, name, jarObject, parameters, overrides, parallelism);
+  }
 }

@@ -10,6 +10,9 @@ public final class RuntimeParameters {
   /** Lets one submission or update discard state that the graph no longer has. */
   public static final String ALLOW_DROPPED_STATE = "weir.allow-dropped-state";
 
+  /** Lets one submission or update discard the unpublished output of a sink that it removes. */
+  public static final String ALLOW_DROPPED_OUTPUT = "weir.allow-dropped-output";
+
   /**
    * Lets a job start from the savepoint of one that continued, and so repeat that job's later
    * output.
@@ -32,6 +35,7 @@ public final class RuntimeParameters {
 
   private static final List<String> NAMES =
       List.of(
+          ALLOW_DROPPED_OUTPUT,
           ALLOW_DROPPED_STATE,
           ALLOW_REPEATED_OUTPUT,
           LINK_SAVEPOINT,

@@ -3,6 +3,7 @@ package io.weir.runtime.checkpoint;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CommitProposal;
+import io.weir.protocol.job.Deployment;
 import io.weir.runtime.channel.Marker;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +55,7 @@ public final class CheckpointRoot {
     pacing = new CheckpointPacing(context.deployment().plan());
     collector = new GarbageCollector(context);
     nextCheckpointId = CheckpointIds.getFirstId(context.deployment().attempt());
+    finished = context.deployment().mode() == Deployment.Mode.PUBLISH;
   }
 
   /** Starts the next checkpoint, unless one is in progress or the attempt has halted. */
@@ -89,6 +91,8 @@ public final class CheckpointRoot {
         && request.checkpointId <= checkpointId
         && !request.confirming) {
       request.confirming = true;
+      alignedResult = new CommitProposal.Aligned(request.requestId, request.checkpointId, false);
+      proposeCommit();
       tree.accept(new TreeMessage.Commit(request.checkpointId, true));
     }
   }
@@ -144,7 +148,7 @@ public final class CheckpointRoot {
     } else if (message instanceof TreeMessage.Published published
         && request != null
         && request.checkpointId == published.checkpointId()) {
-      alignedResult = new CommitProposal.Aligned(request.requestId, request.checkpointId);
+      alignedResult = new CommitProposal.Aligned(request.requestId, request.checkpointId, true);
       proposeCommit();
     }
   }

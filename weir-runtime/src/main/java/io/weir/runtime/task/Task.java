@@ -160,7 +160,8 @@ public final class Task {
         store == null ? 0 : store.getSizeBytes(),
         inputOperator.getBufferedBytes(),
         chain.outputEdges.values().stream().map(OutputEdge::createReport).toList(),
-        source == null ? List.of() : source.createPartitionReports());
+        source == null ? List.of() : source.createPartitionReports(),
+        (chain.sink == null ? chain.operators.getFirst() : chain.sink).getStallCause());
   }
 
   boolean isBackpressured() {

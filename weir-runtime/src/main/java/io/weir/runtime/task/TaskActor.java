@@ -133,7 +133,8 @@ public final class TaskActor {
         report.stateBytes(),
         report.bufferedBytes(),
         report.outputs(),
-        report.partitions());
+        report.partitions(),
+        report.stallCause());
   }
 
   private void runSlice() {

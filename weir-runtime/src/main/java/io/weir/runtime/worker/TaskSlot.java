@@ -79,7 +79,13 @@ final class TaskSlot {
     localState = inherited;
     Task task = null;
     try {
-      task = actor.isStopRequested() ? null : createTask(reserveBytes, readyListener);
+      if (!actor.isStopRequested()) {
+        task =
+            switch (context.deployment().mode()) {
+              case PROCESS -> createTask(reserveBytes, readyListener);
+              case PUBLISH -> createPublishingTask(readyListener);
+            };
+      }
     } catch (OutOfMemoryError error) {
       throw error;
     } catch (Throwable failure) {
@@ -192,6 +198,21 @@ final class TaskSlot {
     } else {
       readyListener.run();
     }
+    return task;
+  }
+
+  /** Returns null unless this is a sink, which stops once it has published its restored output. */
+  private @Nullable Task createPublishingTask(Runnable publicationListener) throws IOException {
+    if (getVertex().kind() != JobPlan.VertexKind.SINK) {
+      publicationListener.run();
+      return null;
+    }
+    Task task = createTask(0, () -> {});
+    task.notifyWhenPublished(
+        () -> {
+          actor.stopTask();
+          publicationListener.run();
+        });
     return task;
   }
 

@@ -1,0 +1,69 @@
+package io.weir.coordinator.leader;
+
+import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.CheckpointIds;
+import io.weir.protocol.job.JobError;
+import io.weir.protocol.job.Repair;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries a job's repairs from one record to the next. */
+final class RepairLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RepairLog.class);
+  private static final int MAX_ENTRY_COUNT = 100;
+
+  private final JobRecord record;
+  private final List<Repair> pending;
+  private final List<JobRecord.RepairEntry> entries;
+
+  RepairLog(JobRecord record) {
+    this.record = record;
+    pending = new ArrayList<>(record.deployment().repairs());
+    entries = new ArrayList<>(record.repairs());
+  }
+
+  /** Marks the pending repairs as applied if the record's attempt wrote the checkpoint. */
+  RepairLog applyCheckpoint(long checkpointId) {
+    if (CheckpointIds.getAttempt(checkpointId) == record.deployment().attempt()) {
+      List.copyOf(pending)
+          .forEach(repair -> endRepair(repair.id(), JobRecord.RepairState.APPLIED, ""));
+    }
+    return this;
+  }
+
+  /** Withdraws the repair that {@code error} refuses, if any. */
+  void applyError(JobError error) {
+    endRepair(error.refusedRepairId(), JobRecord.RepairState.REFUSED, error.message());
+  }
+
+  /** Its id is the next attempt's number, which increases across savepoints too. */
+  void addRepair(Repair request, long epochMillis) {
+    Repair repair = request.withId(record.deployment().attempt() + 1);
+    String jobName = record.deployment().job().name();
+    LOGGER.warn("job={} gets repair={}: {}", jobName, repair.id(), repair.formatCommand(jobName));
+    pending.add(repair);
+    entries.add(new JobRecord.RepairEntry(repair, epochMillis, JobRecord.RepairState.PENDING, ""));
+    if (entries.size() > MAX_ENTRY_COUNT) {
+      entries.removeFirst();
+    }
+  }
+
+  List<Repair> listPending() {
+    return List.copyOf(pending);
+  }
+
+  List<JobRecord.RepairEntry> listEntries() {
+    return List.copyOf(entries);
+  }
+
+  private void endRepair(int id, JobRecord.RepairState state, String reason) {
+    pending.removeIf(repair -> repair.id() == id);
+    entries.replaceAll(
+        entry ->
+            entry.repair().id() == id
+                ? new JobRecord.RepairEntry(entry.repair(), entry.epochMillis(), state, reason)
+                : entry);
+  }
+}

@@ -1,0 +1,48 @@
+package io.weir.coordinator.leader;
+
+import io.weir.protocol.job.AttemptReport;
+import io.weir.protocol.job.JobPlan;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the latest reports of an attempt say about its sources and sinks. */
+record TaskReports(JobPlan plan, List<@Nullable AttemptReport> reports) {
+  long sumUnpublishedBytes() {
+    return streamSinks().mapToLong(AttemptReport.TaskReport::bufferedBytes).sum();
+  }
+
+  /** Describes a task that retries a call, or returns null. */
+  @Nullable String findStall() {
+    return describeFirstStall(streamTasks());
+  }
+
+  /** Describes a sink that has output and fails to publish it, or returns null. */
+  @Nullable String findPublicationStall() {
+    return describeFirstStall(streamSinks().filter(task -> task.bufferedBytes() > 0));
+  }
+
+  private @Nullable String describeFirstStall(Stream<AttemptReport.TaskReport> tasks) {
+    return tasks
+        .filter(task -> task.stallCause() != null)
+        .map(
+            task ->
+                "task %d of operator %s retries after %s"
+                    .formatted(task.taskIndex(), getVertex(task).id(), task.stallCause()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Stream<AttemptReport.TaskReport> streamSinks() {
+    return streamTasks().filter(task -> getVertex(task).kind() == JobPlan.VertexKind.SINK);
+  }
+
+  private Stream<AttemptReport.TaskReport> streamTasks() {
+    return reports.stream().filter(Objects::nonNull).flatMap(report -> report.tasks().stream());
+  }
+
+  private JobPlan.Vertex getVertex(AttemptReport.TaskReport task) {
+    return plan.vertices().get(task.vertexIndex());
+  }
+}

@@ -36,6 +36,16 @@ start_weir() {
   fi
 }
 
+# Two jobs, with the settings of its lowest delay on one machine and Weir's output compression.
+start_jet() {
+  [[ ! -d $weir_root/jet-build ]] || export JET_CACHE_DIRECTORY=$weir_root/jet-build
+  start_process launcher "$weir_root/benchmarks/peers/jet/run" "${kafka[@]}" "${job_options[@]}" --hosts "${option[workers]}" \
+    --members "$(count_hosts workers)" --member-index "$(find_index workers)" --base-port 7500 --log-directory "$logs" \
+    --pid-file "$directory/pids/jet" --heap 12g --gc z --source-threads 2 --cooperative-threads 2 --sink-threads 2 \
+    --alert-snapshot-interval-ms 10 --compression lz4 ${option[submit]}
+  until [[ -e $directory/pids/jet ]]; do kill -0 "$(<"$directory/pids/launcher")" && sleep 0.1 || exit 1; done
+}
+
 submit_job() {
   until (($("$weir" worker list "${cluster[@]}" | grep -c '^worker-') == $(count_hosts workers) * ${option[worker-count]})); do sleep 1; done
   "$weir" job submit "${cluster[@]}" "$weir_root/examples/grid/target/grid.jar" --name "$run_name" --param "bootstrap-servers=$bootstrap_servers" \
@@ -48,7 +58,7 @@ submit_job() {
 
 # Prints each second: the time, the machine's busy and stolen CPU ticks, its bytes received and sent, and the engine's CPU ticks.
 sample_machine() {
-  local stat_files=$(cat "$directory"/pids/{worker,coordinator,floor}* 2>/dev/null | sed 's|.*|/proc/&/stat|')
+  local stat_files=$(cat "$directory"/pids/{worker,coordinator,floor,jet}* 2>/dev/null | sed 's|.*|/proc/&/stat|')
   while sleep 1; do
     { cat /proc/stat /proc/net/dev $stat_files 2>/dev/null || true; } | awk -v time="$EPOCHREALTIME" '
       $1 == "cpu" { busy = $2 + $3 + $4 + $7 + $8; steal = $9 }
@@ -74,7 +84,7 @@ verify_output() {
 
 stop_run() {
   local name
-  for name in worker coordinator floor writer reader machine submit; do kill_processes "$name"; done
+  for name in worker coordinator floor jet launcher writer reader machine submit; do kill_processes "$name"; done
   rm -rf "$directory/engine"
 }
 
@@ -90,6 +100,8 @@ run_measurement() {
   if [[ ${option[engine]} == weir ]]; then
     start_weir
     if is_first coordinators; then start_process submit submit_job; fi
+  elif [[ ${option[engine]} == jet ]] && has_role workers; then
+    start_jet
   elif has_role workers; then
     start_process floor "$gridcheck" floor "${load_options[@]}" --part "$(find_index workers)" --parts "$(count_hosts workers)"
   fi
@@ -99,8 +111,6 @@ run_measurement() {
   sleep_until_offset $((option[duration] + option[timeout]))
   for role in writer reader; do [[ ! -e $directory/pids/$role ]] || wait "$(<"$directory/pids/$role")"; done
   stop_run
-  if [[ ${option[engine]} == weir ]]; then
-    if is_first volumes; then clear_store; fi
-    if has_role writers; then verify_output; fi
-  fi
+  if [[ ${option[engine]} == weir ]] && is_first volumes; then clear_store; fi
+  if [[ ${option[engine]} != floor ]] && has_role writers; then verify_output; fi
 }

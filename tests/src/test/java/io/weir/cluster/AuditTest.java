@@ -81,7 +81,7 @@ final class AuditTest {
             "JobStore.putRecord",
             "Attempt.startTasks",
             "BaseCheckpoint.readState",
-            "ShardWriter.readProgress")) {
+            "ProgressLog.findProgress")) {
       Debugger.Breakpoint second = debugger.setBreakpoint(step);
       killAtStep("CheckpointRoot.proposeCommit");
       audit.killNodes(List.of(second.waitForNode()));

@@ -26,12 +26,18 @@ final class BatchFormat {
 
   private BatchFormat() {}
 
-  /** Returns a copy of {@code batch} that belongs to a producer's transaction. */
+  /**
+   * Returns a copy of {@code batch} that belongs to a producer's transaction. It has the current
+   * time, because retention counts from a batch's timestamp, and an outage can exceed it.
+   */
   static ByteBuffer assignProducer(
       ByteBuffer batch, long producerId, short producerEpoch, int baseSequence) {
     ByteBuffer copy =
         ByteBuffer.allocate(batch.remaining()).put(0, batch, batch.position(), batch.remaining());
+    long nowMillis = System.currentTimeMillis();
     copy.putShort(ATTRIBUTES, (short) (copy.getShort(ATTRIBUTES) | TRANSACTIONAL_FLAG))
+        .putLong(BASE_TIMESTAMP, nowMillis)
+        .putLong(MAX_TIMESTAMP, nowMillis)
         .putLong(PRODUCER_ID, producerId)
         .putShort(PRODUCER_EPOCH, producerEpoch)
         .putInt(BASE_SEQUENCE, baseSequence);

@@ -80,7 +80,7 @@ final class BrokerClient implements AutoCloseable {
       if (error.exception() instanceof RetriableException || error == Errors.UNKNOWN_SERVER_ERROR) {
         throw new IOException(message);
       }
-      throw new IllegalStateException(message);
+      throw new IllegalStateException(message, error.exception());
     }
   }
 
@@ -163,14 +163,15 @@ final class BrokerClient implements AutoCloseable {
   }
 
   /**
-   * Returns the leaders of a topic, which it first creates with the cluster's default replication
-   * unless it exists.
+   * Returns the leaders of a topic, which it first creates unless it exists. A {@code replicaCount}
+   * of -1 is the cluster's default.
    */
-  List<Node> ensureTopic(String topic, int partitionCount, Map<String, String> configuration)
+  List<Node> ensureTopic(
+      String topic, int partitionCount, int replicaCount, Map<String, String> configuration)
       throws IOException {
     MetadataResponse response = fetchMetadata(topic);
     if (!response.errors().isEmpty()) {
-      createTopic(topic, partitionCount, configuration);
+      createTopic(topic, partitionCount, replicaCount, configuration);
     }
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(requestTimeoutMillis);
     while (!response.errors().isEmpty() && System.nanoTime() - deadlineNanos < 0) {
@@ -190,13 +191,13 @@ final class BrokerClient implements AutoCloseable {
     return leaders;
   }
 
-  private MetadataResponse fetchMetadata(String topic) throws IOException {
+  MetadataResponse fetchMetadata(String topic) throws IOException {
     MetadataResponse response = sendToAnyBroker(new MetadataRequest.Builder(List.of(topic), false));
     addresses.updateBrokers(response.brokers());
     return response;
   }
 
-  private static List<Node> getLeaders(MetadataResponse response, String topic) throws IOException {
+  static List<Node> getLeaders(MetadataResponse response, String topic) throws IOException {
     MetadataResponse.TopicMetadata metadata = response.topicMetadata().iterator().next();
     checkError(metadata.error().code(), "find topic " + topic);
     return metadata.partitionMetadata().stream()
@@ -221,13 +222,14 @@ final class BrokerClient implements AutoCloseable {
         Integer.MAX_VALUE - coordinator.nodeId(), coordinator.host(), coordinator.port());
   }
 
-  private void createTopic(String topic, int partitionCount, Map<String, String> configuration)
+  private void createTopic(
+      String topic, int partitionCount, int replicaCount, Map<String, String> configuration)
       throws IOException {
     var description =
         new CreateTopicsRequestData.CreatableTopic()
             .setName(topic)
             .setNumPartitions(partitionCount)
-            .setReplicationFactor((short) -1);
+            .setReplicationFactor((short) replicaCount);
     configuration.forEach(
         (name, value) ->
             description
@@ -256,7 +258,7 @@ final class BrokerClient implements AutoCloseable {
     metrics.close();
   }
 
-  private <R extends AbstractResponse> R sendToAnyBroker(AbstractRequest.Builder<?> request)
+  <R extends AbstractResponse> R sendToAnyBroker(AbstractRequest.Builder<?> request)
       throws IOException {
     var failures = new ArrayList<String>();
     var candidates = new ArrayList<>(addresses.listAddresses());

@@ -1,8 +1,9 @@
 package io.weir.connector.kafka;
 
 import io.weir.api.connector.ChunkBuilder;
+import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
-import io.weir.api.connector.Sink;
+import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.Encoder;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Writes to an existing topic exactly once, partitioned like Kafka's default partitioner. Consumers
  * must use {@code read_committed}. Records without a key go to partition 0.
  */
-public final class KafkaSink<T> implements Sink<T> {
+public final class KafkaSink<T> implements ClaimableSink<T> {
   private static final int DEFAULT_SHARD_COUNT = 8;
 
   /** With its batch header, a record fits Kafka's default {@code max.message.bytes}. */
@@ -90,6 +91,11 @@ public final class KafkaSink<T> implements Sink<T> {
   }
 
   @Override
+  public String getDestination() {
+    return "topic=" + topic;
+  }
+
+  @Override
   public int fetchPartitionCount() throws IOException {
     return BrokerClient.fetchPartitionCount(settings, topic);
   }
@@ -126,11 +132,11 @@ public final class KafkaSink<T> implements Sink<T> {
   }
 
   @Override
-  public SinkWriter openWriter(ConnectorContext context, int shard) throws IOException {
+  public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim)
+      throws IOException {
     var client = new BrokerClient(settings);
     try {
-      return new ShardWriter(
-          client, context, topic, shard, getShardCount(), settings.getTransactionTimeoutMillis());
+      return new ShardWriter(settings, client, context, topic, shard, getShardCount(), claim);
     } catch (IOException | RuntimeException exception) {
       client.close();
       throw exception;

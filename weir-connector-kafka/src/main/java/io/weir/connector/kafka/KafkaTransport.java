@@ -26,7 +26,7 @@ public final class KafkaTransport implements LogTransportProvider {
   public void prepareEdge(LogEdge edge) throws IOException {
     String topic = getTopicName(edge);
     try (var client = new BrokerClient(KafkaSettings.fromTransportParameters(edge.parameters()))) {
-      client.ensureTopic(topic, EdgePosition.PARTITION_COUNT, TOPIC_CONFIGURATION);
+      client.ensureTopic(topic, EdgePosition.PARTITION_COUNT, -1, TOPIC_CONFIGURATION);
     }
   }
 

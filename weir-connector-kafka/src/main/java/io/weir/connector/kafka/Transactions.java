@@ -53,6 +53,7 @@ final class Transactions {
   }
 
   private final BrokerClient client;
+  private final ProgressLog progressLog;
   private final String transactionalId;
   private final Map<TopicPartition, Node> leaders;
   private final Node coordinator;
@@ -64,17 +65,18 @@ final class Transactions {
   private final Set<TopicPartition> endedPartitions = new HashSet<>();
 
   /**
-   * Fences every earlier producer of {@code transactionalId}, and ends its transaction. {@code
-   * leaders} has every partition that any of them may write.
+   * Fences every earlier producer of the shard, and ends its transaction. {@code leaders} has every
+   * partition that any of them may write.
    */
   Transactions(
       BrokerClient client,
-      String transactionalId,
+      ProgressLog progressLog,
       int timeoutMillis,
       Map<TopicPartition, Node> leaders)
       throws IOException {
     this.client = client;
-    this.transactionalId = transactionalId;
+    this.progressLog = progressLog;
+    transactionalId = progressLog.getPartition().toString();
     this.leaders = leaders;
     coordinator =
         client.findCoordinator(FindCoordinatorRequest.CoordinatorType.TRANSACTION, transactionalId);
@@ -191,6 +193,9 @@ final class Transactions {
         checkError(
             Errors.forCode(partition.errorCode()),
             () -> "write to topic=" + topic.name() + " partition=" + partition.index());
+        if (topic.name().equals(progressLog.getPartition().topic())) {
+          progressLog.checkAppend(partition.baseOffset());
+        }
       }
     }
   }

@@ -20,6 +20,7 @@ final class StoredChunkTest {
 
   @Test
   void turnsAChunkOfVersion1IntoValidBatches() {
+    long startMillis = System.currentTimeMillis();
     var contents = new ArrayList<String>();
     for (var batch :
         BatchChunkBuilder.readBatches(Base64.getMimeDecoder().decode(VERSION_1_CHUNK))) {
@@ -27,6 +28,10 @@ final class StoredChunkTest {
           MemoryRecords.readableRecords(BatchFormat.assignProducer(batch.bytes(), 1, (short) 0, 0));
       records.firstBatch().ensureValid();
       for (var record : records.records()) {
+        assertThat(record.timestamp())
+            .as("retention counts from the publication")
+            .isBetween(startMillis, System.currentTimeMillis())
+            .isEqualTo(records.firstBatch().maxTimestamp());
         String key = record.hasKey() ? Utils.utf8(record.key()) : null;
         contents.add(batch.partition() + " " + key + " " + Utils.utf8(record.value()));
       }

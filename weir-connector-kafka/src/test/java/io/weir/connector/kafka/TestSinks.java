@@ -16,6 +16,10 @@ import java.util.List;
 
 /** Builds sinks and chunks for text of the form {@code KEY VALUE}, or without a key. */
 public final class TestSinks {
+  interface WriterFactory {
+    SinkWriter openWriter() throws IOException;
+  }
+
   private TestSinks() {}
 
   public static KafkaSink<String> createSink(KafkaSettings settings, String topic) {
@@ -31,12 +35,16 @@ public final class TestSinks {
     return new ConnectorContext("job", "job-" + jobSequence, jobSequence, attempt, "sink", 1 << 20);
   }
 
-  /** Retries transient errors, as the runtime does. */
   public static SinkWriter openWriter(KafkaSink<String> sink, ConnectorContext context)
       throws FencedException {
+    return retryOpening(() -> sink.openWriter(context, 0));
+  }
+
+  /** Retries transient errors, as the runtime does. */
+  static SinkWriter retryOpening(WriterFactory factory) throws FencedException {
     for (long startNanos = System.nanoTime(); ; Polling.sleepFor(Duration.ofMillis(10))) {
       try {
-        return sink.openWriter(context, 0);
+        return factory.openWriter();
       } catch (FencedException exception) {
         throw exception;
       } catch (IOException exception) {

@@ -1,0 +1,85 @@
+package io.weir.connector.kafka;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.MetadataResponse;
+
+/**
+ * What a sink needs to know about a topic that it writes.
+ *
+ * @param replicas the broker ids of each partition
+ * @param configuration empty without the permission {@code DescribeConfigs}
+ */
+record TopicDefinition(
+    String name,
+    List<Node> leaders,
+    List<List<Integer>> replicas,
+    Map<String, String> configuration) {
+  private static final List<String> SETTINGS =
+      List.of(
+          TopicConfig.CLEANUP_POLICY_CONFIG,
+          TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
+          TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
+          TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG);
+
+  static TopicDefinition fetchDefinition(BrokerClient client, String topic) throws IOException {
+    MetadataResponse metadata = client.fetchMetadata(topic);
+    return new TopicDefinition(
+        topic,
+        BrokerClient.getLeaders(metadata, topic),
+        metadata.topicMetadata().iterator().next().partitionMetadata().stream()
+            .sorted(Comparator.comparingInt(MetadataResponse.PartitionMetadata::partition))
+            .map(partition -> partition.replicaIds)
+            .toList(),
+        fetchConfiguration(client, topic));
+  }
+
+  /** Returns the least replica count of a partition. */
+  int getReplicaCount() {
+    return replicas.stream().mapToInt(List::size).min().orElseThrow();
+  }
+
+  int getInt(String setting, int defaultValue) {
+    String value = configuration.get(setting);
+    return value == null ? defaultValue : Integer.parseInt(value);
+  }
+
+  Map<TopicPartition, Node> getLeadersByPartition() {
+    var result = new HashMap<TopicPartition, Node>();
+    leaders.forEach(leader -> result.put(new TopicPartition(name, result.size()), leader));
+    return result;
+  }
+
+  private static Map<String, String> fetchConfiguration(BrokerClient client, String topic)
+      throws IOException {
+    var resource =
+        new DescribeConfigsRequestData.DescribeConfigsResource()
+            .setResourceType(ConfigResource.Type.TOPIC.id())
+            .setResourceName(topic)
+            .setConfigurationKeys(SETTINGS);
+    DescribeConfigsResponse response =
+        client.sendToAnyBroker(
+            new DescribeConfigsRequest.Builder(
+                new DescribeConfigsRequestData().setResources(List.of(resource))));
+    var result = response.data().results().getFirst();
+    if (result.errorCode() != Errors.TOPIC_AUTHORIZATION_FAILED.code()) {
+      BrokerClient.checkError(result.errorCode(), "read the configuration of topic " + topic);
+    }
+    var configuration = new HashMap<String, String>();
+    result.configs().stream()
+        .filter(setting -> setting.value() != null)
+        .forEach(setting -> configuration.put(setting.name(), setting.value()));
+    return configuration;
+  }
+}

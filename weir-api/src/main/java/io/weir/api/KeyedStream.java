@@ -31,7 +31,8 @@ public final class KeyedStream<K, T> {
 
   /**
    * Makes {@link #process} see the records of one key and input partition in offset order, even
-   * after an earlier shuffle by another key.
+   * after an earlier shuffle by another key. A function with state or timers whose results reach a
+   * keyed sink does so without this call.
    */
   public KeyedStream<K, T> inSourceOrder() {
     return new KeyedStream<>(stream, key, true);

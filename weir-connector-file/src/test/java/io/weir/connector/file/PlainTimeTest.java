@@ -2,6 +2,7 @@ package io.weir.connector.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.io.MalformedRecordException;
 import java.time.Instant;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,24 @@ class PlainTimeTest {
                   .as(text)
                   .isEqualTo(millis);
             });
+  }
+
+  @Test
+  void agreesWithTheFormatterOnMutatedText() throws MalformedRecordException {
+    var random = new Random(2);
+    String alphabet = "0123456789-+:.TZ ";
+    int parsedCount = 0;
+    for (int round = 0; round < 20_000; round++) {
+      var text = new StringBuilder("2024-02-29T23:59:59.999Z");
+      text.setCharAt(
+          random.nextInt(text.length()), alphabet.charAt(random.nextInt(alphabet.length())));
+      text.setLength(text.length() - random.nextInt(6));
+      if (PlainTime.parseTime(text.toString()) instanceof Long epochMillis) {
+        assertThat(TimeParser.ISO.parseTime(text.toString())).as("%s", text).isEqualTo(epochMillis);
+        parsedCount++;
+      }
+    }
+    assertThat(parsedCount).isGreaterThan(1000);
   }
 
   @ParameterizedTest

@@ -44,6 +44,8 @@ final class ReleaseUpgradeTest {
       workload.appendInput(ReleaseFixtureWriter.INPUT_END_TIME, INPUT_END_TIME);
 
       cluster.runWeir("cluster start --base-port " + TestPorts.reservePorts()).requireSuccess();
+      assertThat(cluster.runWeir("job resume stopped --param destination=saved").output())
+          .contains("destination changed");
       cluster.runWeir("job resume stopped").requireSuccess();
       cluster
           .runWeir(

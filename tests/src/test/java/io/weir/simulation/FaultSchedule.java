@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -142,7 +143,12 @@ final class FaultSchedule {
       }
       case RESCALE -> rescaleJob();
       case UPGRADE -> {
-        var _ = cluster.callLeader(leader -> leader.updateJob("job", this::drawRelease));
+        var _ =
+            cluster
+                .callLeader(leader -> leader.updateJob("job", this::drawRelease))
+                .whenComplete(
+                    (_, _) ->
+                        queue.scheduleAfterMillis(durationMillis % 1000, this::requestChange));
       }
       case DRAIN_WORKER -> {
         String id = drawElement(cluster.workerIds);
@@ -157,6 +163,26 @@ final class FaultSchedule {
         var _ = cluster.callLeader(leader -> leader.stopJob("job"));
       }
     }
+  }
+
+  /** Skips a job without a base checkpoint, which accepts any change while it fails. */
+  private void requestChange() {
+    if (cluster.getLastRecord().deployment().base() == null) {
+      return;
+    }
+    JobChange change =
+        random.nextBoolean() ? JobChange.LATENESS : drawElement(List.of(JobChange.values()));
+    var _ =
+        cluster.callLeader(
+            leader ->
+                leader.updateJob(
+                    "job",
+                    spec -> {
+                      var parameters = new TreeMap<>(spec.parameters());
+                      parameters.remove(RuntimeParameters.ALLOW_DROPPED_STATE);
+                      parameters.put(JobChange.PARAMETER, change.name());
+                      return spec.withParameters(parameters);
+                    }));
   }
 
   /** Repeats an undrain request, which another fault may lose or overtake. */

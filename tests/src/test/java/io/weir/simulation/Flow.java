@@ -40,7 +40,7 @@ record Flow(
   }
 
   /** Declares each flow once in one graph. {@code streams} compares its keys by identity. */
-  record Builder(Graph graph, int release, Map<Flow, DataStream<Event>> streams) {
+  record Builder(Graph graph, int release, JobChange change, Map<Flow, DataStream<Event>> streams) {
     DataStream<Event> getStream(Flow flow) {
       if (!streams.containsKey(flow)) {
         streams.put(flow, flow.declaration().apply(this));

@@ -44,6 +44,8 @@ final class Operators {
   /** Its successor in odd releases, with one component added and one removed. */
   record ChangedTotal(String added, long sum) {}
 
+  record RenamedTotal(long renamedSum) {}
+
   /** The last two distinct offsets of a key and an input partition. */
   record Offsets(long previous, long last) {
     static Offsets addOffset(Offsets offsets, long offset) {
@@ -165,7 +167,12 @@ final class Operators {
             builder
                 .getStream(input)
                 .keyBy(String.class, Event::key)
-                .window(Windows.tumbling(Duration.ofMillis(sizeMillis)))
+                .window(
+                    Windows.tumbling(
+                        Duration.ofMillis(
+                            builder.change() == JobChange.WINDOW_SIZE
+                                ? 2L * sizeMillis
+                                : sizeMillis)))
                 .aggregate(Long.class, (event, _) -> event.amount(), Long::sum)
                 .process(
                     "window" + id,
@@ -196,6 +203,15 @@ final class Operators {
         builder -> {
           KeyedStream<String, Event> events =
               builder.getStream(input).keyBy(String.class, Event::key);
+          if (builder.change() == JobChange.RENAMED_COMPONENT) {
+            return sumUntilTimer(
+                id,
+                events,
+                timerTime,
+                RenamedTotal.class,
+                RenamedTotal::new,
+                RenamedTotal::renamedSum);
+          }
           return builder.release() % 2 == 0
               ? sumUntilTimer(
                   id, events, timerTime, Total.class, sum -> new Total(sum, 7), Total::sum)

@@ -1,5 +1,6 @@
 package io.weir.simulation;
 
+import io.weir.api.DataStream;
 import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
@@ -10,6 +11,7 @@ import io.weir.store.MemoryStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
@@ -59,7 +61,12 @@ final class RandomJob extends CheckedJob {
   public void buildGraph(Graph graph, Parameters parameters) {
     graph.setCheckpointInterval(Duration.ofMillis(intervalMillis));
     int release = parameters.getInt(RELEASE_PARAMETER, 0, 0);
-    var builder = new Flow.Builder(graph, release, new IdentityHashMap<>());
+    var builder =
+        new Flow.Builder(
+            graph,
+            release,
+            JobChange.valueOf(parameters.getString(JobChange.PARAMETER, "NONE")),
+            new IdentityHashMap<>());
     (release < 2 ? sinkDeclarations : sinkDeclarations.reversed())
         .forEach(declaration -> declaration.accept(builder));
   }
@@ -124,9 +131,11 @@ final class RandomJob extends CheckedJob {
     boolean publishesRejects = random.nextBoolean();
     var rejects = new ExpectedOutput(queue, "rejects" + id);
     SimulatedSink rejectSink = publishesRejects ? createSink(rejects) : null;
+    var latePositions = new HashSet<String>();
     var rows = new ArrayList<Row>();
     for (SimulatedSource.Entry<Event> entry : source.listEntries()) {
       if (entry.value().timestamp() < entry.logTime() - LATENESS_MILLIS) {
+        latePositions.add(entry.partition() + "/" + entry.offset());
         rejects.addLine(
             entry.partition() + "/" + entry.offset(), "" + entry.partition(), entry.offset());
       } else {
@@ -136,6 +145,7 @@ final class RandomJob extends CheckedJob {
     return new Flow(
         "source" + id,
         builder -> {
+          boolean raisesLateness = builder.change() == JobChange.LATENESS && !publishesRejects;
           SourceStream<Event> stream =
               builder
                   .graph()
@@ -144,7 +154,8 @@ final class RandomJob extends CheckedJob {
                       source,
                       EventTime.withinLogTime(
                           Event::timestamp,
-                          Duration.ofMillis(LATENESS_MILLIS),
+                          Duration.ofMillis(
+                              raisesLateness ? 10 * LATENESS_MILLIS : LATENESS_MILLIS),
                           Duration.ofSeconds(1)));
           if (publishesRejects) {
             stream
@@ -154,11 +165,29 @@ final class RandomJob extends CheckedJob {
           } else {
             stream.getRejects().discard();
           }
-          return stream;
+          if (builder.change() == JobChange.NEW_SOURCE && feedsEventTimeOperator("source" + id)) {
+            return stream.union(builder.graph().readFrom("copy" + id, source));
+          }
+          return raisesLateness ? removeRecords(stream, latePositions) : stream;
         },
         rows,
         true,
         true);
+  }
+
+  private boolean feedsEventTimeOperator(String sourceId) {
+    return flows.stream()
+        .anyMatch(flow -> flow.description().matches("(window|timers|join).*" + sourceId + ".*"));
+  }
+
+  private static DataStream<Event> removeRecords(DataStream<Event> stream, Set<String> positions) {
+    return stream.<Event>flatMap(
+        Event.class,
+        (event, output) -> {
+          if (!positions.contains(output.getPartition() + "/" + output.getOffset())) {
+            output.emit(event);
+          }
+        });
   }
 
   private void addSink(Flow flow) {

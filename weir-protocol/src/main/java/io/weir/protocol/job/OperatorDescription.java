@@ -1,6 +1,7 @@
 package io.weir.protocol.job;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The settings under which an operator wrote its state. An update is checked against them. */
@@ -13,7 +14,12 @@ public sealed interface OperatorDescription {
       case Sink sink -> successor instanceof Sink other && sink.keyed == other.keyed;
       case Keyed keyed ->
           successor instanceof Keyed other
-              && (!other.usesEventTime || keyed.ports.equals(other.ports));
+              && (!other.usesEventTime
+                  || IntStream.range(0, keyed.ports.size())
+                      .allMatch(
+                          port ->
+                              keyed.ports.get(port).latenessMillis
+                                  <= other.ports.get(port).latenessMillis));
       case Source _, RemovedSource _ -> true;
     };
   }

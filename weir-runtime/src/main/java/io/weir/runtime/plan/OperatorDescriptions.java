@@ -1,7 +1,5 @@
 package io.weir.runtime.plan;
 
-import io.weir.api.function.ProcessContext;
-import io.weir.api.function.ProcessFunction;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.protocol.job.OperatorDescription;
@@ -105,21 +103,9 @@ public final class OperatorDescriptions {
 
   private static boolean dependsOnWatermark(Operation operation) {
     if (operation instanceof Operation.ProcessKeys<?, ?, ?> process) {
-      return handlesTimers(process.function())
+      return PhysicalGraph.handlesTimers(process.function())
           || process.states().stream().anyMatch(spec -> spec.timeToLive() != null);
     }
     return operation instanceof Operation.Combining || operation instanceof Operation.TemporalJoin;
-  }
-
-  private static boolean handlesTimers(ProcessFunction<?, ?, ?> function) {
-    try {
-      return function
-              .getClass()
-              .getMethod("handleTimer", long.class, ProcessContext.class)
-              .getDeclaringClass()
-          != ProcessFunction.class;
-    } catch (NoSuchMethodException exception) {
-      throw new LinkageError("ProcessFunction lacks handleTimer", exception);
-    }
   }
 }

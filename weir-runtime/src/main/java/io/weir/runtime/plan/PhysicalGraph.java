@@ -268,7 +268,7 @@ public final class PhysicalGraph {
     }
   }
 
-  private static boolean handlesTimers(ProcessFunction<?, ?, ?> function) {
+  static boolean handlesTimers(ProcessFunction<?, ?, ?> function) {
     try {
       return function
               .getClass()

@@ -124,13 +124,26 @@ public final class OperatorRules {
             "send that input to a new operator, or " + RESTART_ADVICE);
       }
     }
-    if (old.latenessMillis() != port.latenessMillis()) {
+    if (port.latenessMillis() < old.latenessMillis() && !acceptsLowerLateness(keyed, old)) {
       throw createRefusal(
           keyed,
-          "its input changed from latenessMillis=%d to latenessMillis=%d"
+          "its timers or waiting records could be late after a change from latenessMillis=%d to latenessMillis=%d"
               .formatted(old.latenessMillis(), port.latenessMillis()),
           "keep the lateness, or " + RESTART_ADVICE);
     }
+  }
+
+  /**
+   * A temporal join holds its watermark back for the records that it has restored, but not for
+   * those that another operator releases later.
+   */
+  private boolean acceptsLowerLateness(Keyed keyed, Port old) {
+    return switch (keyed.kind()) {
+      case WINDOW, INTERVAL_JOIN -> true;
+      case TEMPORAL_JOIN ->
+          old.upstreamIds().stream().allMatch(id -> previous.findOperator(id) instanceof Source);
+      case PROCESS -> false;
+    };
   }
 
   private void checkNewTemporalJoin(Keyed join) {

@@ -20,10 +20,12 @@ import org.jspecify.annotations.Nullable;
 /** Checks the layouts and types of stored values, and extends their schema histories. */
 public final class StateRules {
   private final List<JobPlan.Vertex> previousVertices;
+  private final List<JobPlan.Edge> previousEdges;
   private final boolean dropAllowed;
 
   public StateRules(@Nullable JobPlan previous, Map<String, String> parameters) {
     previousVertices = previous == null ? List.of() : previous.vertices();
+    previousEdges = previous == null ? List.of() : previous.edges();
     dropAllowed =
         new Parameters(parameters)
             .getChoice(RuntimeParameters.ALLOW_DROPPED_STATE, "false", "true")
@@ -101,8 +103,19 @@ public final class StateRules {
   /** A change of type starts from a checkpoint with empty channels. */
   private boolean hasStoredValues(String vertexId, StateDeclaration declaration) {
     return declaration.retained()
+        || followsKeyedOperator(vertexId)
         || findSchema(listSchemas(previousVertices, vertexId), StateDeclaration.REORDER_BUFFER)
             != null;
+  }
+
+  /** Such an operator may hold its input to restore the order of each key's updates. */
+  private boolean followsKeyedOperator(String vertexId) {
+    return previousEdges.stream()
+        .anyMatch(
+            edge ->
+                previousVertices.get(edge.targetVertex()).id().equals(vertexId)
+                    && previousVertices.get(edge.sourceVertex()).kind()
+                        == JobPlan.VertexKind.KEYED);
   }
 
   private static void checkRestorable(

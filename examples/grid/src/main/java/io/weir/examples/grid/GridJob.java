@@ -73,6 +73,9 @@ public final class GridJob implements Job, Bootstrap {
         .writeTo("alerts", topics.createSink("alerts", Alert.class, Alert::meter));
     scoreWindows(joined, parameters)
         .writeTo("windows", topics.createSink("windows", ScoredWindow.class, ScoredWindow::meter));
+    // It determines which slot of the history a window has.
+    graph.declareStateSetting(
+        "score", "season-windows", Long.toString(getSeasonWindows(parameters)));
     readings.getRejects().union(events.getRejects()).writeTo("rejects", topics.createRejectSink());
   }
 

@@ -53,6 +53,7 @@ public final class TemporalJoinOperator implements Operator {
   private final VersionTable versions;
   private final WaitingRecords waiting;
   private final RecordCursor released;
+  private final OutputTimeLimit outputTimeLimit;
   private @Nullable LookupBatch batch;
   private long recordTime = Times.UNKNOWN;
   private long versionTime = Times.UNKNOWN;
@@ -83,6 +84,7 @@ public final class TemporalJoinOperator implements Operator {
             context.memoryBytes());
     this.waiting = new WaitingRecords(context);
     this.released = new RecordCursor(current);
+    this.outputTimeLimit = new OutputTimeLimit(latenessMillis);
     List<RestoredState.Section<State>> sections =
         context.restored().readSections(SECTION, State.class);
     minLookupTime =
@@ -186,7 +188,7 @@ public final class TemporalJoinOperator implements Operator {
 
   @Override
   public long getOutputTime() {
-    return Math.min(recordTime, releasedTime);
+    return Math.min(recordTime, outputTimeLimit.limitTime(releasedTime));
   }
 
   @Override
@@ -265,11 +267,12 @@ public final class TemporalJoinOperator implements Operator {
   }
 
   private void restoreRecords(OperatorContext context, boolean broadcast, Blob blob) {
+    byte[] records = blob.readBytes();
+    outputTimeLimit.addRestoredRecords(records);
     if (!context.restored().isRescaled()) {
-      waiting.restoreChunk(blob);
+      waiting.restoreChunk(blob, records);
       return;
     }
-    byte[] records = blob.readBytes();
     KeyGroupRange keyGroups = context.getKeyGroups();
     for (int start = 0; start < records.length; start += Records.getLength(records, start)) {
       if (broadcast

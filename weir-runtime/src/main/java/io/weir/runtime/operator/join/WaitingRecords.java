@@ -114,9 +114,9 @@ final class WaitingRecords {
   }
 
   /** Appends a restored chunk without copying it. */
-  void restoreChunk(Blob blob) {
+  void restoreChunk(Blob blob, byte[] records) {
     blob.retainBlob();
-    addChunk(blob, blob.readBytes());
+    addChunk(blob, records);
   }
 
   void releaseBlobs() {

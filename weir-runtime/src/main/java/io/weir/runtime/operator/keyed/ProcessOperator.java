@@ -6,6 +6,7 @@ import io.weir.api.graph.Operation;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.Codec;
 import io.weir.api.state.StateSpec;
+import io.weir.runtime.operator.TimestampFloor;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.StateKey;
@@ -21,6 +22,7 @@ public final class ProcessOperator extends TimerOperator {
   private final ProcessFunction<Object, Object, Object> function;
   private final Codec<Object> valueCodec;
   private final FunctionContext functionContext;
+  private final TimestampFloor floor;
 
   public ProcessOperator(KeyedSetup setup, Operation.ProcessKeys<Object, Object, Object> process) {
     super(setup);
@@ -32,6 +34,7 @@ public final class ProcessOperator extends TimerOperator {
             .mapToLong(section -> section.value().outputTime())
             .min()
             .orElse(Times.UNKNOWN);
+    floor = TimestampFloor.restoreFloor(setup.context(), outputTime, latenessMillis);
   }
 
   @Override
@@ -59,6 +62,7 @@ public final class ProcessOperator extends TimerOperator {
   @Override
   public void writeSnapshot(SnapshotWriter snapshot) {
     super.writeSnapshot(snapshot);
+    floor.writeSnapshot(snapshot);
     snapshot.putSection(SECTION, State.class, new State(outputTime));
   }
 
@@ -70,7 +74,8 @@ public final class ProcessOperator extends TimerOperator {
   public void handleTimer(StateKey key, long timestamp) {
     long resultTimestamp =
         Math.max(
-            timestamp, Times.subtractMillis(Math.min(outputTime, Times.END - 1), latenessMillis));
+            Math.max(timestamp, floor.minTimestamp()),
+            Times.subtractMillis(Math.min(outputTime, Times.END - 1), latenessMillis));
     current.setDerived(resultTimestamp, Times.addMillis(resultTimestamp, latenessMillis));
     functionContext.setKey(key);
     function.handleTimer(timestamp, functionContext);

@@ -94,7 +94,7 @@ final class InlinedSourceEmitter extends SourceEmitter {
                 ? timestampFunction.applyAsLong(value)
                 : Math.max(logTime, Math.min(time, SourcePartition.MAX_LOG_TIME));
     if (timestamp < logTime
-        ? timestamp < logTime - latenessMillis
+        ? timestamp < Math.max(minTimestamp, logTime - latenessMillis)
         : timestampFunction != null && timestamp - Math.max(0, logTime) > maxSkewMillis) {
       rejectTimestamp(record, timestamp, logTime);
     } else {

@@ -15,6 +15,7 @@ import io.weir.codec.Codecs;
 import io.weir.runtime.operator.ClassCopies;
 import io.weir.runtime.operator.Emitter;
 import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.record.Times;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.util.Arrays;
@@ -34,6 +35,9 @@ abstract class SourceEmitter {
 
   /** The records that the current poll can still take. */
   int remainingCount;
+
+  /** A record behind it is late whatever the lateness. */
+  long minTimestamp = Times.UNKNOWN;
 
   private long pollEndCount;
 
@@ -197,7 +201,10 @@ abstract class SourceEmitter {
             + " is too far "
             + (late ? "behind" : "ahead of")
             + " logTime="
-            + logTime);
+            + logTime
+            + (timestamp < minTimestamp
+                ? " and watermark=" + minTimestamp + " of an earlier, lower lateness"
+                : ""));
   }
 
   private void rejectRecord(

@@ -10,6 +10,7 @@ import io.weir.api.io.Decoder;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.TimestampFloor;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Origins;
@@ -47,6 +48,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final PartitionDiscovery discovery;
   private final TimeJumpFilter.Settings jumpSettings;
   private final StoredTimeJumps storedJumps;
+  private final TimestampFloor floor;
   private final int parallelism;
   private final List<SourcePartition> partitions = new ArrayList<>();
   private final NavigableMap<Long, List<SourcePartition.Position>> positionsByCheckpoint =
@@ -77,6 +79,8 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
             reader, context.scheduler(), context.wakeUp(), eventTime.idleTimeoutMillis());
     this.discovery = new PartitionDiscovery(reader, context.wakeUp(), this::updatePartitionCount);
     restorePartitions();
+    floor = TimestampFloor.restoreFloor(context, time, eventTime.latenessMillis());
+    emitter.minTimestamp = floor.minTimestamp();
     lastPartition = partitions.getFirst();
   }
 
@@ -161,6 +165,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     List<SourcePartition.Position> positions = getPositions();
     snapshot.putSection(SECTION, State.class, new State(time, positions));
     storedJumps.writeRuns(partitions, snapshot);
+    floor.writeSnapshot(snapshot);
     PartitionNames.writeNames(reader, partitions, snapshot);
     try {
       LogIdentities.writeIdentities(reader, partitions, snapshot);

@@ -109,7 +109,7 @@ final class JobSupervisor {
 
   JobView createView() {
     Deployment deployment = record.deployment();
-    var reports = new TaskReports(deployment.plan(), context.workers.listReports(deployment));
+    TaskReports reports = readReports();
     return new JobView(
         createCurrentRecord(),
         failure == null
@@ -198,12 +198,19 @@ final class JobSupervisor {
         new RepairLog(record).applyCheckpoint(getReportedCheckpointId()).listEntries());
   }
 
-  private HaltController.Observation observeJob() {
-    return new HaltController.Observation(
+  private JobObservation observeJob() {
+    return new JobObservation(
         createCurrentRecord(),
         findLastCheckpoint(),
         failure == null ? null : failure.error(),
-        deployer.isRunningOnAllMembers());
+        deployer.isRunningOnAllMembers(),
+        !context.workers.listAvailable().isEmpty(),
+        readReports());
+  }
+
+  private TaskReports readReports() {
+    return new TaskReports(
+        record.deployment().plan(), context.workers.listReports(record.deployment()));
   }
 
   private Deployment.@Nullable Base findLastCheckpoint() {
@@ -215,8 +222,9 @@ final class JobSupervisor {
   }
 
   private @Nullable String findStallCause(TaskReports reports) {
-    if (failure != null) {
-      return "attempt " + failure.attempt() + " failed: " + failure.error().message();
+    if (failure != null || backoff.expectsFailure(migration.getAttemptMillis())) {
+      JobRecord.Failure last = listErrors().getLast();
+      return "attempt " + last.attempt() + " failed: " + last.error().message();
     }
     String taskStall = reports.findStall();
     if (taskStall != null || !isStalled()) {
@@ -346,7 +354,7 @@ final class JobSupervisor {
 
   /** Ends the attempt, and continues as the pending request demands. */
   private void replaceAttempt(boolean rebalance) {
-    HaltController.Observation job = observeJob();
+    JobObservation job = observeJob();
     TransitionSteps steps = startTransition();
     steps.fenceAttempt(
         () ->

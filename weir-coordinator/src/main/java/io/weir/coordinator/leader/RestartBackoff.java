@@ -11,6 +11,7 @@ final class RestartBackoff {
 
   private int jobFailureCount;
   private int failureCountSinceCheckpoint;
+  private long lastDurationMillis;
 
   /**
    * Records a failure. A fault of the cluster is delayed only if several attempts in a row have
@@ -22,12 +23,21 @@ final class RestartBackoff {
     jobFailureCount = attemptDurationMillis > MAX_JOB_DELAY_MILLIS ? 0 : jobFailureCount;
     failureCountSinceCheckpoint = checkpointed ? 0 : failureCountSinceCheckpoint + 1;
     if (causedByJob) {
+      lastDurationMillis = attemptDurationMillis;
       return doubleDelay(jobFailureCount++, MAX_JOB_DELAY_MILLIS);
     }
     return failureCountSinceCheckpoint < IMMEDIATE_RESTART_COUNT
         ? 0
         : doubleDelay(
             failureCountSinceCheckpoint - IMMEDIATE_RESTART_COUNT, MAX_CLUSTER_DELAY_MILLIS);
+  }
+
+  /**
+   * Returns true if the job keeps failing, and this attempt has not yet run twice as long as the
+   * last.
+   */
+  boolean expectsFailure(long attemptDurationMillis) {
+    return jobFailureCount > 1 && attemptDurationMillis < 2 * lastDurationMillis;
   }
 
   private static long doubleDelay(int doublingCount, long maxMillis) {

@@ -21,4 +21,22 @@ record Successor(
   static Successor runJob(JobChange change, Runnable listener) {
     return new Successor(JobRecord.State.RUNNING, change, Deployment.Mode.PROCESS, null, listener);
   }
+
+  /** Returns a successor with the state, spec and plan of {@code record}. */
+  static Successor keepJob(JobRecord record, Runnable listener) {
+    return runJob(JobChange.keepDeployment(record.deployment()), listener)
+        .withState(record.state());
+  }
+
+  Successor withState(JobRecord.State replacement) {
+    return new Successor(replacement, change, mode, repair, listener);
+  }
+
+  Successor withMode(Deployment.Mode replacement) {
+    return new Successor(state, change, replacement, repair, listener);
+  }
+
+  Successor withRepair(Repair replacement) {
+    return new Successor(state, change, mode, replacement, listener);
+  }
 }

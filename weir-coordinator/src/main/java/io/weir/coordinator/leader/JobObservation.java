@@ -1,0 +1,49 @@
+package io.weir.coordinator.leader;
+
+import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobError;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job outside a transition, or at the start of one.
+ *
+ * @param checkpoint the last committed one, or null
+ * @param error why the attempt has failed, or null
+ * @param started true if all workers report the attempt as running
+ * @param hasWorkers true if some worker can take tasks
+ */
+record JobObservation(
+    JobRecord record,
+    Deployment.@Nullable Base checkpoint,
+    @Nullable JobError error,
+    boolean started,
+    boolean hasWorkers,
+    TaskReports reports) {
+  boolean isStopped() {
+    return record.state() == JobRecord.State.STOPPED;
+  }
+
+  /** Returns true if no further checkpoint can be expected. */
+  boolean isStoppedOrFailing() {
+    return isStopped() || (error != null && error.causedByJob());
+  }
+
+  /** Returns true if the attempt only had to publish the output of its base, and has done so. */
+  boolean hasPublishedBase() {
+    return record.deployment().mode() == Deployment.Mode.PUBLISH && started;
+  }
+
+  String describePublicationFailure() {
+    if (isStopped()) {
+      return "job resume publishes it";
+    }
+    if (error != null) {
+      return error.message();
+    }
+    return Objects.requireNonNullElse(
+        reports.findPublicationStall(),
+        hasWorkers ? "its sinks did not finish in time" : "no worker is available");
+  }
+}

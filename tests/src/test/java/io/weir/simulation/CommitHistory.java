@@ -35,6 +35,11 @@ final class CommitHistory {
     committedId = Math.max(committedId, checkpointId);
   }
 
+  /** Starts the history of another job, which reuses the ids after {@code checkpointId}. */
+  void restartAfter(long checkpointId) {
+    committedId = checkpointId;
+  }
+
   long getCommittedId() {
     return committedId;
   }

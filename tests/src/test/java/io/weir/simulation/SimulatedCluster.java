@@ -207,6 +207,8 @@ final class SimulatedCluster {
                 .formatted(deployment.attempt(), baseId, commits.getCommittedId()));
       }
     }
-    state.listJobs().forEach(each -> commits.recordCommit(each.committedCheckpointId()));
+    state.listJobs().stream()
+        .filter(each -> each.record().getJobId().equals(lastRecord.getJobId()))
+        .forEach(each -> commits.recordCommit(each.committedCheckpointId()));
   }
 }

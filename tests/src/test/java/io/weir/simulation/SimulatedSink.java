@@ -1,17 +1,20 @@
 package io.weir.simulation;
 
 import io.weir.api.connector.ChunkBuilder;
+import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
-import io.weir.api.connector.FencedException;
-import io.weir.api.connector.Sink;
+import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkEncoder;
+import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.ByteWriter;
 import io.weir.codec.Utf8;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -20,13 +23,30 @@ import java.util.stream.Stream;
  * have an unknown outcome. It takes lines of the form {@code KEY/REST}, and checks P2 and P3 at
  * every publication. A chunk ends with the event count at which it was finished.
  */
-final class SimulatedSink implements Sink<String> {
+final class SimulatedSink implements ClaimableSink<String> {
   private static final class Shard {
     int epoch;
-    long jobSequence;
-    int attempt;
-    long sequence;
+    final Map<String, SinkProgress> progressByName = new HashMap<>();
+    final Map<Long, SinkProgress> progressByJob = new HashMap<>();
+
+    void recordProgress(ConnectorContext context, long sequence) {
+      var progress = new SinkProgress(context.jobSequence(), context.attempt(), sequence);
+      progressByName.put(context.jobName(), progress);
+      progressByJob.put(context.jobSequence(), progress);
+    }
+
+    /** Also ends the connection of the open writer. */
+    void copyProgress(Shard source) {
+      epoch++;
+      progressByName.clear();
+      progressByName.putAll(source.progressByName);
+      progressByJob.clear();
+      progressByJob.putAll(source.progressByJob);
+    }
   }
+
+  boolean available = true;
+  long lineCount;
 
   private final EventQueue queue;
   private final CommitHistory commits;
@@ -90,14 +110,15 @@ final class SimulatedSink implements Sink<String> {
   }
 
   @Override
-  public SinkWriter openWriter(ConnectorContext context, int shardIndex) throws IOException {
+  public SinkWriter claimShard(ConnectorContext context, int shardIndex, ShardClaim claim)
+      throws IOException {
+    checkAvailable();
     Shard shard = shards.get(shardIndex);
     int epoch = ++shard.epoch;
-    long publishedSequence = shard.jobSequence == context.jobSequence() ? shard.sequence : 0;
-    if (shard.jobSequence > context.jobSequence()
-        || (shard.jobSequence == context.jobSequence() && shard.attempt > context.attempt())) {
-      throw new FencedException("fenced");
-    }
+    long publishedSequence =
+        claim.resolveSequence(
+            shard.progressByName.get(context.jobName()), shard.progressByJob::get);
+    shard.recordProgress(context, publishedSequence);
     return new SinkWriter() {
       private List<byte[]> prepared = List.of();
 
@@ -118,8 +139,13 @@ final class SimulatedSink implements Sink<String> {
       @Override
       public void publishChunks(List<byte[]> chunks, long lastSequence) throws IOException {
         faults.injectFault();
+        checkAvailable();
         if (epoch != shard.epoch) {
           throw new IOException("another writer has opened");
+        }
+        SinkProgress progress = shard.progressByName.get(context.jobName());
+        if (lastSequence - chunks.size() != progress.sequence()) {
+          queue.reportViolation("P2: sequence=" + lastSequence + " does not continue " + progress);
         }
         if (chunks.size() < prepared.size()) {
           queue.reportViolation("P2: sequence=" + lastSequence + " omits prepared chunks");
@@ -128,15 +154,31 @@ final class SimulatedSink implements Sink<String> {
         Stream.concat(prepared.stream(), chunks.stream().skip(prepared.size()))
             .forEach(SimulatedSink.this::checkChunk);
         prepared = List.of();
-        shard.jobSequence = context.jobSequence();
-        shard.attempt = context.attempt();
-        shard.sequence = lastSequence;
+        shard.recordProgress(context, lastSequence);
         faults.injectFault();
       }
 
       @Override
       public void close() {}
     };
+  }
+
+  /** Returns an action that restores the present progress. */
+  Runnable createBackup() {
+    List<Shard> copies = shards.stream().map(_ -> new Shard()).toList();
+    copyProgress(shards, copies);
+    return () -> copyProgress(copies, shards);
+  }
+
+  private static void copyProgress(List<Shard> sources, List<Shard> targets) {
+    IntStream.range(0, sources.size())
+        .forEach(index -> targets.get(index).copyProgress(sources.get(index)));
+  }
+
+  private void checkAvailable() throws IOException {
+    if (!available) {
+      throw new IOException("injected outage");
+    }
   }
 
   private void checkChunk(byte[] chunk) {
@@ -148,6 +190,7 @@ final class SimulatedSink implements Sink<String> {
               + " is visible, and was staged after committed checkpoint="
               + commits.getCommittedId());
     }
+    lineCount += lines.size() - 1;
     lines.subList(0, lines.size() - 1).forEach(expected::checkLine);
   }
 }

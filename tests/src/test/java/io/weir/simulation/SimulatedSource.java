@@ -102,6 +102,11 @@ final class SimulatedSource<T> implements Source<T> {
   }
 
   /** A partition that an attempt has finished gets no reader in later attempts. */
+  /** Lets a job start from a savepoint that precedes acknowledged records. */
+  void clearAcknowledgments() {
+    acknowledgedOffsets.clear();
+  }
+
   private int[] getReadOffsets(int attempt) {
     return readOffsets.computeIfAbsent(
         attempt, _ -> partitions.stream().mapToInt(List::size).toArray());

@@ -45,6 +45,11 @@ public interface JobStorage {
    */
   List<Long> writeParts(long checkpointId, int objectIndex, List<byte[]> parts) throws IOException;
 
+  /**
+   * Durably writes an object that outlasts the job, with records that a destination has refused.
+   */
+  void writeDivertedRecords(String name, byte[] content) throws IOException;
+
   /** Reads the index of one object. Each call returns new blobs, which load on demand. */
   List<TaskSnapshot> readCheckpoint(long checkpointId, int objectIndex) throws IOException;
 

@@ -21,6 +21,11 @@ public final class StoreLayout {
     return "jobs/" + jobId + "/";
   }
 
+  /** Returns the prefix of the records that the job's sinks have diverted. Nothing deletes them. */
+  public static String getDivertedPrefix(String jobId) {
+    return "diverted/" + jobId + "/";
+  }
+
   public static String getCheckpointPrefix(String jobId) {
     return getJobPrefix(jobId) + "checkpoints/";
   }

@@ -1,5 +1,6 @@
 package io.weir.state.checkpoint;
 
+import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.concurrent.Scheduler;
@@ -106,6 +107,11 @@ public final class CheckpointStorage implements JobStorage {
     var object = new MergedObject(checkpointId, objectIndex, parts);
     store.putObject(StoreLayout.getCheckpointObject(jobId, checkpointId, objectIndex), object);
     return object.getDisplacements();
+  }
+
+  @Override
+  public void writeDivertedRecords(String name, byte[] content) throws IOException {
+    store.putObject(StoreLayout.getDivertedPrefix(jobId) + name, ObjectContent.wrapBytes(content));
   }
 
   @Override

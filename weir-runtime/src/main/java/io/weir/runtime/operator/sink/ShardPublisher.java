@@ -1,18 +1,22 @@
 package io.weir.runtime.operator.sink;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.connector.FencedException;
+import io.weir.api.connector.RecordRefusedException;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkWriter;
 import io.weir.protocol.concurrent.Mailbox;
+import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.SecretMask;
+import io.weir.protocol.job.StoreLayout;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.OperatorException;
-import io.weir.state.Blob;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,41 +32,64 @@ final class ShardPublisher {
   private static final long CONFIRMATION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final OperatorContext context;
-  private final Sink<?> sink;
-  private final LongConsumer publicationListener;
+  private final ShardIdentity shard;
+  private final ShardClaimer claimer;
+  private final long divertSequence;
+  private final ObjLongConsumer<ShardOwnership> listener;
   private final Mailbox mailbox;
   private volatile boolean closed;
+  private volatile @Nullable String stallCause;
   private @Nullable SinkWriter writer;
+  private ShardOwnership ownership;
   private volatile long publishedSequence;
+
+  /** The last chunk that this attempt or an earlier one may have published. */
+  private long attemptedSequence;
+
+  /** The last chunk of a publication that the destination has refused. */
+  private long refusedSequence;
+
   private int failureCount;
 
   /**
-   * Creates a publisher that calls {@code publicationListener} in the task, with the last published
-   * sequence.
+   * Creates a publisher that calls {@code listener} in the task, with the last published sequence,
+   * after each publication and after a conflict.
    */
-  ShardPublisher(OperatorContext context, Sink<?> sink, LongConsumer publicationListener) {
+  ShardPublisher(
+      OperatorContext context,
+      Sink<?> sink,
+      ShardState state,
+      ObjLongConsumer<ShardOwnership> listener) {
     this.context = context;
-    this.sink = sink.withDefaultShardCount(context.vertex().parallelism());
-    this.publicationListener = publicationListener;
-    this.mailbox = new Mailbox(context.scheduler()::executeBlocking);
+    this.listener = listener;
+    shard = ShardIdentity.of(context, sink.isKeyed());
+    ownership = state.ownership();
+    publishedSequence = state.releasedSequence();
+    attemptedSequence = state.getLastSequence();
+    divertSequence = state.divertSequence();
+    claimer = new ShardClaimer(context, sink, ownership.progressName());
+    mailbox = new Mailbox(context.scheduler()::executeBlocking);
   }
 
   /**
    * Opens the writer if necessary, and publishes those of the committed {@code chunks} that the
    * destination lacks.
    */
-  void publishChunks(List<Blob> chunks, long lastSequence) {
-    chunks.forEach(Blob::retainBlob);
-    mailbox.execute(() -> attemptPublication(chunks, lastSequence));
+  void publishChunks(ChunkRange chunks) {
+    mailbox.execute(() -> attemptPublication(chunks));
   }
 
   /**
-   * Lets an idle writer prepare the {@code chunks} of one uncommitted checkpoint, which must fit in
-   * one publication.
+   * Lets an idle writer prepare those {@code chunks} that follow {@code committedSequence}. They
+   * must belong to one checkpoint, and fit in one publication.
    */
-  void prepareChunks(List<Blob> chunks, long lastSequence) {
-    chunks.forEach(Blob::retainBlob);
-    mailbox.execute(() -> attemptPreparation(chunks, lastSequence));
+  void prepareChunks(ChunkRange chunks, long committedSequence) {
+    mailbox.execute(() -> attemptPreparation(chunks, committedSequence));
+  }
+
+  /** Returns the error, without secrets, of the last call unless that has succeeded. */
+  @Nullable String getStallCause() {
+    return stallCause;
   }
 
   void close() {
@@ -70,10 +97,11 @@ final class ShardPublisher {
     mailbox.execute(this::closeWriter);
   }
 
-  private void attemptPreparation(List<Blob> chunks, long lastSequence) {
+  private void attemptPreparation(ChunkRange chunks, long committedSequence) {
+    long lastSequence = chunks.lastSequence();
     try {
-      if (!closed && writer != null && lastSequence - chunks.size() == publishedSequence) {
-        writer.prepareChunks(chunks.stream().map(Blob::readBytes).toList(), lastSequence);
+      if (!closed && writer != null && committedSequence == publishedSequence) {
+        writer.prepareChunks(chunks.readChunksAfter(committedSequence), lastSequence);
         context
             .scheduler()
             .scheduleAction(MAX_PREPARED_NANOS, () -> expirePreparation(lastSequence));
@@ -82,7 +110,7 @@ final class ShardPublisher {
       // The publication repeats the work with a new writer, and reports an error that persists.
       closeWriter();
     }
-    chunks.forEach(Blob::releaseBlob);
+    chunks.releaseBlobs();
   }
 
   private void expirePreparation(long lastSequence) {
@@ -96,22 +124,22 @@ final class ShardPublisher {
     }
   }
 
-  private void attemptPublication(List<Blob> chunks, long lastSequence) {
+  private void attemptPublication(ChunkRange chunks) {
     try {
       if (!closed) {
         long startNanos = context.scheduler().getNanoTime();
-        writeChunks(chunks, lastSequence);
+        writeChunks(chunks);
         LOGGER.debug(
             "sink={} publishMicros={}",
             context.vertex().id(),
             TimeUnit.NANOSECONDS.toMicros(context.scheduler().getNanoTime() - startNanos));
         failureCount = 0;
         scheduleConfirmation(publishedSequence);
-        long sequence = publishedSequence;
-        context.taskExecutor().execute(() -> publicationListener.accept(sequence));
+        setStallCause(null);
+        notifyListener();
       }
     } catch (FencedException exception) {
-      failTask(new UncheckedIOException(exception.getMessage(), exception));
+      stopPublishing(new UncheckedIOException(exception.getMessage(), exception));
     } catch (IOException | UncheckedIOException exception) {
       closeWriter();
       long backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 5L << Math.min(failureCount++, 10));
@@ -120,12 +148,12 @@ final class ShardPublisher {
           .scheduler()
           .scheduleAction(
               TimeUnit.MILLISECONDS.toNanos(backoffMillis),
-              () -> mailbox.execute(() -> attemptPublication(chunks, lastSequence)));
+              () -> mailbox.execute(() -> attemptPublication(chunks)));
       return;
     } catch (RuntimeException | LinkageError exception) {
-      failTask(exception);
+      stopPublishing(exception);
     }
-    chunks.forEach(Blob::releaseBlob);
+    chunks.releaseBlobs();
   }
 
   /** A later publication makes the confirmation unnecessary. */
@@ -145,46 +173,104 @@ final class ShardPublisher {
     try {
       if (!closed) {
         openWriter().confirmPublication();
+        if (failureCount == 0) {
+          setStallCause(null);
+        }
       }
     } catch (FencedException exception) {
-      failTask(new UncheckedIOException(exception.getMessage(), exception));
+      stopPublishing(new UncheckedIOException(exception.getMessage(), exception));
     } catch (IOException | UncheckedIOException exception) {
       closeWriter();
       logRetry(TimeUnit.NANOSECONDS.toMillis(CONFIRMATION_DELAY_NANOS), exception);
       scheduleConfirmation(publishedSequence);
     } catch (RuntimeException | LinkageError exception) {
-      failTask(exception);
+      stopPublishing(exception);
     }
   }
 
   private void logRetry(long delayMillis, Exception exception) {
-    LOGGER.warn(
-        "sink={} shard={} retries in {} ms: {}",
-        context.vertex().id(),
-        context.getTaskIndex(),
-        delayMillis,
-        new SecretMask(context.deployment().job().parameters()).maskText(exception.toString()));
+    setStallCause(exception);
+    LOGGER.warn("{} retries in {} ms: {}", shard, delayMillis, stallCause);
+  }
+
+  private void setStallCause(@Nullable Throwable failure) {
+    if (failure != null || stallCause != null) {
+      var mask = new SecretMask(context.deployment().job().parameters());
+      stallCause = failure == null ? null : mask.maskText(failure.toString());
+      context.wakeUp().run();
+    }
   }
 
   /** Returns the open writer, or a new one. */
   private SinkWriter openWriter() throws IOException {
     if (writer == null) {
-      writer = sink.openWriter(context.createConnectorContext(), context.getTaskIndex());
-      publishedSequence = Math.max(publishedSequence, writer.getPublishedSequence());
+      ShardClaimer.Claim claim =
+          claimer.claimShard(
+              new ProgressCheck(shard, ownership, publishedSequence, attemptedSequence));
+      writer = claim.writer();
+      failureCount = claim.sequence() > publishedSequence ? 0 : failureCount;
+      publishedSequence = claim.sequence();
+      attemptedSequence = Math.max(attemptedSequence, publishedSequence);
+      ownership = claim.isRecorded() ? ownership.withRecordedProgress() : ownership;
     }
     return writer;
   }
 
-  private void writeChunks(List<Blob> chunks, long lastSequence) throws IOException {
+  private void writeChunks(ChunkRange range) throws IOException {
     SinkWriter current = openWriter();
-    int missingCount = Math.clamp(lastSequence - publishedSequence, 0, chunks.size());
-    if (missingCount > 0) {
-      current.publishChunks(
-          chunks.subList(chunks.size() - missingCount, chunks.size()).stream()
-              .map(Blob::readBytes)
-              .toList(),
-          lastSequence);
-      publishedSequence = lastSequence;
+    List<byte[]> chunks = range.readChunksAfter(publishedSequence);
+    attemptedSequence = Math.max(attemptedSequence, range.lastSequence());
+    while (!chunks.isEmpty()) {
+      boolean diverting = publishedSequence < Math.min(refusedSequence, divertSequence);
+      long sequence = diverting ? publishedSequence + 1 : range.lastSequence();
+      if (diverting) {
+        current.publishAcceptedRecords(
+            chunks.getFirst(), sequence, new DivertedRecords(context, sequence));
+      } else {
+        publishAllRecords(current, chunks, sequence);
+      }
+      chunks = diverting ? chunks.subList(1, chunks.size()) : List.of();
+      publishedSequence = sequence;
+      ownership = ownership.withRecordedProgress();
+    }
+  }
+
+  private void publishAllRecords(SinkWriter current, List<byte[]> chunks, long lastSequence)
+      throws IOException {
+    try {
+      current.publishChunks(chunks, lastSequence);
+    } catch (RecordRefusedException exception) {
+      refusedSequence = lastSequence;
+      if (publishedSequence < divertSequence) {
+        throw new IOException("diverting a record: " + exception.getMessage(), exception);
+      }
+      throw new RecordRefusedException(
+          "%s: the destination refuses a committed record. Make it accept the record, or run `%s` to move the record to the store's %s and publish the rest: %s"
+              .formatted(
+                  shard,
+                  shard.formatCommand(Repair.Action.DIVERT_RECORD),
+                  StoreLayout.getDivertedPrefix(context.deployment().job().id()),
+                  exception.getMessage()),
+          exception);
+    }
+  }
+
+  private void notifyListener() {
+    ShardOwnership current = ownership;
+    long sequence = publishedSequence;
+    context.taskExecutor().execute(() -> listener.accept(current, sequence));
+  }
+
+  /** A pending reset outlasts a conflict, so that a later attempt applies it. */
+  private void stopPublishing(Throwable failure) {
+    closed = true;
+    if (failure instanceof ProgressConflictException
+        && ownership.permission() != ShardOwnership.Permission.RESET) {
+      setStallCause(failure);
+      ownership = ownership.withConflict(requireNonNull(failure.getMessage()));
+      notifyListener();
+    } else {
+      failTask(failure);
     }
   }
 

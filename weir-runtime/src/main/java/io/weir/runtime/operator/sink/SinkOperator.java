@@ -3,24 +3,19 @@ package io.weir.runtime.operator.sink;
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.Sink;
 import io.weir.api.io.ByteReader;
+import io.weir.protocol.job.Deployment;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Times;
-import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
-import io.weir.state.Blob;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Stages one shard's output in checkpoints, and has it published after they commit. */
 public final class SinkOperator implements Operator {
-  private static final String SECTION = "sink";
   private static final int MAX_CHUNK_INPUT_BYTES = 512 * 1024;
   private static final long MAX_PUBLICATION_BYTES = 8 * 1024 * 1024;
 
@@ -33,24 +28,21 @@ public final class SinkOperator implements Operator {
   /** The disk budget for output that waits for a commit, as in a coordinator outage. */
   private static final long MAX_STAGED_BYTES = 4L << 30;
 
-  /** The stored form. The chunks are consecutive and end at {@code lastSequence}. */
-  record State(long lastSequence, List<Integer> chunkBlobs) {}
-
-  private record Chunk(long sequence, Blob blob, boolean spilled) {}
-
   private final OperatorContext context;
   private final boolean reordered;
-  private final boolean keyed;
+  private final ShardIdentity shard;
   private final ChunkBuilder builder;
+  private final StagedChunks staged;
   private final ShardPublisher publisher;
-  private final ArrayDeque<Chunk> uncommitted = new ArrayDeque<>();
-  private final ArrayDeque<Chunk> committed = new ArrayDeque<>();
+  private final long divertSequence;
   private final NavigableMap<Long, Long> sequenceByCheckpoint = new TreeMap<>();
-  private long lastSequence;
+  private ShardOwnership ownership;
+
+  /** The first checkpoint that stores a conflict. The task fails once that has committed. */
+  private long conflictCheckpointId = Long.MAX_VALUE;
+
   private long committedSequence;
-  private long stagedBytes;
   private long backlogBytes;
-  private long heapBytes;
   private int builderBytes;
   private long inputTime = Times.UNKNOWN;
   private boolean publishing;
@@ -58,22 +50,35 @@ public final class SinkOperator implements Operator {
 
   /** Creates a shard whose records have headers only if they are {@code reordered} before it. */
   public SinkOperator(OperatorContext context, Sink<?> sink, boolean reordered) {
-    this.reordered = reordered;
-    this.keyed = sink.isKeyed();
     this.context = context;
-    this.builder = sink.createChunkBuilder(context.vertex().partitionCount());
-    this.publisher = new ShardPublisher(context, sink, this::handlePublication);
-    if (!context.deployment().startsFromSavepoint()) {
-      context.restored().readSections(SECTION, State.class).forEach(this::restoreChunks);
+    this.reordered = reordered;
+    shard = ShardIdentity.of(context, sink.isKeyed());
+    builder = sink.createChunkBuilder(context.vertex().partitionCount());
+    ShardState state = ShardState.restoreState(context);
+    ownership = state.ownership();
+    boolean needsWriter =
+        context.deployment().mode() != Deployment.Mode.PUBLISH || !state.packs().isEmpty();
+    if (needsWriter && !ownership.conflict().isEmpty()) {
+      throw createConflictError();
     }
-    commitChunks(lastSequence);
-    startPublication();
+    divertSequence = state.divertSequence();
+    state.packs().forEach(pack -> pack.blob().retainBlob());
+    staged =
+        new StagedChunks(
+            context.storage(), context.memoryBytes(), state.releasedSequence(), state.packs());
+    publisher = new ShardPublisher(context, sink, state, this::handlePublication);
+    committedSequence = staged.getLastSequence();
+    backlogBytes = staged.getByteCount();
+    if (needsWriter) {
+      startPublication();
+    }
   }
 
   @Override
   public boolean acceptsInput(int port) {
-    return (backlogBytes < MAX_BACKLOG_BYTES && stagedBytes < MAX_STAGED_BYTES)
-        || context.signals().isDraining();
+    return !isAwaitingClaim()
+        && ((backlogBytes < MAX_BACKLOG_BYTES && staged.getByteCount() < MAX_STAGED_BYTES)
+            || context.signals().isDraining());
   }
 
   /**
@@ -82,12 +87,12 @@ public final class SinkOperator implements Operator {
   @Override
   public void processRecords(int port, RecordCursor cursor) {
     while (cursor.hasNext()) {
-      if (!keyed || cursor.skipChunkPrefix()) {
+      if (!shard.keyed() || cursor.skipChunkPrefix()) {
         // The builder may hold earlier records of the chunk's keys.
         finishChunk();
         ByteReader chunk = cursor.readBareRecord();
         cursor.countPackedRecords(chunk.readInt());
-        addChunk(chunk.readBytes(chunk.getRemaining()));
+        staged.addChunk(chunk.readBytes(chunk.getRemaining()));
       } else {
         addRecord(reordered && cursor.advance() ? cursor.getValue() : cursor.readBareRecord());
       }
@@ -103,7 +108,7 @@ public final class SinkOperator implements Operator {
   @Override
   public long getOutputTime() {
     return inputTime == Times.END
-            && (builderBytes > 0 || !uncommitted.isEmpty() || !committed.isEmpty())
+            && (builderBytes > 0 || staged.getReleasedSequence() < staged.getLastSequence())
         ? Times.END - 1
         : inputTime;
   }
@@ -111,26 +116,31 @@ public final class SinkOperator implements Operator {
   @Override
   public void writeSnapshot(SnapshotWriter snapshot) {
     finishChunk();
-    var blobIndexes = new ArrayList<Integer>();
-    committed.forEach(chunk -> blobIndexes.add(snapshot.addBlob(chunk.blob())));
-    uncommitted.forEach(chunk -> blobIndexes.add(snapshot.addBlob(chunk.blob())));
-    snapshot.putSection(SECTION, State.class, new State(lastSequence, blobIndexes));
+    new ShardState(staged.getReleasedSequence(), staged.takeSnapshot(), ownership, divertSequence)
+        .writeTo(snapshot);
+    if (!ownership.conflict().isEmpty()) {
+      conflictCheckpointId = Math.min(conflictCheckpointId, snapshot.getCheckpointId());
+    }
+    long lastSequence = staged.getLastSequence();
     boolean earlierChunksCommitted =
         sequenceByCheckpoint.isEmpty()
             || sequenceByCheckpoint.lastEntry().getValue() == committedSequence;
     if (earlierChunksCommitted
-        && !uncommitted.isEmpty()
-        && stagedBytes < getMaxPublicationBytes()) {
-      publisher.prepareChunks(uncommitted.stream().map(Chunk::blob).toList(), lastSequence);
+        && lastSequence > committedSequence
+        && staged.getByteCount() < getMaxPublicationBytes()) {
+      publisher.prepareChunks(staged.retainRange(lastSequence, Long.MAX_VALUE), committedSequence);
     }
     sequenceByCheckpoint.put(snapshot.getCheckpointId(), lastSequence);
   }
 
   @Override
   public void handleCommit(long checkpointId) {
+    if (checkpointId >= conflictCheckpointId) {
+      throw createConflictError();
+    }
     NavigableMap<Long, Long> covered = sequenceByCheckpoint.headMap(checkpointId, true);
     if (!covered.isEmpty()) {
-      commitChunks(covered.lastEntry().getValue());
+      committedSequence = Math.max(committedSequence, covered.lastEntry().getValue());
       covered.clear();
       continuePublication();
     }
@@ -141,7 +151,7 @@ public final class SinkOperator implements Operator {
     long sequence = committedSequence;
     backlogListener =
         () -> {
-          if (committed.isEmpty() || committed.getFirst().sequence() > sequence) {
+          if (staged.getReleasedSequence() >= sequence) {
             backlogListener = null;
             listener.run();
           }
@@ -151,23 +161,27 @@ public final class SinkOperator implements Operator {
 
   @Override
   public long getBufferedBytes() {
-    return stagedBytes + builderBytes;
+    return staged.getByteCount() + builderBytes;
+  }
+
+  @Override
+  public @Nullable String getStallCause() {
+    return publisher.getStallCause();
   }
 
   @Override
   public void close() {
     publisher.close();
-    committed.forEach(chunk -> chunk.blob().releaseBlob());
-    uncommitted.forEach(chunk -> chunk.blob().releaseBlob());
+    staged.releaseBlobs();
   }
 
-  private void restoreChunks(RestoredState.Section<State> section) {
-    lastSequence = section.value().lastSequence() - section.value().chunkBlobs().size();
-    for (int blobIndex : section.value().chunkBlobs()) {
-      Blob blob = section.blobs().get(blobIndex);
-      blob.retainBlob();
-      stageChunk(blob, false);
-    }
+  /**
+   * An added shard does not know its sequence yet. One from a savepoint may be refused, and should
+   * then have no output that a cancellation would drop.
+   */
+  private boolean isAwaitingClaim() {
+    return ownership.status() == ShardOwnership.Status.ADDED
+        || (!ownership.predecessors().isEmpty() && staged.getLastSequence() == 0);
   }
 
   private void addRecord(ByteReader value) {
@@ -180,36 +194,14 @@ public final class SinkOperator implements Operator {
 
   private void finishChunk() {
     if (builderBytes > 0) {
-      addChunk(builder.finishChunk());
+      staged.addChunk(builder.finishChunk());
       builderBytes = 0;
     }
   }
 
-  private void addChunk(byte[] chunk) {
-    Blob blob = context.storage().createBlob(chunk);
-    boolean spilled = heapBytes + blob.getLength() > context.memoryBytes();
-    if (spilled) {
-      blob.spillBytes();
-    }
-    stageChunk(blob, spilled);
-  }
-
-  private void stageChunk(Blob blob, boolean spilled) {
-    uncommitted.add(new Chunk(++lastSequence, blob, spilled));
-    stagedBytes += blob.getLength();
-    heapBytes += spilled ? 0 : blob.getLength();
-  }
-
-  private void commitChunks(long sequence) {
-    committedSequence = sequence;
-    while (!uncommitted.isEmpty() && uncommitted.getFirst().sequence() <= sequence) {
-      backlogBytes += uncommitted.getFirst().blob().getLength();
-      committed.add(uncommitted.removeFirst());
-    }
-  }
-
   private void continuePublication() {
-    if (!publishing && !committed.isEmpty()) {
+    backlogBytes = staged.countBytesThrough(committedSequence);
+    if (!publishing && staged.getReleasedSequence() < committedSequence) {
       startPublication();
     }
   }
@@ -219,36 +211,31 @@ public final class SinkOperator implements Operator {
   }
 
   private void startPublication() {
-    var blobs = new ArrayList<Blob>();
-    long remainingBytes = getMaxPublicationBytes();
-    for (Iterator<Chunk> chunks = committed.iterator(); chunks.hasNext() && remainingBytes > 0; ) {
-      blobs.add(chunks.next().blob());
-      remainingBytes -= blobs.getLast().getLength();
-    }
     publishing = true;
-    publisher.publishChunks(blobs, committedSequence - committed.size() + blobs.size());
+    publisher.publishChunks(staged.retainRange(committedSequence, getMaxPublicationBytes()));
   }
 
-  private void handlePublication(long publishedSequence) {
-    if (publishedSequence > committedSequence) {
-      throw new IllegalStateException(
-          "the destination holds sequence="
-              + publishedSequence
-              + ", beyond this attempt's committedSequence="
-              + committedSequence);
+  private void handlePublication(ShardOwnership current, long publishedSequence) {
+    ownership = current;
+    if (!ownership.conflict().isEmpty()) {
+      if (context.deployment().mode() == Deployment.Mode.PUBLISH) {
+        throw createConflictError();
+      }
+      return;
     }
-    while (!committed.isEmpty() && committed.getFirst().sequence() <= publishedSequence) {
-      Chunk chunk = committed.removeFirst();
-      int length = chunk.blob().getLength();
-      stagedBytes -= length;
-      backlogBytes -= length;
-      heapBytes -= chunk.spilled() ? 0 : length;
-      chunk.blob().releaseBlob();
-    }
+    staged.releaseChunks(publishedSequence);
+    // An added shard continues after the destination's sequence.
+    committedSequence = Math.max(committedSequence, publishedSequence);
     publishing = false;
     continuePublication();
     if (backlogListener != null) {
       backlogListener.run();
     }
+  }
+
+  private OperatorException createConflictError() {
+    context.record().setDerived(0, 0);
+    return OperatorException.attribute(
+        shard.sinkId(), shard.createResetError(ownership.conflict()));
   }
 }

@@ -1,0 +1,252 @@
+package io.weir.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.DataStream;
+import io.weir.api.Graph;
+import io.weir.api.Parameters;
+import io.weir.api.connector.Sink;
+import io.weir.api.store.ObjectInfo;
+import io.weir.coordinator.leader.Leader;
+import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.RuntimeParameters;
+import io.weir.store.MemoryStore;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Changes a destination's progress and its owner. The sink reports any line that is published
+ * twice, and any publication that skips a chunk.
+ */
+final class SinkProgressSimulationTest {
+  private static final int DURATION_MILLIS = 20_000;
+  private static final String SECOND_SINK_PARAMETER = "second-sink";
+  private static final String RESET_COMMAND = "weir job repair reset-sink job --operator sink";
+
+  private static final class CopyJob extends CheckedJob {
+    private final SimulatedSource<Long> source;
+    private final SimulatedSink sink;
+    private final ExpectedOutput secondOutput;
+    private final SimulatedSink secondSink;
+    private final CommitHistory commits;
+    private boolean claimable = true;
+
+    CopyJob(EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector faults) {
+      this.commits = commits;
+      var nextId = new AtomicLong();
+      source =
+          new SimulatedSource<>(
+              queue, commits, Long.class, 2000, DURATION_MILLIS, _ -> nextId.getAndIncrement());
+      outputs.add(createOutput(queue, "sink"));
+      sink = new SimulatedSink(queue, commits, outputs.getFirst(), faults);
+      secondOutput = createOutput(queue, "second");
+      secondSink = new SimulatedSink(queue, commits, secondOutput, faults);
+    }
+
+    @Override
+    public void buildGraph(Graph graph, Parameters parameters) {
+      DataStream<String> lines =
+          graph.readFrom("source0", source).map(String.class, CopyJob::formatLine);
+      lines.writeTo("sink", claimable ? sink : hideClaims(sink));
+      if (parameters.getString(SECOND_SINK_PARAMETER, "").equals("true")) {
+        lines.writeTo("second", claimable ? secondSink : hideClaims(secondSink));
+      }
+    }
+
+    private ExpectedOutput createOutput(EventQueue queue, String sinkId) {
+      var expected = new ExpectedOutput(queue, sinkId);
+      for (SimulatedSource.Entry<Long> entry : source.listEntries()) {
+        expected.addLine(
+            formatLine(entry.value()), entry.partition() + "/" + entry.value() % 4, entry.offset());
+      }
+      if (queue.random.nextInt(3) == 0) {
+        expected.ignoreOrder();
+      }
+      return expected;
+    }
+
+    /** Returns {@code sink} with only the methods that every sink has. */
+    @SuppressWarnings("unchecked")
+    private static Sink<String> hideClaims(Sink<String> sink) {
+      return (Sink<String>)
+          Proxy.newProxyInstance(
+              Sink.class.getClassLoader(),
+              new Class<?>[] {Sink.class},
+              (_, method, arguments) -> {
+                try {
+                  return method.invoke(sink, arguments);
+                } catch (InvocationTargetException exception) {
+                  throw exception.getCause();
+                }
+              });
+    }
+
+    private static String formatLine(long id) {
+      return id % 4 + "/" + id;
+    }
+  }
+
+  @TempDir Path directory;
+  private EventQueue queue;
+  private SimulatedCluster cluster;
+  private CopyJob job;
+  private long savepointCheckpointId;
+
+  @SeededTest(seedCount = 6)
+  void stopsWhileProgressHasGoneBack(long seed) {
+    startJob(seed, seed % 2 == 0);
+    Runnable restoreBackup = job.sink.createBackup();
+    runFor(1000);
+    Runnable restorePrimary = job.sink.createBackup();
+
+    restoreBackup.run();
+
+    assertStopped("has gone back", RESET_COMMAND);
+    restorePrimary.run();
+    assertExactOutput();
+  }
+
+  @SeededTest(seedCount = 10)
+  void repeatsNothingInASecondRestore(long seed) {
+    startJob(seed, seed % 2 == 0);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    restoreJob("job", savepoint);
+    runFor(1000);
+    cancelJob("job");
+
+    restoreJob(queue.random.nextBoolean() ? "job" : "renamed", savepoint);
+
+    assertStopped("--allow-repeated-output");
+  }
+
+  @SeededTest(seedCount = 10)
+  void repeatsNothingOfAJobThatResumedAfterItsSavepoint(long seed) {
+    startJob(seed, seed % 2 == 0);
+    MemoryStore savepoint = stopWithSavepoint();
+    updateJob(Map.of());
+    runFor(1000);
+    cancelJob("job");
+
+    restoreJob(queue.random.nextBoolean() ? "job" : "renamed", savepoint);
+
+    assertStopped("--allow-repeated-output");
+  }
+
+  @SeededTest(seedCount = 6)
+  void publishesAllLaterRecordsOfASinkThatIsAddedAgain(long seed) {
+    startJob(seed, seed % 2 == 0);
+    updateJob(Map.of(SECOND_SINK_PARAMETER, "true"));
+    runFor(1000);
+    updateJob(Map.of(RuntimeParameters.ALLOW_DROPPED_STATE, "true"));
+    runFor(500);
+
+    updateJob(Map.of(SECOND_SINK_PARAMETER, "true"));
+
+    List<String> laterLines =
+        job.source.listEntries().stream()
+            .map(entry -> CopyJob.formatLine(entry.value()))
+            .filter(line -> !job.outputs.getFirst().isPublished(line))
+            .toList();
+    killWorkerSoon();
+    assertExactOutput();
+    assertThat(laterLines).isNotEmpty().allMatch(job.secondOutput::isPublished);
+  }
+
+  @SeededTest(seedCount = 6)
+  void keepsFewObjectsDuringAnOutage(long seed) throws IOException {
+    startJob(seed, true);
+    job.sink.available = false;
+    runFor(DURATION_MILLIS);
+
+    List<ObjectInfo> objects = cluster.store.listObjects("jobs/", "");
+    assertThat(objects.stream().mapToLong(ObjectInfo::sizeBytes).sum()).isLessThan(1 << 20);
+
+    killWorkerSoon();
+    job.sink.available = true;
+    assertExactOutput();
+  }
+
+  private void startJob(long seed, boolean claimable) {
+    queue = new EventQueue(seed);
+    cluster = new SimulatedCluster(queue, directory, CopyJob::new);
+    job = (CopyJob) cluster.job;
+    job.claimable = claimable;
+    runFor(600);
+    callLeader(leader -> leader.submitJob(createSpec("job")));
+    runFor(1000 + queue.random.nextInt(1000));
+  }
+
+  private MemoryStore stopWithSavepoint() {
+    var savepoint = new MemoryStore(() -> {});
+    callLeader(leader -> leader.stopJob("job"));
+    callLeader(leader -> leader.createSavepoint("job", savepoint));
+    savepointCheckpointId = cluster.getLastRecord().deployment().base().checkpointId();
+    return savepoint;
+  }
+
+  private void cancelJob(String name) {
+    callLeader(leader -> leader.cancelJob(name, true));
+    waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.CANCELLED);
+    runFor(500);
+  }
+
+  private void restoreJob(String name, MemoryStore savepoint) {
+    job.source.clearAcknowledgments();
+    job.commits.restartAfter(savepointCheckpointId);
+    callLeader(leader -> leader.restoreJob(createSpec(name), savepoint, null));
+  }
+
+  private void updateJob(Map<String, String> parameters) {
+    callLeader(leader -> leader.updateJob("job", spec -> spec.withParameters(parameters)));
+  }
+
+  private void killWorkerSoon() {
+    runFor(queue.random.nextInt(1 << queue.random.nextInt(9)));
+    cluster.restartNode(cluster.workerIds.get(queue.random.nextInt(cluster.workerIds.size())), 100);
+  }
+
+  /** Asserts that several further attempts fail, and that none publishes. */
+  private void assertStopped(String... expectedTexts) {
+    cluster.expectedErrors.add(expectedTexts[0]);
+    long lineCount = job.sink.lineCount;
+    int attempt = cluster.getLastRecord().deployment().attempt();
+    waitUntil(() -> cluster.getLastRecord().deployment().attempt() > attempt + 2);
+    assertThat(cluster.getLastRecord().errors().getLast().error().message())
+        .contains(expectedTexts);
+    assertThat(job.sink.lineCount).isEqualTo(lineCount);
+  }
+
+  private void assertExactOutput() {
+    waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    job.checkCompleteness();
+  }
+
+  private <T> void callLeader(Function<Leader, CompletableFuture<T>> operation) {
+    CompletableFuture<?> result = cluster.callLeader(operation);
+    waitUntil(result::isDone);
+    result.join();
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    assertThat(queue.runUntil(120_000, condition)).as(cluster::describeProgress).isTrue();
+  }
+
+  private void runFor(int durationMillis) {
+    queue.runUntil(durationMillis, () -> false);
+  }
+
+  private static JobSpec createSpec(String name) {
+    return new JobSpec("", 0, name, "", Map.of(), List.of(), 2);
+  }
+}

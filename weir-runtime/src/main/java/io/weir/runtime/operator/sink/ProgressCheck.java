@@ -1,0 +1,167 @@
+package io.weir.runtime.operator.sink;
+
+import io.weir.api.connector.ShardClaim;
+import io.weir.api.connector.SinkProgress;
+import io.weir.protocol.job.Repair;
+import io.weir.runtime.operator.sink.ShardOwnership.Permission;
+import io.weir.runtime.operator.sink.ShardOwnership.Predecessor;
+import io.weir.runtime.operator.sink.ShardOwnership.Status;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a destination's progress with what a shard knows, at one opening of its writer.
+ *
+ * @param minSequence the last chunk that is known to be published
+ * @param maxSequence the last chunk that may have been published
+ */
+record ProgressCheck(
+    ShardIdentity shard, ShardOwnership ownership, long minSequence, long maxSequence)
+    implements ShardClaim {
+  @Override
+  public long resolveSequence(@Nullable SinkProgress current, History history) throws IOException {
+    if (current != null && isOwn(current) && current.attempt() > shard.attempt()) {
+      throw new ProgressConflictException(
+          "the destination's progress is from attempt=%d, after attempt=%d"
+              .formatted(current.attempt(), shard.attempt()));
+    }
+    SinkProgress progress =
+        current != null && (isOwn(current) || findPredecessor(current).isPresent())
+            ? current
+            : findFormerProgress(current, history);
+    if (progress != null) {
+      return ownership.status() == Status.ADDED ? progress.sequence() : checkSequence(progress);
+    }
+    if (isRecorded() && !allowsRepetition()) {
+      throw shard.createResetError(
+          "the destination's progress is absent, and the job has published up to sequence="
+              + toRecordedSequence(minSequence)
+              + ": the progress was deleted, or the destination replaced. Restore it");
+    }
+    return minSequence;
+  }
+
+  @Override
+  public boolean inheritsChunksOf(SinkProgress progress) {
+    return !allowsRepetition()
+        && findPredecessor(progress)
+            .filter(predecessor -> progress.sequence() < predecessor.lastSequence())
+            .isPresent();
+  }
+
+  @Override
+  public boolean isReset() {
+    return ownership.permission() == Permission.RESET;
+  }
+
+  @Override
+  public String formatResetCommand() {
+    return shard.formatCommand(Repair.Action.RESET_SINK);
+  }
+
+  static ProgressConflictException createRepetitionError(String evidence) {
+    return new ProgressConflictException(
+        evidence
+            + ", so this job would repeat output. Cancel it and use a later savepoint or"
+            + " --allow-repeated-output");
+  }
+
+  /** Searches the history if the shard may be taken from its {@code owner}. */
+  private @Nullable SinkProgress findFormerProgress(@Nullable SinkProgress owner, History history)
+      throws IOException {
+    boolean repairing = ownership.permission() == Permission.TAKE_OVER || isReset();
+    if (owner != null && !repairing) {
+      checkDisplacement(owner);
+    }
+    var jobSequences = new ArrayList<Long>();
+    if (repairing) {
+      jobSequences.add(shard.jobSequence());
+    }
+    if (owner == null || ownership.permission() != Permission.NONE) {
+      ownership.predecessors().reversed().forEach(job -> jobSequences.add(job.jobSequence()));
+    }
+    for (long jobSequence : jobSequences) {
+      SinkProgress progress = history.findProgress(jobSequence);
+      if (progress != null) {
+        return progress;
+      }
+    }
+    return null;
+  }
+
+  /** Only a job's first claim displaces another job, and only an earlier one. */
+  private void checkDisplacement(SinkProgress owner) {
+    String evidence =
+        "job %s-%d has claimed the destination"
+            .formatted(ownership.progressName(), owner.jobSequence());
+    boolean repeating = ownership.permission() == Permission.REPEAT_OUTPUT;
+    if (!repeating
+        && !ownership.predecessors().isEmpty()
+        && owner.jobSequence() > ownership.predecessors().getFirst().jobSequence()) {
+      throw createRepetitionError(evidence + " since the savepoint");
+    }
+    if (owner.jobSequence() > shard.jobSequence() || (isRecorded() && !repeating)) {
+      throw shard.createTakeOverError(evidence);
+    }
+  }
+
+  private long checkSequence(SinkProgress progress) {
+    Optional<Predecessor> predecessor = findPredecessor(progress);
+    long offset = predecessor.map(Predecessor::sequenceOffset).orElse(0L);
+    long lowest = minSequence + offset;
+    long highest = predecessor.map(Predecessor::lastSequence).orElse(maxSequence);
+    if (!isReset() && progress.sequence() < lowest) {
+      throw shard.createResetError(
+          ("the destination's progress has gone back from sequence=%d to sequence=%d, as after a"
+                  + " failover or a restored backup, so it lacks published output. Restore that")
+              .formatted(lowest, progress.sequence()));
+    }
+    if (!isReset() && predecessor.isEmpty() && progress.sequence() > highest) {
+      throw new ProgressConflictException(
+          "the destination holds sequence=%d, beyond the job's committedSequence=%d"
+              .formatted(progress.sequence(), highest));
+    }
+    if (!allowsRepetition()) {
+      predecessor.ifPresent(job -> checkStopped(job, progress));
+    }
+    return Math.max(lowest, Math.min(highest, progress.sequence())) - offset;
+  }
+
+  /** An unkeyed sink may have published this shard's next records through any other shard. */
+  private void checkStopped(Predecessor predecessor, SinkProgress progress) {
+    if (progress.sequence() > predecessor.lastSequence()
+        || (!shard.keyed()
+            && predecessor.sequenceOffset() == predecessor.lastSequence()
+            && progress.attempt() > predecessor.attempt())) {
+      throw createRepetitionError(
+          "the savepoint's job has continued after its sequence=%d, with attempt=%d and sequence=%d"
+              .formatted(predecessor.lastSequence(), progress.attempt(), progress.sequence()));
+    }
+  }
+
+  private boolean allowsRepetition() {
+    return isReset() || ownership.permission() == Permission.REPEAT_OUTPUT;
+  }
+
+  private boolean isRecorded() {
+    return ownership.status() == Status.RECORDED || minSequence > 0;
+  }
+
+  private boolean isOwn(SinkProgress progress) {
+    return progress.jobSequence() == shard.jobSequence();
+  }
+
+  private Optional<Predecessor> findPredecessor(SinkProgress progress) {
+    return ownership.predecessors().stream()
+        .filter(predecessor -> predecessor.jobSequence() == progress.jobSequence())
+        .findFirst();
+  }
+
+  private long toRecordedSequence(long sequence) {
+    return ownership.predecessors().isEmpty()
+        ? sequence
+        : sequence + ownership.predecessors().getLast().sequenceOffset();
+  }
+}

@@ -1,0 +1,13 @@
+package io.weir.runtime.operator.sink;
+
+/**
+ * Reports that the destination has output that the shard's state does not know. A later attempt
+ * could mistake it for its own, so the shard stores the conflict before it fails.
+ */
+final class ProgressConflictException extends IllegalStateException {
+  private static final long serialVersionUID = 1;
+
+  ProgressConflictException(String message) {
+    super(message);
+  }
+}

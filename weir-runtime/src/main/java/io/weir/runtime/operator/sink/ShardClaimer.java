@@ -1,0 +1,103 @@
+package io.weir.runtime.operator.sink;
+
+import io.weir.api.connector.ClaimableSink;
+import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.FencedException;
+import io.weir.api.connector.Sink;
+import io.weir.api.connector.SinkProgress;
+import io.weir.api.connector.SinkWriter;
+import io.weir.protocol.job.CheckpointIds;
+import io.weir.protocol.job.Deployment;
+import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.sink.ShardOwnership.Permission;
+import io.weir.runtime.operator.sink.ShardOwnership.Predecessor;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the writers of one shard and attempt, each after a {@link ProgressCheck}. */
+final class ShardClaimer {
+  /** An open writer, and the sequence after which it continues. */
+  record Claim(SinkWriter writer, long sequence) {
+    /** Returns false if only the next publication records the progress. */
+    boolean isRecorded() {
+      return sequence == writer.getPublishedSequence();
+    }
+  }
+
+  private final Sink<?> sink;
+  private final ConnectorContext context;
+
+  /** False as long as this job has certainly opened no writer. */
+  private boolean opened;
+
+  private @Nullable SinkProgress predecessorProgress;
+
+  ShardClaimer(OperatorContext operator, Sink<?> sink, String progressName) {
+    Deployment deployment = operator.deployment();
+    Deployment.Base base = deployment.base();
+    this.sink = sink.withDefaultShardCount(operator.vertex().parallelism());
+    context =
+        new ConnectorContext(
+            progressName,
+            deployment.job().id(),
+            deployment.job().sequence(),
+            deployment.attempt(),
+            operator.vertex().id(),
+            operator.memoryBytes());
+    opened =
+        base == null || deployment.attempt() > CheckpointIds.getAttempt(base.checkpointId()) + 1;
+  }
+
+  Claim claimShard(ProgressCheck check) throws IOException {
+    int shard = check.shard().index();
+    if (sink instanceof ClaimableSink<?> claimable) {
+      SinkWriter writer = claimable.claimShard(context, shard, check);
+      return new Claim(writer, writer.getPublishedSequence());
+    }
+    boolean inherited = !check.ownership().predecessors().isEmpty();
+    // A refusal must precede the opening, which displaces the predecessor.
+    SinkProgress former = inherited ? checkPredecessor(check) : null;
+    opened = true;
+    SinkWriter writer = sink.openWriter(context, shard);
+    try {
+      var own =
+          new SinkProgress(context.jobSequence(), context.attempt(), writer.getPublishedSequence());
+      SinkProgress current = inherited && own.sequence() == 0 ? former : own;
+      return new Claim(writer, check.resolveSequence(current, _ -> null));
+    } catch (RuntimeException exception) {
+      writer.close();
+      throw exception;
+    }
+  }
+
+  /** Reads the progress of a sink that is not claimable, by opening it as the savepoint's job. */
+  private @Nullable SinkProgress checkPredecessor(ProgressCheck check) throws IOException {
+    Predecessor job = check.ownership().predecessors().getLast();
+    if (check.minSequence() > 0) {
+      long sequence = Math.min(job.lastSequence(), job.sequenceOffset() + check.minSequence());
+      return new SinkProgress(job.jobSequence(), job.attempt(), sequence);
+    }
+    boolean permitted = check.ownership().permission() != Permission.NONE;
+    var formerContext =
+        new ConnectorContext(
+            context.jobName(),
+            job.jobId(),
+            job.jobSequence(),
+            permitted ? Integer.MAX_VALUE : job.attempt(),
+            context.operatorId(),
+            context.memoryBytes());
+    try (SinkWriter writer = sink.openWriter(formerContext, check.shard().index())) {
+      long sequence = writer.getPublishedSequence();
+      if (sequence > 0 || job.sequenceOffset() == 0) {
+        predecessorProgress = new SinkProgress(job.jobSequence(), job.attempt(), sequence);
+        var _ = check.resolveSequence(predecessorProgress, _ -> null);
+      }
+    } catch (FencedException _) {
+      if (!permitted && !opened) {
+        throw ProgressCheck.createRepetitionError(
+            "a later job or attempt has claimed the destination since the savepoint");
+      }
+    }
+    return predecessorProgress;
+  }
+}

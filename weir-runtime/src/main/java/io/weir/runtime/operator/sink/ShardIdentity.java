@@ -1,0 +1,41 @@
+package io.weir.runtime.operator.sink;
+
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Repair;
+import io.weir.runtime.operator.OperatorContext;
+
+/** One shard of a sink in one attempt, and the errors that name the commands for it. */
+record ShardIdentity(
+    String jobName, long jobSequence, int attempt, String sinkId, int index, boolean keyed) {
+  static ShardIdentity of(OperatorContext context, boolean keyed) {
+    JobSpec job = context.deployment().job();
+    return new ShardIdentity(
+        job.name(),
+        job.sequence(),
+        context.deployment().attempt(),
+        context.vertex().id(),
+        context.getTaskIndex(),
+        keyed);
+  }
+
+  String formatCommand(Repair.Action action) {
+    return action.formatCommand(jobName, sinkId);
+  }
+
+  IllegalStateException createResetError(String cause) {
+    return new IllegalStateException(
+        "%s: %s. To continue although output may be missing or repeated, run `%s`"
+            .formatted(this, cause, formatCommand(Repair.Action.RESET_SINK)));
+  }
+
+  IllegalStateException createTakeOverError(String cause) {
+    return new IllegalStateException(
+        "%s: %s. To displace that job and continue exactly, run `%s`"
+            .formatted(this, cause, formatCommand(Repair.Action.TAKE_OVER_SINK)));
+  }
+
+  @Override
+  public String toString() {
+    return "sink=" + sinkId + " shard=" + index;
+  }
+}

@@ -1,0 +1,72 @@
+package io.weir.runtime.operator.sink;
+
+import java.util.List;
+
+/**
+ * What a shard knows about its progress in the destination. Part of the stored format.
+ *
+ * @param progressName the job name under which the destination keeps the progress. A job that
+ *     continues a savepoint's output keeps it, whatever its own name.
+ * @param predecessors the jobs whose savepoints this shard continues, oldest first, until the
+ *     destination has recorded this job's progress
+ * @param conflict the message of a {@link ProgressConflictException}, or empty
+ */
+record ShardOwnership(
+    String progressName,
+    Status status,
+    List<Predecessor> predecessors,
+    Permission permission,
+    String conflict) {
+  /** What the destination must hold. */
+  enum Status {
+    /** Possibly no progress yet. */
+    UNRECORDED,
+    /**
+     * Possibly the progress of a sink with the same id that an update has removed. The shard has no
+     * chunks until it knows that sequence.
+     */
+    ADDED,
+    /** The progress of this job or of a predecessor. */
+    RECORDED
+  }
+
+  /** What an operator has allowed, until the progress is recorded. */
+  enum Permission {
+    NONE,
+    /** To publish again what another job has published since the savepoint. */
+    REPEAT_OUTPUT,
+    /** To displace any job, and continue exactly after this job's retained progress. */
+    TAKE_OVER,
+    /** To continue whatever the progress is. */
+    RESET
+  }
+
+  /**
+   * A job whose chunk {@code sequenceOffset + n} is this job's chunk n, up to its {@code
+   * lastSequence}.
+   *
+   * @param attempt its last one at the time of the savepoint
+   */
+  record Predecessor(
+      String jobId, long jobSequence, int attempt, long sequenceOffset, long lastSequence) {
+    Predecessor skipChunks(long count) {
+      return new Predecessor(jobId, jobSequence, attempt, sequenceOffset + count, lastSequence);
+    }
+  }
+
+  static ShardOwnership of(String progressName, Status status) {
+    return new ShardOwnership(progressName, status, List.of(), Permission.NONE, "");
+  }
+
+  ShardOwnership withRecordedProgress() {
+    return of(progressName, Status.RECORDED);
+  }
+
+  ShardOwnership withConflict(String message) {
+    return new ShardOwnership(progressName, status, predecessors, permission, message);
+  }
+
+  ShardOwnership withPermission(Permission granted) {
+    return new ShardOwnership(progressName, status, predecessors, granted, conflict);
+  }
+}

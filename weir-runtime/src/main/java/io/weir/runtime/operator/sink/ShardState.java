@@ -1,0 +1,163 @@
+package io.weir.runtime.operator.sink;
+
+import static java.util.Objects.requireNonNull;
+
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Repair;
+import io.weir.protocol.job.RuntimeParameters;
+import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.sink.ShardOwnership.Permission;
+import io.weir.runtime.operator.sink.ShardOwnership.Predecessor;
+import io.weir.runtime.operator.sink.ShardOwnership.Status;
+import io.weir.runtime.snapshot.RestoredState.Section;
+import io.weir.runtime.snapshot.SnapshotWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What a checkpoint holds for one shard.
+ *
+ * @param releasedSequence the last chunk that is known to be published
+ * @param packs hold the chunks after it
+ * @param divertSequence the last chunk whose refused records may be diverted
+ */
+record ShardState(
+    long releasedSequence, List<ChunkPack> packs, ShardOwnership ownership, long divertSequence) {
+  private static final String SECTION = "shard";
+  private static final String VERSION_1_SECTION = "sink";
+
+  /** The stored form. */
+  record Stored(
+      long releasedSequence,
+      List<StoredPack> packs,
+      ShardOwnership ownership,
+      long divertSequence) {}
+
+  record StoredPack(long lastSequence, int chunkCount, int blobIndex) {}
+
+  /** The stored form of version 1. The chunks are consecutive and end at {@code lastSequence}. */
+  record StoredVersion1(long lastSequence, List<Integer> chunkBlobs) {}
+
+  /** Returns the state with which the attempt starts. It holds no references to its blobs. */
+  static ShardState restoreState(OperatorContext context) {
+    Deployment deployment = context.deployment();
+    String jobName = deployment.job().name();
+    ShardState state =
+        Stream.concat(
+                context.restored().readSections(SECTION, Stored.class).stream()
+                    .map(ShardState::decodeSection),
+                context.restored().readSections(VERSION_1_SECTION, StoredVersion1.class).stream()
+                    .map(section -> migrateSection(section, jobName)))
+            .findFirst()
+            .map(stored -> deployment.startsFromSavepoint() ? stored.passTo(deployment) : stored)
+            .orElseGet(
+                () ->
+                    createEmpty(
+                        jobName,
+                        deployment.base() == null || deployment.startsFromSavepoint()
+                            ? Status.UNRECORDED
+                            : Status.ADDED));
+    for (Repair repair : context.listRepairs()) {
+      state = state.applyRepair(repair.action());
+    }
+    return state;
+  }
+
+  long getLastSequence() {
+    return packs.isEmpty() ? releasedSequence : packs.getLast().lastSequence();
+  }
+
+  void writeTo(SnapshotWriter snapshot) {
+    var storedPacks = new ArrayList<StoredPack>();
+    for (ChunkPack pack : packs) {
+      storedPacks.add(
+          new StoredPack(pack.lastSequence(), pack.chunkCount(), snapshot.addBlob(pack.blob())));
+    }
+    snapshot.putSection(
+        SECTION,
+        Stored.class,
+        new Stored(releasedSequence, storedPacks, ownership, divertSequence));
+  }
+
+  private ShardState applyRepair(Repair.Action action) {
+    return switch (action) {
+      case TAKE_OVER_SINK -> withOwnership(ownership.withPermission(Permission.TAKE_OVER));
+      case RESET_SINK -> withOwnership(ownership.withConflict("").withPermission(Permission.RESET));
+      case DIVERT_RECORD -> new ShardState(releasedSequence, packs, ownership, getLastSequence());
+      default -> this;
+    };
+  }
+
+  private ShardState withOwnership(ShardOwnership replacement) {
+    return new ShardState(releasedSequence, packs, replacement, divertSequence);
+  }
+
+  /** Returns a savepoint's state for a new job, whose first chunks are the unpublished ones. */
+  private ShardState passTo(Deployment deployment) {
+    JobSpec job = deployment.job();
+    Deployment.Origin origin = requireNonNull(deployment.base()).origin();
+    long offset = origin == null || origin.published() ? getLastSequence() : releasedSequence;
+    boolean unpublished = offset < getLastSequence();
+    boolean repeating =
+        "true".equals(job.parameters().get(RuntimeParameters.ALLOW_REPEATED_OUTPUT));
+    if (origin == null || (repeating && !unpublished)) {
+      return createEmpty(job.name(), Status.UNRECORDED);
+    }
+    var predecessors = new ArrayList<>(ownership.predecessors());
+    predecessors.add(
+        new Predecessor(
+            origin.jobName() + "-" + origin.jobSequence(),
+            origin.jobSequence(),
+            origin.attempt(),
+            0,
+            getLastSequence()));
+    predecessors.replaceAll(predecessor -> predecessor.skipChunks(offset));
+    boolean recorded = unpublished && (offset > 0 || ownership.status() == Status.RECORDED);
+    return new ShardState(
+        0,
+        packs.stream()
+            .filter(pack -> pack.lastSequence() > offset)
+            .map(
+                pack -> new ChunkPack(pack.lastSequence() - offset, pack.chunkCount(), pack.blob()))
+            .toList(),
+        new ShardOwnership(
+            repeating ? job.name() : ownership.progressName(),
+            recorded ? Status.RECORDED : Status.UNRECORDED,
+            predecessors,
+            repeating ? Permission.REPEAT_OUTPUT : Permission.NONE,
+            repeating ? "" : ownership.conflict()),
+        0);
+  }
+
+  private static ShardState createEmpty(String jobName, Status status) {
+    return new ShardState(0, List.of(), ShardOwnership.of(jobName, status), 0);
+  }
+
+  private static ShardState decodeSection(Section<Stored> section) {
+    Stored stored = section.value();
+    List<ChunkPack> packs =
+        stored.packs().stream()
+            .map(
+                pack ->
+                    new ChunkPack(
+                        pack.lastSequence(),
+                        pack.chunkCount(),
+                        section.blobs().get(pack.blobIndex())))
+            .toList();
+    return new ShardState(
+        stored.releasedSequence(), packs, stored.ownership(), stored.divertSequence());
+  }
+
+  private static ShardState migrateSection(Section<StoredVersion1> section, String jobName) {
+    long releasedSequence = section.value().lastSequence() - section.value().chunkBlobs().size();
+    var packs = new ArrayList<ChunkPack>();
+    for (int blobIndex : section.value().chunkBlobs()) {
+      packs.add(
+          new ChunkPack(releasedSequence + packs.size() + 1, 1, section.blobs().get(blobIndex)));
+    }
+    return new ShardState(
+        releasedSequence, packs, ShardOwnership.of(jobName, Status.UNRECORDED), 0);
+  }
+}

@@ -1,0 +1,224 @@
+package io.weir.runtime.operator.sink;
+
+import io.weir.state.JobStorage;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The queue of a shard's unpublished chunks.
+ *
+ * <p>Every checkpoint lists every blob, and each blob keeps the checkpoint object that first held
+ * it in the store. So while publication lags, small chunks are merged into packs: the blob count
+ * then follows the bytes of the output, not the number of checkpoints.
+ */
+final class StagedChunks {
+  /** A byte is written again once for each factor of this in the chunk count of its pack. */
+  private static final int MERGE_FACTOR = 16;
+
+  private static final long MAX_PACK_BYTES = 1024 * 1024;
+
+  /** {@code snapshotIndex} is that of the first snapshot with the pack's first chunk. */
+  private record Entry(ChunkPack pack, long snapshotIndex, boolean spilled) {
+    int getLength() {
+      return pack.blob().getLength();
+    }
+  }
+
+  private final JobStorage storage;
+  private final long memoryBytes;
+  private final long packBytes;
+  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+
+  /** The number of last entries that may still be merged. They are in memory. */
+  private int tailCount;
+
+  private long tailBytes;
+  private long heapBytes;
+  private long byteCount;
+  private long snapshotIndex;
+  private long releasedSequence;
+  private long lastSequence;
+
+  /** Takes over a reference to each of the {@code restored} packs. May block. */
+  StagedChunks(
+      JobStorage storage, long memoryBytes, long releasedSequence, List<ChunkPack> restored) {
+    this.storage = storage;
+    this.memoryBytes = memoryBytes;
+    this.packBytes = Math.min(MAX_PACK_BYTES, memoryBytes / 4);
+    this.releasedSequence = releasedSequence;
+    this.lastSequence = restored.isEmpty() ? releasedSequence : restored.getLast().lastSequence();
+    restored.forEach(pack -> addEntry(new Entry(pack, 0, true)));
+    mergeRestoredPacks();
+  }
+
+  /** Returns the last sequence that is known to be published. */
+  long getReleasedSequence() {
+    return releasedSequence;
+  }
+
+  long getLastSequence() {
+    return lastSequence;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  /** Returns the size of the packs that end at or before {@code sequence}. */
+  long countBytesThrough(long sequence) {
+    long laterBytes = 0;
+    for (Entry entry : entries.reversed()) {
+      if (entry.pack().lastSequence() <= sequence) {
+        break;
+      }
+      laterBytes += entry.getLength();
+    }
+    return byteCount - laterBytes;
+  }
+
+  void addChunk(byte[] chunk) {
+    addToTail(
+        new Entry(
+            new ChunkPack(++lastSequence, 1, storage.createBlob(chunk)), snapshotIndex, false));
+    boolean lagging = snapshotIndex - entries.getFirst().snapshotIndex() >= MERGE_FACTOR;
+    if (tailBytes >= packBytes) {
+      if (lagging && tailCount > MERGE_FACTOR / 4) {
+        mergeTail(tailCount);
+      }
+      sealTail();
+    } else if (lagging) {
+      for (int count = countSmallestPacks(); count >= MERGE_FACTOR; count = countSmallestPacks()) {
+        mergeTail(count);
+      }
+    }
+  }
+
+  /** Returns all packs, for one snapshot. */
+  List<ChunkPack> takeSnapshot() {
+    snapshotIndex++;
+    return entries.stream().map(Entry::pack).toList();
+  }
+
+  /** Returns the first chunks, up to {@code maxSequence} and about {@code maxBytes}. */
+  ChunkRange retainRange(long maxSequence, long maxBytes) {
+    var packs = new ArrayList<ChunkPack>();
+    long sequence = releasedSequence;
+    long remainingBytes = maxBytes;
+    for (Entry entry : entries) {
+      if (sequence >= maxSequence || remainingBytes <= 0) {
+        break;
+      }
+      entry.pack().blob().retainBlob();
+      packs.add(entry.pack());
+      sequence = Math.min(maxSequence, entry.pack().lastSequence());
+      remainingBytes -= entry.getLength();
+    }
+    return new ChunkRange(sequence, packs);
+  }
+
+  /** Drops the chunks up to {@code sequence}. A later chunk gets a higher number in any case. */
+  void releaseChunks(long sequence) {
+    while (!entries.isEmpty() && entries.getFirst().pack().lastSequence() <= sequence) {
+      Entry entry = entries.removeFirst();
+      if (tailCount > entries.size()) {
+        tailCount--;
+        tailBytes -= entry.getLength();
+      }
+      countEntry(entry, -1);
+      entry.pack().blob().releaseBlob();
+    }
+    releasedSequence = sequence;
+    lastSequence = Math.max(lastSequence, sequence);
+  }
+
+  void releaseBlobs() {
+    entries.forEach(entry -> entry.pack().blob().releaseBlob());
+  }
+
+  /** Each attempt of a job that keeps failing leaves a few small packs. */
+  private void mergeRestoredPacks() {
+    for (Entry entry : entries.reversed()) {
+      if (tailBytes + entry.getLength() > packBytes) {
+        break;
+      }
+      tailCount++;
+      tailBytes += entry.getLength();
+    }
+    try {
+      if (tailCount > MERGE_FACTOR) {
+        mergeTail(tailCount);
+        return;
+      }
+    } catch (UncheckedIOException _) {
+      // The packs stay separate, and their publication reports a store error that persists.
+    }
+    tailCount = 0;
+    tailBytes = 0;
+  }
+
+  /** Counts the last packs of the tail whose chunk count has the last one's order of magnitude. */
+  private int countSmallestPacks() {
+    int level = computeLevel(entries.getLast());
+    return (int) streamLast(tailCount).takeWhile(entry -> computeLevel(entry) <= level).count();
+  }
+
+  private static int computeLevel(Entry entry) {
+    int level = 0;
+    for (int count = entry.pack().chunkCount(); count >= MERGE_FACTOR; count /= MERGE_FACTOR) {
+      level++;
+    }
+    return level;
+  }
+
+  private void mergeTail(int count) {
+    List<Entry> merged = streamLast(count).toList().reversed();
+    ChunkPack pack = ChunkPack.mergePacks(merged.stream().map(Entry::pack).toList(), storage);
+    removeFromTail(count);
+    merged.forEach(entry -> entry.pack().blob().releaseBlob());
+    addToTail(new Entry(pack, merged.getFirst().snapshotIndex(), false));
+  }
+
+  /** Ends the merging of the tail, and spills it unless the heap has room for the next one. */
+  private void sealTail() {
+    if (heapBytes + packBytes > memoryBytes) {
+      List<Entry> sealed = streamLast(tailCount).toList().reversed();
+      sealed.forEach(entry -> entry.pack().blob().spillBytes());
+      removeFromTail(tailCount);
+      sealed.forEach(entry -> addEntry(new Entry(entry.pack(), entry.snapshotIndex(), true)));
+    }
+    tailCount = 0;
+    tailBytes = 0;
+  }
+
+  private Stream<Entry> streamLast(int count) {
+    return entries.reversed().stream().limit(count);
+  }
+
+  private void addToTail(Entry entry) {
+    addEntry(entry);
+    tailCount++;
+    tailBytes += entry.getLength();
+  }
+
+  private void removeFromTail(int count) {
+    for (int index = 0; index < count; index++) {
+      Entry entry = entries.removeLast();
+      countEntry(entry, -1);
+      tailCount--;
+      tailBytes -= entry.getLength();
+    }
+  }
+
+  private void addEntry(Entry entry) {
+    entries.add(entry);
+    countEntry(entry, 1);
+  }
+
+  private void countEntry(Entry entry, long sign) {
+    byteCount += sign * entry.getLength();
+    heapBytes += entry.spilled() ? 0 : sign * entry.getLength();
+  }
+}

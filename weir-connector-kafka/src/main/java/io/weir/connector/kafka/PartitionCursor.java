@@ -65,11 +65,8 @@ final class PartitionCursor {
     unfetchedCount = Math.max(0, Math.min(endOffset, data.lastStableOffset()) - offset);
     if (!fetched.batches().isEmpty()) {
       long endTime =
-          Math.clamp(
-              fetched.batches().getLast().getLong(BatchFormat.MAX_TIMESTAMP),
-              Math.max(0, time),
-              1L << 61);
-      fetchSpanMillis = time == UNKNOWN_TIME ? 0 : endTime - time;
+          Math.clamp(fetched.batches().getLast().getLong(BatchFormat.MAX_TIMESTAMP), 0, 1L << 61);
+      fetchSpanMillis = time == UNKNOWN_TIME ? 0 : Math.max(0, endTime - time);
       time = endTime;
     }
     return fetched;
@@ -83,7 +80,7 @@ final class PartitionCursor {
     return unfetchedCount > 0;
   }
 
-  /** Returns the greatest batch timestamp so far, or a negative number. */
+  /** Returns the timestamp of the last batch, which may be misdated, or a negative number. */
   long getTime() {
     return time;
   }

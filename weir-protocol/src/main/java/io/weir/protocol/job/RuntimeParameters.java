@@ -38,6 +38,8 @@ public final class RuntimeParameters {
           ALLOW_DROPPED_OUTPUT,
           ALLOW_DROPPED_STATE,
           ALLOW_REPEATED_OUTPUT,
+          InputRules.CONFIRM_TIME_JUMPS,
+          InputRules.DETECT_TOMBSTONES,
           LINK_SAVEPOINT,
           NARROW_PARALLELISM,
           RELAY_MIN_WORKERS,

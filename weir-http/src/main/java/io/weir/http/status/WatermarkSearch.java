@@ -77,7 +77,7 @@ final class WatermarkSearch {
     return plan.edges().stream()
         .anyMatch(
             edge ->
-                edge.routing() != JobPlan.Routing.SHARDED
+                plan.vertices().get(edge.targetVertex()).kind() != JobPlan.VertexKind.SINK
                     && (edge.sourceVertex() == vertexIndex || edge.targetVertex() == vertexIndex));
   }
 }

@@ -121,7 +121,9 @@ public record JobPlan(
   public enum Routing {
     KEYED,
     SHARDED,
-    BROADCAST
+    BROADCAST,
+    /** To shard 0 of a sink whose destination may consider keys with different hashes equal. */
+    FIRST_SHARD
   }
 
   /**

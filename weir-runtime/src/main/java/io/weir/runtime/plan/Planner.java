@@ -14,6 +14,7 @@ import io.weir.runtime.upgrade.OperatorRules;
 import io.weir.runtime.upgrade.StateRules;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -73,20 +74,18 @@ public final class Planner {
     }
     stateRules.checkNothingDropped(List.of(vertices));
     var transports = new TransportChoice(job.transportOverrides(), graph.getEdges());
-    List<JobPlan.Edge> edges =
-        graph.getEdges().stream()
-            .map(
-                edge -> {
-                  String transport = transports.chooseTransport(edge);
-                  return new JobPlan.Edge(
-                      edge.name(),
-                      edge.sourceVertex(),
-                      edge.targetVertex(),
-                      getRouting(edge),
-                      transport,
-                      prepareTransport.apply(edge.name(), transport));
-                })
-            .toList();
+    var edges = new ArrayList<JobPlan.Edge>();
+    for (PhysicalGraph.Edge edge : graph.getEdges()) {
+      String transport = transports.chooseTransport(edge);
+      edges.add(
+          new JobPlan.Edge(
+              edge.name(),
+              edge.sourceVertex(),
+              edge.targetVertex(),
+              planRouting(edge),
+              transport,
+              prepareTransport.apply(edge.name(), transport)));
+    }
     Duration interval = graph.getLogicalGraph().checkpointInterval();
     long intervalMillis = interval != null ? interval.toMillis() : DEFAULT_INTERVAL_MILLIS;
     return new JobPlan(List.of(vertices), edges, intervalMillis, operators, planInputRules());
@@ -193,9 +192,11 @@ public final class Planner {
     return graph.getVertices().get(index).head().operation() instanceof Operation.Write;
   }
 
-  private static JobPlan.Routing getRouting(PhysicalGraph.Edge edge) {
-    if (edge.consumer().operation() instanceof Operation.Write) {
-      return JobPlan.Routing.SHARDED;
+  private static JobPlan.Routing planRouting(PhysicalGraph.Edge edge) throws IOException {
+    if (edge.consumer().operation() instanceof Operation.Write<?> write) {
+      return write.sink().fetchHashConsistency()
+          ? JobPlan.Routing.SHARDED
+          : JobPlan.Routing.FIRST_SHARD;
     }
     return PhysicalGraph.isBroadcastJoin(edge.consumer())
         ? JobPlan.Routing.BROADCAST

@@ -34,10 +34,9 @@ final class PackingSinkEdge extends OutputEdge {
   private final ByteWriter encoded = new ByteWriter();
   private final RecordCursor cursor;
 
-  @SuppressWarnings("unchecked")
   PackingSinkEdge(TaskSetup setup, int edgeIndex, ProgressSource progress, Sink<?> sink) {
     super(setup, edgeIndex, progress);
-    encoder = ((Sink<Object>) sink).createEncoder();
+    encoder = SinkEdge.createEncoder(setup, edgeIndex);
     builder = setup.createChunkBuilder(edgeIndex, sink);
     maxBufferBytes = computeBufferBytes(setup, edgeIndex);
     buffers = new ByteWriter[channels.length];

@@ -4,6 +4,7 @@ import io.weir.api.connector.SinkEncoder;
 import io.weir.api.graph.Operation;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
+import io.weir.protocol.job.JobPlan;
 import io.weir.runtime.channel.OutputChannel;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Records;
@@ -19,17 +20,28 @@ final class SinkEdge extends OutputEdge {
   private final byte[] key = new byte[Integer.BYTES];
   private final ByteWriter encoded = new ByteWriter();
 
-  @SuppressWarnings("unchecked")
   SinkEdge(TaskSetup setup, int edgeIndex, ProgressSource progress) {
     super(setup, edgeIndex, progress);
-    encoder =
-        ((Operation.Write<Object>) setup.graph().getEdges().get(edgeIndex).consumer().operation())
-            .sink()
-            .createEncoder();
+    encoder = createEncoder(setup, edgeIndex);
     record = setup.context().record();
     reordered =
         carriesStamps
             || setup.graph().needsReordering(setup.graph().getEdges().get(edgeIndex).consumer());
+  }
+
+  /** Returns an encoder whose hash follows the routing of the edge {@code edgeIndex}. */
+  @SuppressWarnings("unchecked")
+  static SinkEncoder<Object> createEncoder(TaskSetup setup, int edgeIndex) {
+    var write =
+        (Operation.Write<Object>) setup.graph().getEdges().get(edgeIndex).consumer().operation();
+    SinkEncoder<Object> encoder = write.sink().createEncoder();
+    if (setup.getPlan().edges().get(edgeIndex).routing() != JobPlan.Routing.FIRST_SHARD) {
+      return encoder;
+    }
+    return (value, output) -> {
+      encoder.encodeRecord(value, output);
+      return 0;
+    };
   }
 
   @Override

@@ -20,10 +20,6 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.jar.Attributes;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
-import java.util.jar.Manifest;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,7 +52,10 @@ final class ConnectorFaultTest {
       cluster
           .runWeir(
               "job submit %s --name totals --param directory=%s --param url=%s"
-                  .formatted(createJar(), directory, postgres.getUrl()))
+                  .formatted(
+                      JobJars.writeJar(RunningTotalJob.class, directory),
+                      directory,
+                      postgres.getUrl()))
           .requireSuccess();
       try (var load = Executors.newSingleThreadScheduledExecutor()) {
         var _ = load.scheduleWithFixedDelay(this::appendRows, 0, 20, TimeUnit.MILLISECONDS);
@@ -134,23 +133,6 @@ final class ConnectorFaultTest {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-  }
-
-  private Path createJar() throws IOException {
-    var manifest = new Manifest();
-    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
-    manifest.getMainAttributes().putValue("Weir-Job", RunningTotalJob.class.getName());
-    Path jar = directory.resolve("job.jar");
-    try (var output = new JarOutputStream(Files.newOutputStream(jar), manifest)) {
-      for (Class<?> type : RunningTotalJob.class.getNestMembers()) {
-        String name = type.getName().replace('.', '/') + ".class";
-        output.putNextEntry(new JarEntry(name));
-        try (var input = type.getClassLoader().getResourceAsStream(name)) {
-          input.transferTo(output);
-        }
-      }
-    }
-    return jar;
   }
 
   private Path getInputFile(int index) {

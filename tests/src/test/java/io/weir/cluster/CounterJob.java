@@ -11,15 +11,9 @@ import io.weir.connector.kafka.KafkaSettings;
 import io.weir.connector.kafka.KafkaSink;
 import io.weir.connector.kafka.KafkaSource;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
-import java.util.jar.Attributes;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
-import java.util.jar.Manifest;
 
 /**
  * Numbers the records of each key from 1. Its subclasses are releases of one job, each for a JAR of
@@ -83,20 +77,7 @@ public abstract class CounterJob implements Job {
 
   /** Writes the JAR of one release to {@code directory}. */
   static Path writeJar(Class<? extends CounterJob> release, Path directory) throws IOException {
-    var manifest = new Manifest();
-    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
-    manifest.getMainAttributes().putValue("Weir-Job", release.getName());
-    Path file = directory.resolve(release.getSimpleName() + ".jar");
-    try (var jar = new JarOutputStream(Files.newOutputStream(file), manifest)) {
-      for (Class<?> member : CounterJob.class.getNestMembers()) {
-        String name = member.getName().replace('.', '/') + ".class";
-        jar.putNextEntry(new JarEntry(name));
-        try (InputStream bytes = CounterJob.class.getResourceAsStream("/" + name)) {
-          bytes.transferTo(jar);
-        }
-      }
-    }
-    return file;
+    return JobJars.writeJar(release, directory);
   }
 
   static <T> void addOperators(

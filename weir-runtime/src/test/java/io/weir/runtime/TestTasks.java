@@ -51,7 +51,7 @@ public final class TestTasks {
             createStub(JobStorage.class, Map.of()),
             scheduler,
             memoryBytes);
-    return new TaskSetup(host, graph, vertexIndex, context, memoryBytes, store, 0);
+    return new TaskSetup(host, graph, vertexIndex, context, () -> memoryBytes, store, 0);
   }
 
   /** Returns a context for an operator that does not depend on the job's graph. */
@@ -84,7 +84,7 @@ public final class TestTasks {
         scheduler,
         Runnable::run,
         () -> {},
-        memoryBytes);
+        () -> memoryBytes);
   }
 
   /** Returns a job with a source, and a process function at {@link #KEYED_VERTEX}. */

@@ -1,6 +1,7 @@
 package io.weir.runtime.channel;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Sizes the credit of a task's input channels to the time that the task needs to consume it. */
 public final class CreditWindow {
@@ -21,8 +22,10 @@ public final class CreditWindow {
   private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final int channelCount;
-  private final int maxBytes;
+  private final LongSupplier memoryBytes;
+  private final int transportMaxBytes;
   private final long queueNanos;
+  private int maxBytes;
   private int windowBytes;
 
   /** Like {@code windowBytes}, without its lower bound. */
@@ -35,13 +38,13 @@ public final class CreditWindow {
   private long sampleNanos;
 
   /** Creates the window of {@code channelCount} channels that share {@code memoryBytes}. */
-  public CreditWindow(long memoryBytes, int channelCount, boolean spansHosts) {
+  public CreditWindow(LongSupplier memoryBytes, int channelCount, boolean spansHosts) {
     this.channelCount = Math.max(1, channelCount);
-    this.maxBytes =
-        Math.clamp(
-            memoryBytes / this.channelCount, MIN_BYTES, spansHosts ? NETWORK_MAX_BYTES : MAX_BYTES);
+    this.memoryBytes = memoryBytes;
+    this.transportMaxBytes = spansHosts ? NETWORK_MAX_BYTES : MAX_BYTES;
     this.queueNanos = spansHosts ? NETWORK_QUEUE_NANOS : QUEUE_NANOS;
-    this.windowBytes = Math.min(maxBytes, 4 * SLOW_CONSUMER_BYTES);
+    this.windowBytes = 4 * SLOW_CONSUMER_BYTES;
+    updateMaxBytes();
   }
 
   /**
@@ -49,6 +52,7 @@ public final class CreditWindow {
    * rate.
    */
   public void addActiveTime(long nanos) {
+    updateMaxBytes();
     sampleNanos += nanos;
     if (sampleNanos >= SAMPLE_NANOS) {
       long sampledBytes = sampleBytes * queueNanos / sampleNanos / channelCount;
@@ -79,6 +83,11 @@ public final class CreditWindow {
     boolean reserved = reservedBytes + creditBytes <= reserveBytes;
     reservedBytes += reserved ? creditBytes : 0;
     return reserved;
+  }
+
+  private void updateMaxBytes() {
+    maxBytes = Math.clamp(memoryBytes.getAsLong() / channelCount, MIN_BYTES, transportMaxBytes);
+    windowBytes = Math.min(windowBytes, maxBytes);
   }
 
   /** Returns the next value of a moving average. {@code maxBytes} overrides {@code minBytes}. */

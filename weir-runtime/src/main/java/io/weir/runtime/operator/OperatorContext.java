@@ -13,13 +13,14 @@ import io.weir.runtime.snapshot.RestoredState;
 import io.weir.state.JobStorage;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /**
  * What a task provides to its operators.
  *
  * @param taskExecutor thread-safe; runs an action in the task, unless it has stopped
  * @param wakeUp thread-safe; schedules the task
- * @param memoryBytes the heap that one buffer may hold before it spills or pauses its input
+ * @param memoryLimit see {@link #memoryBytes}
  */
 public record OperatorContext(
     Deployment deployment,
@@ -31,7 +32,15 @@ public record OperatorContext(
     Scheduler scheduler,
     Executor taskExecutor,
     Runnable wakeUp,
-    long memoryBytes) {
+    LongSupplier memoryLimit) {
+  /**
+   * Returns the heap that one buffer may hold before it spills or pauses its input. It changes with
+   * the worker's other jobs.
+   */
+  public long memoryBytes() {
+    return memoryLimit.getAsLong();
+  }
+
   public int getTaskIndex() {
     return record.getTaskIndex();
   }
@@ -55,6 +64,6 @@ public record OperatorContext(
   public ConnectorContext createConnectorContext() {
     JobSpec job = deployment.job();
     return new ConnectorContext(
-        job.name(), job.id(), job.sequence(), deployment.attempt(), vertex.id(), memoryBytes);
+        job.name(), job.id(), job.sequence(), deployment.attempt(), vertex.id(), memoryBytes());
   }
 }

@@ -69,7 +69,8 @@ abstract class OutputEdge implements Consumer<Object> {
         (edge.input().port() == 1 || carriesStamps)
             && channels.length <= MAX_CHANNELS_WITH_EAGER_FLUSH;
     int maxBatchBytes =
-        (int) Math.min(MAX_BATCH_BYTES, setup.channelMemoryBytes() / 4 / channels.length);
+        (int)
+            Math.min(MAX_BATCH_BYTES, setup.channelMemoryBytes().getAsLong() / 4 / channels.length);
     for (int targetTask = 0; targetTask < channels.length; targetTask++) {
       ChannelContext context =
           setup.createChannelContext(edgeIndex, setup.context().getTaskIndex(), targetTask);

@@ -9,14 +9,15 @@ import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.RecordEncoder;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.state.KeyedStore;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a task is built from.
  *
  * @param graph this task's own instance, with its own function objects
- * @param channelMemoryBytes the heap for the credits of all its input channels, and half as much
- *     for its output batches
+ * @param channelMemoryBytes the current heap for the credits of all its input channels, and half as
+ *     much for its output batches
  * @param store null for a task without keyed state, and for one whose store is still loading
  * @param reserveBytes the heap for input beyond the credit windows while the store loads
  */
@@ -25,7 +26,7 @@ public record TaskSetup(
     PhysicalGraph graph,
     int vertexIndex,
     OperatorContext context,
-    long channelMemoryBytes,
+    LongSupplier channelMemoryBytes,
     @Nullable KeyedStore store,
     long reserveBytes) {
   /** Returns an encoder for the keyed outgoing edge {@code edgeIndex}. */

@@ -32,7 +32,7 @@ final class UnkeyedSinkEdge extends OutputEdge {
     encoder = ((Sink<Object>) sink).createEncoder();
     int sinkVertex = setup.graph().getEdges().get(edgeIndex).targetVertex();
     builder = setup.createChunkBuilder(edgeIndex, sink);
-    maxInputBytes = Math.min(MAX_CHUNK_INPUT_BYTES, setup.channelMemoryBytes() / 4);
+    maxInputBytes = Math.min(MAX_CHUNK_INPUT_BYTES, setup.channelMemoryBytes().getAsLong() / 4);
     List<List<Integer>> workerIndexes = setup.context().deployment().placement().workerIndexes();
     channel =
         channels[

@@ -95,13 +95,11 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
         base.hasSamePlan()
             ? new BoundedExecutor(services.scheduler(), MAX_CONCURRENT_STARTS)
             : loadExecutor;
-    long memoryBytes = services.bufferMemoryBytes() / Math.max(1, taskIds.size());
-    var slotContext =
-        new TaskSlot.Context(services, this, deployment, storage, base, loadExecutor, memoryBytes);
-    var channelMemory =
-        new ChannelMemory(deployment.plan(), taskIds, services.bufferMemoryBytes() / 2);
+    services.buffers().addTasks(taskIds.size());
+    var slotContext = new TaskSlot.Context(services, this, deployment, storage, base, loadExecutor);
+    var channelMemory = new ChannelMemory(deployment.plan(), taskIds, services.buffers());
     taskIds.forEach(
-        id -> slots.put(id, new TaskSlot(slotContext, id, channelMemory.getTaskBytes(id))));
+        id -> slots.put(id, new TaskSlot(slotContext, id, channelMemory.createLimit(id))));
     var context =
         new CheckpointContext(
             deployment,
@@ -110,7 +108,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
             this::executeInMailbox,
             storage,
             services.coordinator(),
-            services.bufferMemoryBytes());
+            services.buffers().getTotalBytes());
     checkpointNode = new CheckpointNode(context, this, links);
   }
 
@@ -125,7 +123,8 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
             .filter(
                 id -> getKind(id) == JobPlan.VertexKind.KEYED && !predecessorStates.containsKey(id))
             .count();
-    long reserveBytes = services.bufferMemoryBytes() / 2 / Math.max(1, loadingCount);
+    long reserveBytes =
+        services.buffers().getTaskBytes() * slots.size() / 2 / Math.max(1, loadingCount);
     slots.forEach(
         (id, slot) -> {
           CompletableFuture<LocalTaskState> inherited =
@@ -142,6 +141,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   /** Returns the states that the tasks leave. */
   Map<TaskId, CompletableFuture<LocalTaskState>> stopTasks() {
     stopped = true;
+    services.buffers().removeTasks(slots.size());
     var states = new LinkedHashMap<TaskId, CompletableFuture<LocalTaskState>>();
     slots.forEach((id, slot) -> states.put(id, slot.stopTask()));
     links.closeLogs();

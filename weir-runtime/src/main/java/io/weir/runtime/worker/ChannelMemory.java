@@ -2,25 +2,30 @@ package io.weir.runtime.worker;
 
 import io.weir.protocol.job.JobPlan;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
- * Divides a worker's channel memory among its tasks: half equally, and half by their channel
- * counts. With equal shares, a task with thousands of channels has batches of a few records.
+ * Divides the channel memory of an attempt, which is half of its buffer memory, among its tasks:
+ * half equally, and half by their channel counts. With equal shares, a task with thousands of
+ * channels has batches of a few records.
  */
 final class ChannelMemory {
   private final JobPlan plan;
-  private final long bytesPerTask;
-  private final long bytesPerChannel;
+  private final BufferBudget budget;
+  private final int taskCount;
+  private final long channelCount;
 
-  ChannelMemory(JobPlan plan, List<TaskId> taskIds, long totalBytes) {
+  ChannelMemory(JobPlan plan, List<TaskId> taskIds, BufferBudget budget) {
     this.plan = plan;
-    long channelCount = taskIds.stream().mapToLong(this::countChannels).sum();
-    bytesPerTask = totalBytes / 2 / Math.max(1, taskIds.size());
-    bytesPerChannel = totalBytes / 2 / Math.max(1, channelCount);
+    this.budget = budget;
+    taskCount = taskIds.size();
+    channelCount = Math.max(1, taskIds.stream().mapToLong(this::countChannels).sum());
   }
 
-  long getTaskBytes(TaskId id) {
-    return bytesPerTask + bytesPerChannel * countChannels(id);
+  /** Returns the current bytes of one task. */
+  LongSupplier createLimit(TaskId id) {
+    double fraction = (1 + (double) taskCount * countChannels(id) / channelCount) / 4;
+    return () -> (long) (fraction * budget.getTaskBytes());
   }
 
   private long countChannels(TaskId id) {

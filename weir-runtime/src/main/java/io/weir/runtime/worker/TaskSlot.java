@@ -25,22 +25,19 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One task of an attempt on this worker: its actor, its keyed store, and how they are restored. */
 final class TaskSlot {
-  /**
-   * What a slot needs from its attempt. {@code memoryBytes} is the task's share of the buffer
-   * memory.
-   */
+  /** What a slot needs from its attempt. */
   record Context(
       WorkerServices services,
       TaskHost host,
       Deployment deployment,
       JobStorage storage,
       BaseCheckpoint base,
-      Executor loadExecutor,
-      long memoryBytes) {}
+      Executor loadExecutor) {}
 
   /**
    * The successor of a task that stays in one call this long loads its state from the store. The
@@ -50,7 +47,7 @@ final class TaskSlot {
 
   private final Context context;
   private final TaskId id;
-  private final long channelMemoryBytes;
+  private final LongSupplier channelMemoryBytes;
   final TaskActor actor;
 
   /** Completes once no task of this slot can use the state. */
@@ -60,7 +57,7 @@ final class TaskSlot {
   private volatile boolean started;
   private volatile boolean rolledBack;
 
-  TaskSlot(Context context, TaskId id, long channelMemoryBytes) {
+  TaskSlot(Context context, TaskId id, LongSupplier channelMemoryBytes) {
     this.channelMemoryBytes = channelMemoryBytes;
     this.context = context;
     this.id = id;
@@ -179,7 +176,7 @@ final class TaskSlot {
             context.services().scheduler(),
             action -> actor.executeAction(_ -> action.run()),
             actor::wakeUp,
-            context.memoryBytes() / 2);
+            () -> context.services().buffers().getTaskBytes() / 2);
     CompletableFuture<KeyedStore> store = localState.getStore();
     boolean loading = store != null && store.state() != Future.State.SUCCESS;
     var task =

@@ -114,15 +114,14 @@ final class WarmUp {
     JobStorage storage = services.stateBackend().openJob(running.job().id());
     var context =
         new TaskSlot.Context(
-            services.withScheduler(scheduler),
+            services.withResources(scheduler, new BufferBudget(TASK_MEMORY_BYTES)),
             new DetachedHost(services.network().getLocalAddress()),
             deployment,
             storage,
             new BaseCheckpoint(deployment, storage),
-            scheduler::executeBlocking,
-            TASK_MEMORY_BYTES);
+            scheduler::executeBlocking);
     for (int vertexIndex = 0; vertexIndex < running.plan().vertices().size(); vertexIndex++) {
-      var slot = new TaskSlot(context, new TaskId(vertexIndex, 0), TASK_MEMORY_BYTES / 2);
+      var slot = new TaskSlot(context, new TaskId(vertexIndex, 0), () -> TASK_MEMORY_BYTES / 2);
       slot.startTask(new LocalTaskState(), 0, () -> {});
       var _ = slot.stopTask().thenAccept(LocalTaskState::discardState);
       while (!scheduler.actions().isEmpty()) {

@@ -48,7 +48,7 @@ public final class WorkerRuntime implements JobHost {
   /**
    * Creates a runtime with the log transports on the class path.
    *
-   * @param bufferMemoryBytes the heap for a job's channels, connectors and operator buffers
+   * @param bufferMemoryBytes the heap for all jobs' channels, connectors and operator buffers
    */
   public WorkerRuntime(
       Scheduler scheduler,
@@ -80,7 +80,13 @@ public final class WorkerRuntime implements JobHost {
     logTransports.forEach(provider -> providers.put(provider.getName(), provider));
     services =
         new WorkerServices(
-            scheduler, network, coordinator, stateBackend, jobLoader, providers, bufferMemoryBytes);
+            scheduler,
+            network,
+            coordinator,
+            stateBackend,
+            jobLoader,
+            providers,
+            new BufferBudget(bufferMemoryBytes));
     network.setReceiver(
         Network.JOB_PROTOCOL, (_, frame) -> getJob(Frames.getJobSequence(frame)).routeFrame(frame));
     network.addPeerListener(

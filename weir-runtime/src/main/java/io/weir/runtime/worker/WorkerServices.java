@@ -10,11 +10,7 @@ import io.weir.state.StateBackend;
 import java.io.IOException;
 import java.util.Map;
 
-/**
- * What a worker's jobs share.
- *
- * @param bufferMemoryBytes the heap for channels, connectors and operator buffers
- */
+/** What a worker's jobs share. */
 record WorkerServices(
     Scheduler scheduler,
     Network network,
@@ -22,16 +18,10 @@ record WorkerServices(
     StateBackend stateBackend,
     JobLoader jobLoader,
     Map<String, LogTransportProvider> logTransports,
-    long bufferMemoryBytes) {
-  WorkerServices withScheduler(Scheduler replacement) {
+    BufferBudget buffers) {
+  WorkerServices withResources(Scheduler otherScheduler, BufferBudget otherBuffers) {
     return new WorkerServices(
-        replacement,
-        network,
-        coordinator,
-        stateBackend,
-        jobLoader,
-        logTransports,
-        bufferMemoryBytes);
+        otherScheduler, network, coordinator, stateBackend, jobLoader, logTransports, otherBuffers);
   }
 
   /** Builds a new instance of the job's graph. May block. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -22,8 +23,17 @@ final class CreditWindowTest {
         .isLessThanOrEqualTo(1 << 20);
   }
 
+  @Test
+  void shrinksWithTheMemory() {
+    var memoryBytes = new AtomicLong(1 << 30);
+    var window = new CreditWindow(memoryBytes::get, CHANNEL_COUNT, true);
+    memoryBytes.set(CHANNEL_COUNT * 1000);
+    window.addActiveTime(0);
+    assertThat(window.new Share().getWindowBytes()).isEqualTo(1000);
+  }
+
   private static List<Integer> measureWindows(long memoryBytes) {
-    var window = new CreditWindow(memoryBytes, CHANNEL_COUNT, true);
+    var window = new CreditWindow(() -> memoryBytes, CHANNEL_COUNT, true);
     List<CreditWindow.Share> shares =
         Stream.generate(() -> window.new Share()).limit(CHANNEL_COUNT).toList();
     for (int round = 0; round < 5000; round++) {

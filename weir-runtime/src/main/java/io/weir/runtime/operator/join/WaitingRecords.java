@@ -2,6 +2,7 @@ package io.weir.runtime.operator.join;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.ResidentBlobs;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Records;
@@ -22,10 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class WaitingRecords {
   private static final int CHUNK_BYTES = 256 * 1024;
 
-  private record Chunk(Blob blob, long minLogTime, Frontier minOffsets, boolean spilled) {}
+  private record Chunk(Blob blob, long minLogTime, Frontier minOffsets) {}
 
   private final OperatorContext context;
   private final long chunkBytes;
+  private final ResidentBlobs resident;
   private ByteWriter tail = new ByteWriter();
   private ByteWriter released = new ByteWriter();
 
@@ -39,10 +41,10 @@ final class WaitingRecords {
 
   private @Nullable Frontier chunkOffsets;
   private long sealedBytes;
-  private long heapBytes;
 
   WaitingRecords(OperatorContext context) {
     this.context = context;
+    this.resident = new ResidentBlobs(context.memoryLimit());
     this.chunkBytes = Math.min(CHUNK_BYTES, context.memoryBytes());
   }
 
@@ -108,6 +110,7 @@ final class WaitingRecords {
 
   /** Adds the records to {@code snapshot}, and their blob indexes to {@code blobIndexes}. */
   void writeRecords(SnapshotWriter snapshot, List<Integer> blobIndexes) {
+    resident.spillExcess();
     listChunks().forEach(chunk -> blobIndexes.add(snapshot.addBlob(chunk.blob())));
     extendTailPieces();
     tailPieces.forEach(piece -> blobIndexes.add(snapshot.addBlob(piece)));
@@ -162,19 +165,15 @@ final class WaitingRecords {
   private void addChunk(Blob blob, byte[] records) {
     var minOffsets = new Frontier();
     minOffsets.lowerToRecords(records, 0, records.length);
-    boolean spilled = heapBytes + records.length > context.memoryBytes();
-    if (spilled) {
-      blob.spillBytes();
-    }
-    examined.add(new Chunk(blob, Records.findMinLogTime(records), minOffsets, spilled));
+    resident.addBlob(blob);
+    examined.add(new Chunk(blob, Records.findMinLogTime(records), minOffsets));
     sealedBytes += records.length;
-    heapBytes += spilled ? 0 : records.length;
     chunkOffsets = null;
   }
 
   private void dropChunk(Chunk chunk) {
     sealedBytes -= chunk.blob().getLength();
-    heapBytes -= chunk.spilled() ? 0 : chunk.blob().getLength();
+    resident.removeBlob(chunk.blob());
     chunkOffsets = null;
     chunk.blob().releaseBlob();
   }

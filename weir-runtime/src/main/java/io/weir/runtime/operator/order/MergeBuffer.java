@@ -10,6 +10,7 @@ import io.weir.state.JobStorage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.LongSupplier;
 
 /**
  * Holds records until the frontier has passed their stamps, and releases them in stamp order: a
@@ -21,7 +22,7 @@ final class MergeBuffer {
   private static final int RUN_OVERHEAD_BYTES = 128;
 
   private final JobStorage storage;
-  private final long memoryBytes;
+  private final LongSupplier memoryBytes;
   private final long chunkBytes;
   private final PriorityQueue<SortedRun> runs = new PriorityQueue<>();
   private ByteWriter openRun = new ByteWriter();
@@ -31,10 +32,10 @@ final class MergeBuffer {
   private long heapBytes;
   private long minLogTime = Times.END;
 
-  MergeBuffer(JobStorage storage, long memoryBytes) {
+  MergeBuffer(JobStorage storage, LongSupplier memoryBytes) {
     this.storage = storage;
     this.memoryBytes = memoryBytes;
-    chunkBytes = Math.clamp(memoryBytes / MIN_CHUNKS_PER_BUDGET, 1, MAX_CHUNK_BYTES);
+    chunkBytes = Math.clamp(memoryBytes.getAsLong() / MIN_CHUNKS_PER_BUDGET, 1, MAX_CHUNK_BYTES);
   }
 
   /** Adds the record with {@code stamp}. It counts as held after {@link #finishRun}. */
@@ -58,7 +59,7 @@ final class MergeBuffer {
       minLogTime = Math.min(minLogTime, run.minLogTime);
       byteCount += length;
       heapBytes += length + RUN_OVERHEAD_BYTES;
-      if (heapBytes > memoryBytes) {
+      if (heapBytes > memoryBytes.getAsLong()) {
         spillRuns();
       }
     }

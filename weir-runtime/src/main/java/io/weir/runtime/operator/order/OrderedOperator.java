@@ -68,7 +68,7 @@ public final class OrderedOperator implements Operator {
       boolean forwardsBareRecords) {
     this.inputStamp = inputStamp;
     this.forwardsBareRecords = forwardsBareRecords;
-    this.stamped = new MergeBuffer(context.storage(), context.memoryBytes());
+    this.stamped = new MergeBuffer(context.storage(), context.memoryLimit());
     this.context = context;
     this.delegate = delegate;
     this.inputFrontier = inputFrontier;

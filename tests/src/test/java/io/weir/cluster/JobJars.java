@@ -1,0 +1,34 @@
+package io.weir.cluster;
+
+import io.weir.api.Job;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.jar.Attributes;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+
+/** Packages the jobs of tests. */
+final class JobJars {
+  private JobJars() {}
+
+  /** Writes a JAR with {@code job} and its nest to {@code directory}. */
+  static Path writeJar(Class<? extends Job> job, Path directory) throws IOException {
+    var manifest = new Manifest();
+    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    manifest.getMainAttributes().putValue("Weir-Job", job.getName());
+    Path file = directory.resolve(job.getSimpleName() + ".jar");
+    try (var jar = new JarOutputStream(Files.newOutputStream(file), manifest)) {
+      for (Class<?> member : job.getNestMembers()) {
+        String name = member.getName().replace('.', '/') + ".class";
+        jar.putNextEntry(new JarEntry(name));
+        try (InputStream bytes = job.getResourceAsStream("/" + name)) {
+          bytes.transferTo(jar);
+        }
+      }
+    }
+    return file;
+  }
+}

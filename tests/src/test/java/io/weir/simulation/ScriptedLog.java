@@ -25,6 +25,7 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
 
   boolean reachable = true;
   int requestCount;
+  long clockOffsetMillis;
 
   private final EventQueue queue;
   private final List<List<Item>> partitions = new ArrayList<>();
@@ -42,7 +43,7 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
 
   /** Appends an item with the current time. */
   Item appendItem(int partition) {
-    var item = new Item(itemCount++, partition, queue.getMillis());
+    var item = new Item(itemCount++, partition, queue.getMillis() + clockOffsetMillis);
     partitions.get(partition).add(item);
     return item;
   }

@@ -6,12 +6,14 @@ import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Repair;
 import io.weir.simulation.ScriptedLog.Item;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 
@@ -87,6 +89,14 @@ final class ScriptedLogRun {
             cluster.getLastRecord().errors().stream()
                 .anyMatch(failure -> failure.attempt() > attempt));
     return cluster.getLastRecord().errors().getLast().error().message();
+  }
+
+  /** Returns the outcome of a repair of the source. */
+  CompletableFuture<?> repairSource(Repair.Action action, Integer partition, Long offset) {
+    var repair = new Repair(0, action, "input", partition, offset, null);
+    CompletableFuture<?> result = cluster.callLeader(leader -> leader.repairJob("job", repair));
+    waitUntil(result::isDone);
+    return result;
   }
 
   /** Returns the lowest watermark that a task has reported. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The body of a repair request.
  *
- * @param offset a number, {@code earliest} or {@code latest}
+ * @param offset a number, {@code earliest}, {@code latest} or {@code skip-removed}
  * @param time an ISO 8601 instant
  */
 public record RepairRequest(
@@ -39,10 +39,13 @@ public record RepairRequest(
     return switch (text) {
       case "earliest" -> Repair.EARLIEST_OFFSET;
       case "latest" -> Repair.LATEST_OFFSET;
+      case "skip-removed" -> Repair.SKIP_REMOVED_OFFSET;
       case String digits when digits.matches("[0-9]{1,18}") -> Long.parseLong(digits);
       default ->
           throw new IllegalArgumentException(
-              "offset=\"" + text + "\" is not earliest, latest or a number of up to 18 digits");
+              "offset=\""
+                  + text
+                  + "\" is not earliest, latest, skip-removed or a number of up to 18 digits");
     };
   }
 

@@ -23,6 +23,8 @@ final class RepairRequestTest {
     "set-position, input, 3, 17, , --partition 3 --offset 17",
     "set-position, input, , earliest, , --offset earliest",
     "set-position, input, , latest, , --offset latest",
+    "set-position, input, , skip-removed, , --offset skip-removed",
+    "skip-record, input, 3, 17, , --partition 3 --offset 17",
     "reset-time, input, , , 2027-01-31T13:00:00+01:00, --time 2027-01-31T12:00:00Z",
     "take-over-sink, output, , , , --operator output"
   })
@@ -50,6 +52,7 @@ final class RepairRequestTest {
     "accept-log, input, -1, , , partition=-1 is negative",
     "accept-log, input, 0, 5, , takes no offset",
     "set-position, input, 0, , , needs an offset",
+    "skip-record, input, 0, latest, , needs a number",
     "set-position, input, , 5, , needs a partition",
     "set-position, input, 0, -1, , is not earliest",
     "set-position, input, 0, 99999999999999999999, , is not earliest",

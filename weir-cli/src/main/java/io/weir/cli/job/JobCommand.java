@@ -173,7 +173,7 @@ public final class JobCommand {
               index = "0",
               paramLabel = "ACTION",
               description =
-                  "For a source: set-position, accept-log or reset-time. For a sink: take-over-sink, reset-sink or divert-record.")
+                  "For a source: set-position, accept-log, skip-record or reset-time. For a sink: take-over-sink, reset-sink or divert-record.")
           String action,
       @Parameters(index = "1", paramLabel = "JOB") String job,
       @Option(
@@ -189,8 +189,9 @@ public final class JobCommand {
           @Nullable Integer partition,
       @Option(
               names = "--offset",
-              paramLabel = "N|earliest|latest",
-              description = "For set-position: the next offset to read.")
+              paramLabel = "N|earliest|latest|skip-removed",
+              description =
+                  "For set-position: the next offset to read. For skip-record: the record to drop.")
           @Nullable String offset,
       @Option(
               names = "--time",

@@ -65,7 +65,7 @@ public class CurrentRecord implements RecordContext {
 
   @Override
   public long getOffset() {
-    return offset;
+    return OrderedOffsets.getLogOffset(offset);
   }
 
   @Override

@@ -177,7 +177,7 @@ public final class Task {
                 .formatted(
                     setup.graph().getSourceId(Origins.getSourceCode(record.origin)),
                     record.getPartition(),
-                    record.offset);
+                    record.getOffset());
     return Failures.describeFailure(
         OperatorException.attribute(chain.getHeadName(), failure), position);
   }

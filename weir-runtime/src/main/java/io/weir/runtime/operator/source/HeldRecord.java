@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A copy of an input record whose log time is undecided. A stored form.
  *
+ * @param offset includes the offset base that its partition had when it was read
  * @param bytes the key, followed by the value
  * @param decodedValue the result of the source's decoder in its binary form, or null
  * @param error the message of the source's decoder, or null
@@ -21,7 +22,10 @@ record HeldRecord(
   private static final int OVERHEAD_BYTES = 100;
 
   static HeldRecord copyRecord(
-      SourceRecord record, byte @Nullable [] decodedValue, @Nullable String error) {
+      SourcePartition partition,
+      SourceRecord record,
+      byte @Nullable [] decodedValue,
+      @Nullable String error) {
     int keyBytes = Math.max(0, record.keyLength);
     byte[] bytes = new byte[keyBytes + Math.max(0, record.valueLength)];
     if (record.keyLength > 0) {
@@ -31,17 +35,22 @@ record HeldRecord(
       System.arraycopy(record.array, record.valueOffset, bytes, keyBytes, record.valueLength);
     }
     return new HeldRecord(
-        record.offset, record.keyLength, record.valueLength, bytes, decodedValue, error);
+        partition.offsetBase + record.offset,
+        record.keyLength,
+        record.valueLength,
+        bytes,
+        decodedValue,
+        error);
   }
 
   HeldRecord withDecodedValue(byte[] replacement) {
     return new HeldRecord(offset, keyLength, valueLength, bytes, replacement, error);
   }
 
-  SourceRecord toSourceRecord(int partition) {
+  SourceRecord toSourceRecord(SourcePartition partition) {
     var record = new SourceRecord();
-    record.partition = partition;
-    record.offset = offset;
+    record.partition = partition.index;
+    record.offset = offset - partition.offsetBase;
     record.array = bytes;
     record.keyLength = keyLength;
     record.valueOffset = Math.max(0, keyLength);

@@ -55,7 +55,7 @@ final class InlinedSourceEmitter extends SourceEmitter {
     partition.nextOffset = record.nextOffset;
 
     current.origin = partition.origin;
-    current.offset = record.offset;
+    current.offset = partition.offsetBase + record.offset;
     if (record.valueLength > 0) {
       try {
         acceptValue(

@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.source;
 
+import io.weir.api.connector.InvalidPositionException;
 import io.weir.api.connector.SourceReader;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
@@ -27,7 +28,8 @@ record PartitionNames(Map<Integer, String> nameByPartition) {
   }
 
   static void checkNames(
-      SourceReader<?> reader, List<SourcePartition> partitions, RestoredState restored) {
+      SourceReader<?> reader, List<SourcePartition> partitions, RestoredState restored)
+      throws InvalidPositionException {
     var storedNames = new HashMap<Integer, String>();
     restored
         .readSections(SECTION, PartitionNames.class)
@@ -35,8 +37,10 @@ record PartitionNames(Map<Integer, String> nameByPartition) {
     for (SourcePartition partition : partitions) {
       String name = reader.getPartitionName(partition.index);
       if (!storedNames.getOrDefault(partition.index, name).equals(name)) {
-        throw new IllegalStateException(
-            "partition=%d was \"%s\" at the checkpoint and is now \"%s\": restore the earlier input, or give the source a new id"
+        throw new InvalidPositionException(
+            partition.index,
+            InvalidPositionException.Reason.LOG_CHANGED,
+            "partition=%d was \"%s\" at the checkpoint and is now \"%s\": restore the earlier input if that is a mistake"
                 .formatted(partition.index, storedNames.get(partition.index), name));
       }
     }

@@ -115,7 +115,8 @@ abstract class SourceEmitter {
     if (hasOutput && (jumps.hasHeldRecords() || (isJump && setup.rules().holdsJumpRecords()))) {
       byte[] decodedValue = value == null ? null : getValueCodec().toBytes(value);
       jumps.addEntry(
-          new TimeJumpFilter.Entry(time, HeldRecord.copyRecord(record, decodedValue, error)));
+          new TimeJumpFilter.Entry(
+              time, HeldRecord.copyRecord(partition, record, decodedValue, error)));
     } else {
       long predictedLogTime = jumps.predictLogTime(time);
       jumps.addEntry(new TimeJumpFilter.Entry(time, null));
@@ -131,7 +132,7 @@ abstract class SourceEmitter {
         held.decodedValue() == null ? null : getValueCodec().fromBytes(held.decodedValue());
     emitDecoded(
         partition,
-        held.toSourceRecord(partition.index),
+        held.toSourceRecord(partition),
         value,
         held.error(),
         entry.time(),
@@ -146,7 +147,7 @@ abstract class SourceEmitter {
       long time,
       long logTime) {
     context.record().origin = partition.origin;
-    context.record().offset = record.offset;
+    context.record().offset = partition.offsetBase + record.offset;
     if (value != null) {
       emitValue(record, value, time, logTime);
     } else {
@@ -229,6 +230,12 @@ abstract class SourceEmitter {
     output.emit(
         RejectedRecord.TAG,
         new RejectedRecord(
-            context.vertex().id(), record.partition, record.offset, key, value, reason, detail));
+            context.vertex().id(),
+            record.partition,
+            context.record().getOffset(),
+            key,
+            value,
+            reason,
+            detail));
   }
 }

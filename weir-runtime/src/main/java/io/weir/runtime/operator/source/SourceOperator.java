@@ -1,6 +1,7 @@
 package io.weir.runtime.operator.source;
 
 import io.weir.api.EventTime;
+import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceCursor;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,7 +80,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
         new IdlenessDetector(
             reader, context.scheduler(), context.wakeUp(), eventTime.idleTimeoutMillis());
     this.discovery = new PartitionDiscovery(reader, context.wakeUp(), this::updatePartitionCount);
-    restorePartitions();
+    restorePartitions(read.source());
     floor = TimestampFloor.restoreFloor(context, time, eventTime.latenessMillis());
     emitter.minTimestamp = floor.minTimestamp();
     lastPartition = partitions.getFirst();
@@ -117,13 +119,14 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     if (record.partition != lastPartition.index) {
       lastPartition = getPartition(record.partition);
     }
-    return emitter.emitRecord(lastPartition, record, decoder);
+    return lastPartition.skipRecord(record) || emitter.emitRecord(lastPartition, record, decoder);
   }
 
   @Override
   public boolean emitRecords(SourceCursor cursor, SourceRecord record, Decoder<Object> decoder)
       throws IOException {
-    return emitter.emitRecords(getPartition(record.partition), cursor, record, decoder);
+    SourcePartition partition = getPartition(record.partition);
+    return emitter.emitRecords(partition, partition.filterCursor(cursor, record), record, decoder);
   }
 
   @Override
@@ -143,7 +146,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
       throw new IllegalStateException(
           "partitionCount=" + partitionCount + " exceeds " + Origins.MAX_PARTITION_COUNT);
     }
-    addPartitions(partitionCount, Map.of(), Map.of());
+    addPartitions(
+        partitionCount,
+        index -> new PartitionStart(createFirstPosition(index), "", OffsetAdjustment.NONE));
   }
 
   @Override
@@ -166,6 +171,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     snapshot.putSection(SECTION, State.class, new State(time, positions));
     storedJumps.writeRuns(partitions, snapshot);
     floor.writeSnapshot(snapshot);
+    OffsetAdjustment.writeAdjustments(partitions, snapshot);
     PartitionNames.writeNames(reader, partitions, snapshot);
     try {
       LogIdentities.writeIdentities(reader, partitions, snapshot);
@@ -183,6 +189,12 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
       acknowledgePositions(committed.lastEntry().getValue());
       committed.clear();
     }
+  }
+
+  @Override
+  public @Nullable String getStallCause() {
+    String cause = reader.getStallCause();
+    return cause.isEmpty() ? null : cause;
   }
 
   @Override
@@ -233,7 +245,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     }
   }
 
-  private void restorePartitions() {
+  private void restorePartitions(Source<?> source) {
     List<State> states =
         context.restored().readSections(SECTION, State.class).stream()
             .map(RestoredState.Section::value)
@@ -245,31 +257,47 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
             state.positions().forEach(position -> positions.put(position.partition(), position)));
     int storedCount =
         positions.keySet().stream().mapToInt(partition -> partition + 1).max().orElse(0);
+    int partitionCount = Math.max(storedCount, context.vertex().partitionCount());
+    Map<Integer, String> logIdentities = LogIdentities.readIdentities(context.restored());
+    Map<Integer, OffsetAdjustment> adjustments =
+        OffsetAdjustment.readAdjustments(context.restored());
+    var repairs = new PositionRepairs(context, source, partitionCount);
     addPartitions(
-        Math.max(storedCount, context.vertex().partitionCount()),
-        positions,
-        LogIdentities.readIdentities(context.restored()));
-    PartitionNames.checkNames(reader, partitions, context.restored());
+        partitionCount,
+        index ->
+            repairs.applyRepairs(
+                new PartitionStart(
+                    positions.getOrDefault(index, createFirstPosition(index)),
+                    logIdentities.getOrDefault(index, ""),
+                    adjustments.getOrDefault(index, OffsetAdjustment.NONE))));
+    try {
+      PartitionNames.checkNames(
+          reader,
+          partitions.stream()
+              .filter(partition -> !repairs.acceptsOtherLog(partition.index))
+              .toList(),
+          context.restored());
+    } catch (IOException exception) {
+      throw PositionErrors.createFailure(context, exception);
+    }
     acknowledgePositions(getPositions());
   }
 
-  private void addPartitions(
-      int partitionCount,
-      Map<Integer, SourcePartition.Position> stored,
-      Map<Integer, String> logIdentities) {
+  private SourcePartition.Position createFirstPosition(int partition) {
+    return new SourcePartition.Position(
+        partition, SourceReader.EARLIEST_OFFSET, time, time == Times.END);
+  }
+
+  private void addPartitions(int partitionCount, IntFunction<PartitionStart> startFunction) {
     int sourceCode = Origins.computeSourceCode(context.vertex().id());
     for (int index = context.getTaskIndex() + partitions.size() * parallelism;
         index < partitionCount;
         index += parallelism) {
-      var start =
-          stored.getOrDefault(
-              index,
-              new SourcePartition.Position(
-                  index, SourceReader.EARLIEST_OFFSET, time, time == Times.END));
+      PartitionStart start = startFunction.apply(index);
       partitions.add(
           new SourcePartition(sourceCode, start, jumpSettings, context.scheduler().getNanoTime()));
-      if (!start.finished()) {
-        openPartition(index, start.nextOffset(), logIdentities.getOrDefault(index, ""));
+      if (!start.position().finished()) {
+        openPartition(index, start.position().nextOffset(), start.logIdentity());
       }
     }
   }

@@ -1,6 +1,11 @@
 package io.weir.runtime.operator.source;
 
+import io.weir.api.connector.SourceCursor;
+import io.weir.api.connector.SourceRecord;
 import io.weir.runtime.record.Origins;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** The read position and log time of one partition. */
@@ -12,6 +17,10 @@ final class SourcePartition {
 
   final int index;
   final int origin;
+
+  /** See {@link io.weir.runtime.record.OrderedOffsets}. */
+  final long offsetBase;
+
   long nextOffset;
   long logTime;
   boolean finished;
@@ -20,12 +29,16 @@ final class SourcePartition {
   /** A record with a lower time can bypass {@link #jumps}. */
   long minFilteredTime = TimeJumpFilter.NO_TIME;
 
+  private final Set<Long> skippedOffsets;
   private long observedOffset;
   private long lastAdvanceNanos;
 
   SourcePartition(
-      int sourceCode, Position position, TimeJumpFilter.Settings jumpSettings, long nowNanos) {
+      int sourceCode, PartitionStart start, TimeJumpFilter.Settings jumpSettings, long nowNanos) {
     jumps = new TimeJumpFilter(this, jumpSettings);
+    Position position = start.position();
+    offsetBase = start.adjustment().offsetBase();
+    skippedOffsets = new HashSet<>(start.adjustment().skippedOffsets());
     index = position.partition();
     origin = Origins.createOrigin(sourceCode, index);
     nextOffset = position.nextOffset();
@@ -39,9 +52,38 @@ final class SourcePartition {
     return new Position(index, nextOffset, logTime, finished);
   }
 
+  OffsetAdjustment getAdjustment() {
+    skippedOffsets.removeIf(offset -> offset < nextOffset);
+    return new OffsetAdjustment(offsetBase, List.copyOf(skippedOffsets));
+  }
+
+  /** Moves past {@code record} and returns true if a repair drops it. */
+  boolean skipRecord(SourceRecord record) {
+    if (skippedOffsets.isEmpty() || !skippedOffsets.remove(record.offset)) {
+      return false;
+    }
+    nextOffset = record.nextOffset;
+    return true;
+  }
+
+  /** Returns {@code cursor}, which updates {@code record}, without the skipped records. */
+  SourceCursor filterCursor(SourceCursor cursor, SourceRecord record) {
+    if (skippedOffsets.isEmpty()) {
+      return cursor;
+    }
+    return () -> {
+      while (cursor.advanceRecord()) {
+        if (!skipRecord(record)) {
+          return true;
+        }
+      }
+      return false;
+    };
+  }
+
   /** Returns the lowest offset that the partition can still emit. */
   long findFrontierOffset() {
-    return Math.min(Math.max(0, nextOffset), jumps.findFirstHeldOffset());
+    return Math.min(offsetBase + Math.max(0, nextOffset), jumps.findFirstHeldOffset());
   }
 
   void advanceLogTime(long timestamp) {

@@ -1,0 +1,124 @@
+package io.weir.simulation;
+
+import static io.weir.protocol.job.Repair.Action.ACCEPT_LOG;
+import static io.weir.protocol.job.Repair.Action.SET_POSITION;
+import static io.weir.protocol.job.Repair.Action.SKIP_RECORD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weir.protocol.job.Repair;
+import io.weir.simulation.ScriptedLog.Item;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks that each repair of a source's position takes effect once, and changes nothing else. */
+final class PositionRepairTest {
+  @TempDir Path directory;
+  private ScriptedLogRun run;
+
+  @SeededTest(seedCount = 4)
+  void readsAReplacedLogFromItsStart(long seed) {
+    startJob(seed);
+    run.log.replaceLog();
+    run.appendToAll(20);
+    assertThat(run.waitForFailure())
+        .containsPattern(
+            "`weir job repair set-position job --operator input --partition [01] --offset earliest`");
+
+    run.repairSource(SET_POSITION, null, Repair.EARLIEST_OFFSET).join();
+    Item item = run.appendExpected(0);
+    checkOutputAfterRestart();
+    assertThat(run.observedOffsets).containsEntry(item.id(), 20L);
+  }
+
+  @SeededTest(seedCount = 4)
+  void continuesAnAcceptedLogAtTheSameOffsets(long seed) {
+    startJob(seed);
+    run.log.replaceLog();
+    assertThat(run.waitForFailure()).contains("`weir job repair accept-log job --operator input");
+    assertThatThrownBy(run.repairSource(ACCEPT_LOG, null, null)::join)
+        .hasMessageContaining("offset=10 is out of range");
+    for (int index = 0; index < 20; index++) {
+      run.log.appendItem(index % 2);
+    }
+
+    run.repairSource(ACCEPT_LOG, null, null).join();
+    checkOutputAfterRestart();
+    run.log.replaceLog();
+    assertThat(run.waitForFailure()).contains("injected replacement");
+  }
+
+  @SeededTest(seedCount = 4)
+  void skipsOnlyRemovedRecordsAndOnlyOnce(long seed) {
+    startJob(seed);
+    for (int round = 0; round < 2; round++) {
+      run.log.appendItem(0);
+      run.log.expireItems(0);
+      run.appendToAll(5);
+      assertThat(run.waitForFailure())
+          .contains("`weir job repair set-position job --operator input --offset skip-removed`");
+
+      run.repairSource(SET_POSITION, null, Repair.SKIP_REMOVED_OFFSET).join();
+      checkOutputAfterRestart();
+    }
+  }
+
+  @SeededTest(seedCount = 4)
+  void movesToAnOffsetAndToTheEnd(long seed) {
+    startJob(seed);
+    run.log.reachable = false;
+    run.log.appendItem(0);
+    run.appendExpected(0);
+    run.log.appendItem(1);
+
+    run.repairSource(SET_POSITION, 0, 11L).join();
+    run.repairSource(SET_POSITION, 1, Repair.LATEST_OFFSET).join();
+    run.log.reachable = true;
+    checkOutputAfterRestart();
+  }
+
+  @SeededTest(seedCount = 4)
+  void skipsOneRecordAndKeepsThoseBeforeIt(long seed) {
+    startJob(seed);
+    run.appendExpected(1);
+    run.poisonId = run.log.appendItem(1).id();
+    run.appendToAll(5);
+    assertThat(run.waitForFailure()).contains("injected failure");
+    run.log.reachable = false;
+
+    run.repairSource(SKIP_RECORD, 1, 11L).join();
+    restartWorkers();
+    run.log.reachable = true;
+    run.waitForOutput();
+  }
+
+  @SeededTest(seedCount = 2)
+  void refusesRepairsThatDoNotFit(long seed) {
+    startJob(seed);
+    assertThatThrownBy(run.repairSource(SET_POSITION, 2, 0L)::join)
+        .hasMessageContaining("no partition=2");
+    assertThatThrownBy(run.repairSource(SET_POSITION, 1, 11L)::join)
+        .hasMessageContaining("startOffset=0 and endOffset=10");
+    assertThatThrownBy(run.repairSource(SKIP_RECORD, 1, 9L)::join)
+        .hasMessageContaining("already contains");
+    checkOutputAfterRestart();
+  }
+
+  private void startJob(long seed) {
+    run = new ScriptedLogRun(seed, directory, time -> time);
+    run.cluster.expectedErrors.add("RepairException");
+    run.appendToAll(10);
+    run.waitForOutput();
+  }
+
+  private void restartWorkers() {
+    run.cluster.workerIds.forEach(id -> run.cluster.restartNode(id, 50));
+  }
+
+  private void checkOutputAfterRestart() {
+    run.appendToAll(5);
+    restartWorkers();
+    run.appendToAll(5);
+    run.waitForOutput();
+  }
+}

@@ -1,0 +1,171 @@
+package io.weir.runtime.operator.source;
+
+import static java.util.Objects.requireNonNull;
+
+import io.weir.api.connector.OffsetRange;
+import io.weir.api.connector.Source;
+import io.weir.api.connector.SourceReader;
+import io.weir.protocol.job.Repair;
+import io.weir.protocol.job.RepairException;
+import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.source.SourcePartition.Position;
+import io.weir.runtime.record.OrderedOffsets;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies an attempt's repairs to the positions that a source task restores. May block. */
+final class PositionRepairs {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PositionRepairs.class);
+  private static final Set<Repair.Action> ACTIONS =
+      Set.of(Repair.Action.SET_POSITION, Repair.Action.ACCEPT_LOG, Repair.Action.SKIP_RECORD);
+
+  private final OperatorContext context;
+  private final Source<?> source;
+  private final List<Repair> repairs;
+
+  PositionRepairs(OperatorContext context, Source<?> source, int partitionCount) {
+    this.context = context;
+    this.source = source;
+    repairs =
+        context.listRepairs().stream().filter(repair -> ACTIONS.contains(repair.action())).toList();
+    for (Repair repair : repairs) {
+      Integer partition = repair.partition();
+      if (partition != null && partition >= partitionCount && context.ownsPartition(partition)) {
+        throw new RepairException(repair, "the source has no partition=" + partition);
+      }
+    }
+  }
+
+  /** Returns true if a repair lets {@code partition} continue in another log. */
+  boolean acceptsOtherLog(int partition) {
+    return repairs.stream()
+        .anyMatch(
+            repair ->
+                repair.coversPartition(partition)
+                    && repair.action() != Repair.Action.SKIP_RECORD
+                    && !skipsRemovedRecords(repair));
+  }
+
+  PartitionStart applyRepairs(PartitionStart restored) {
+    PartitionStart start = restored;
+    int partition = start.position().partition();
+    for (Repair repair : repairs) {
+      if (repair.coversPartition(partition)) {
+        long previousOffset = start.position().nextOffset();
+        start = applyRepair(repair, start);
+        LOGGER.warn(
+            "applying `{}`: partition={} was at offset={} and continues at offset={}",
+            repair.formatCommand(context.deployment().job().name()),
+            partition,
+            previousOffset,
+            start.position().nextOffset());
+      }
+    }
+    return start;
+  }
+
+  private PartitionStart applyRepair(Repair repair, PartitionStart start) {
+    Position position = start.position();
+    if (position.finished()) {
+      if (repair.partition() != null && repair.action() != Repair.Action.ACCEPT_LOG) {
+        throw new RepairException(repair, "partition=" + position.partition() + " has finished");
+      }
+      return start;
+    }
+    if (repair.action() == Repair.Action.SKIP_RECORD) {
+      return skipRecord(repair, start);
+    }
+    long offset = resolveOffset(repair, position);
+    return skipsRemovedRecords(repair) && offset == position.nextOffset()
+        ? start
+        : movePosition(repair, start, offset);
+  }
+
+  private static boolean skipsRemovedRecords(Repair repair) {
+    return Objects.equals(repair.offset(), Repair.SKIP_REMOVED_OFFSET);
+  }
+
+  private static PartitionStart skipRecord(Repair repair, PartitionStart start) {
+    long offset = requireNonNull(repair.offset());
+    if (offset < start.position().nextOffset()) {
+      throw new RepairException(
+          repair,
+          "the checkpoint is at offset=%d and already contains the record at offset=%d: update the job to handle it"
+              .formatted(start.position().nextOffset(), offset));
+    }
+    OffsetAdjustment adjustment = start.adjustment();
+    List<Long> offsets =
+        Stream.concat(adjustment.skippedOffsets().stream(), Stream.of(offset)).toList();
+    return new PartitionStart(
+        start.position(),
+        start.logIdentity(),
+        new OffsetAdjustment(adjustment.offsetBase(), offsets));
+  }
+
+  private long resolveOffset(Repair repair, Position position) {
+    long requested = Objects.requireNonNullElse(repair.offset(), position.nextOffset());
+    OffsetRange range = fetchOffsetRange(repair, position.partition()).orElse(null);
+    if (requested == Repair.EARLIEST_OFFSET) {
+      // The reader resolves it, after any further retention.
+      return SourceReader.EARLIEST_OFFSET;
+    }
+    if (range == null) {
+      if (requested < 0) {
+        throw new RepairException(
+            repair, "the source does not report its offsets: give a number or earliest");
+      }
+      return requested;
+    }
+    if (requested == Repair.LATEST_OFFSET) {
+      return range.endOffset();
+    }
+    if (requested == Repair.SKIP_REMOVED_OFFSET) {
+      return Math.max(position.nextOffset(), range.startOffset());
+    }
+    if (requested < range.startOffset() || requested > range.endOffset()) {
+      throw new RepairException(
+          repair,
+          "offset=%d is out of range: partition=%d has startOffset=%d and endOffset=%d"
+              .formatted(requested, position.partition(), range.startOffset(), range.endOffset()));
+    }
+    return requested;
+  }
+
+  private Optional<OffsetRange> fetchOffsetRange(Repair repair, int partition) {
+    try {
+      return source.fetchOffsetRange(partition);
+    } catch (IOException exception) {
+      throw new RepairException(
+          repair,
+          "cannot fetch the offsets of partition=" + partition + ": " + exception.getMessage());
+    }
+  }
+
+  /** The identity and the skipped offsets belong to the previous log, so it drops them. */
+  private static PartitionStart movePosition(Repair repair, PartitionStart start, long offset) {
+    Position position = start.position();
+    long offsetBase = start.adjustment().offsetBase();
+    if (offset < position.nextOffset()) {
+      if (!OrderedOffsets.canRewind(offsetBase, position.nextOffset())) {
+        throw new RepairException(
+            repair,
+            "partition=%d cannot move back: its offset=%d exceeds %d, or it has moved back 4,095 times"
+                .formatted(
+                    position.partition(),
+                    position.nextOffset(),
+                    OrderedOffsets.MAX_REWOUND_OFFSET));
+      }
+      offsetBase = OrderedOffsets.computeNextBase(offsetBase);
+    }
+    return new PartitionStart(
+        new Position(position.partition(), offset, position.logTime(), false),
+        "",
+        new OffsetAdjustment(offsetBase, List.of()));
+  }
+}

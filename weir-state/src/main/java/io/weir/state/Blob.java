@@ -10,7 +10,7 @@ public interface Blob {
   /** Returns the bytes, which the caller must not modify. Blocks if they are not in memory. */
   byte[] readBytes();
 
-  /** Moves the bytes from memory to local disk. */
+  /** Moves the bytes from memory to local disk or, if that fails, with the next checkpoint. */
   void spillBytes();
 
   /** Adds a reference to the one that the creator holds. */

@@ -14,6 +14,9 @@ public interface JobStorage {
   /** Wraps {@code bytes} without copying. */
   Blob createBlob(byte[] bytes);
 
+  /** Returns true while too many blobs wait in memory for a checkpoint, since the disk is full. */
+  boolean isSpillBlocked();
+
   /**
    * Opens a store with the entries of {@code snapshots} that lie in {@code range}. It loads the
    * recent changes now and everything else on demand.

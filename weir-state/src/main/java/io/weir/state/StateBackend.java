@@ -4,18 +4,26 @@ import io.weir.api.store.ObjectStore;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.state.cache.DiskCache;
 import io.weir.state.checkpoint.CheckpointStorage;
+import io.weir.state.checkpoint.SpillReserve;
 import io.weir.state.file.FileCaches;
 import io.weir.state.memory.NativeMemory;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A worker's state memory, caches, temporary files and access to the store, shared by its jobs. */
 public final class StateBackend {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StateBackend.class);
+  private static final long MAX_SPILL_RESERVE_BYTES = 128 * 1024 * 1024;
+
   private final ObjectStore store;
   private final FileCaches caches;
   private final NativeMemory memory;
+  private final SpillReserve spillReserve =
+      new SpillReserve(Math.min(MAX_SPILL_RESERVE_BYTES, Runtime.getRuntime().maxMemory() / 4));
   private final Scheduler scheduler;
 
   /** Creates a backend whose disk cache may take half of the free space of {@code directory}. */
@@ -45,13 +53,15 @@ public final class StateBackend {
     this.scheduler = scheduler;
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.tmp")) {
       for (Path file : files) {
-        Files.delete(file);
+        if (!file.toFile().delete()) {
+          LOGGER.warn("cannot delete file={}", file);
+        }
       }
     }
   }
 
   public JobStorage openJob(String jobId) {
-    return new CheckpointStorage(jobId, store, caches, memory, scheduler);
+    return new CheckpointStorage(jobId, store, caches, memory, spillReserve, scheduler);
   }
 
   public NativeMemory getMemory() {

@@ -64,9 +64,20 @@ public final class JarJobLoader implements JobLoader {
    * behind.
    */
   private Class<? extends Job> loadJobClass(String jarObject) throws IOException {
-    Path file = Files.createTempFile(Files.createDirectories(directory), "job-", ".jar");
+    byte[] bytes = store.readObject(jarObject);
     try {
-      Files.write(file, store.readObject(jarObject));
+      return loadThroughFile(bytes, directory);
+    } catch (IOException _) {
+      // The data directory is full, or this attempt fails too and reports the cause.
+      return loadThroughFile(bytes, Path.of(System.getProperty("java.io.tmpdir")));
+    }
+  }
+
+  private static Class<? extends Job> loadThroughFile(byte[] bytes, Path parent)
+      throws IOException {
+    Path file = Files.createTempFile(Files.createDirectories(parent), "job-", ".jar");
+    try {
+      Files.write(file, bytes);
       return openJobClass(file);
     } finally {
       Files.deleteIfExists(file);

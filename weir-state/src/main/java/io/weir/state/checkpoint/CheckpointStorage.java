@@ -52,6 +52,7 @@ public final class CheckpointStorage implements JobStorage {
       ObjectStore store,
       FileCaches caches,
       NativeMemory memory,
+      SpillReserve spillReserve,
       Scheduler scheduler) {
     this.jobId = jobId;
     this.store = store;
@@ -63,12 +64,17 @@ public final class CheckpointStorage implements JobStorage {
             scheduler,
             new BoundedExecutor(scheduler, COMPACTION_THREAD_COUNT),
             bytes -> new StoredBlob(this, bytes, true));
-    this.spillFiles = new SpillFiles(resources.files().getDirectory());
+    this.spillFiles = new SpillFiles(caches.disk, spillReserve);
   }
 
   @Override
   public Blob createBlob(byte[] bytes) {
     return new StoredBlob(this, bytes, false);
+  }
+
+  @Override
+  public boolean isSpillBlocked() {
+    return spillFiles.requiresPause();
   }
 
   @Override

@@ -1,11 +1,13 @@
 package io.weir.state.checkpoint;
 
+import io.weir.state.cache.DiskCache;
 import io.weir.state.file.Checksums;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,13 +37,25 @@ final class SpillFiles {
   }
 
   private final Path directory;
+  private final DiskCache cache;
+  private final SpillReserve reserve;
+  private final AtomicLong refusedBytes = new AtomicLong();
+  private final AtomicLong refusalCount = new AtomicLong();
   private @Nullable SpillFile latest;
 
-  SpillFiles(Path directory) {
-    this.directory = directory;
+  SpillFiles(DiskCache cache, SpillReserve reserve) {
+    this.directory = cache.getDirectory();
+    this.cache = cache;
+    this.reserve = reserve;
   }
 
-  Range writeRange(byte[] bytes) {
+  /** Returns true if this job's refused blobs are among those that fill the reserve. */
+  boolean requiresPause() {
+    return refusedBytes.get() > 0 && reserve.requiresPause();
+  }
+
+  /** Returns null if the disk refuses the bytes, which then need {@link #releaseRefusedBytes}. */
+  @Nullable Range writeRange(byte[] bytes) {
     Range range = null;
     try {
       range = reserveRange(bytes.length, Checksums.computeChecksum(bytes, 0, bytes.length));
@@ -54,9 +68,14 @@ final class SpillFiles {
       if (range != null) {
         releaseRange(range);
       }
-      throw new UncheckedIOException(
-          "cannot spill " + bytes.length + " bytes to " + directory, exception);
+      handleRefusal(bytes.length, exception);
+      return null;
     }
+  }
+
+  void releaseRefusedBytes(int byteCount) {
+    refusedBytes.addAndGet(-byteCount);
+    reserve.releaseBytes(byteCount);
   }
 
   byte[] readRange(Range range) throws IOException {
@@ -76,6 +95,24 @@ final class SpillFiles {
       }
     } catch (IOException exception) {
       LOGGER.warn("cannot delete {}: {}", range.file.path, exception.toString());
+    }
+  }
+
+  private void handleRefusal(int byteCount, IOException cause) {
+    cache.releaseSpace();
+    if (!reserve.tryAcquireBytes(byteCount)) {
+      throw new UncheckedIOException(
+          "cannot spill " + byteCount + " bytes to " + directory + ": " + cause.getMessage(),
+          cause);
+    }
+    refusedBytes.addAndGet(byteCount);
+    long count = refusalCount.incrementAndGet();
+    if (Long.bitCount(count) == 1) {
+      LOGGER.warn(
+          "cannot spill to directory={}, so input waits for checkpoints: refusalCount={}: {}",
+          directory,
+          count,
+          cause.toString());
     }
   }
 

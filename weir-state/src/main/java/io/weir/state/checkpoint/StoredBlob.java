@@ -8,9 +8,17 @@ import org.jspecify.annotations.Nullable;
 /** A blob in memory, in a local spill file, or in the checkpoint object that first contained it. */
 final class StoredBlob implements Blob {
 
+  /** How long the bytes stay in memory. */
+  private enum Retention {
+    UNTIL_SPILLED,
+    UNTIL_STORED,
+    /** Like {@code UNTIL_STORED}, and counted in the {@link SpillReserve}. */
+    REFUSED_BY_DISK
+  }
+
   private final CheckpointStorage storage;
   private final int length;
-  private final boolean evictWhenStored;
+  private Retention retention;
   private byte @Nullable [] bytes;
   private SpillFiles.@Nullable Range spillRange;
   private @Nullable BlobLocation location;
@@ -19,14 +27,14 @@ final class StoredBlob implements Blob {
   StoredBlob(CheckpointStorage storage, byte[] bytes, boolean evictWhenStored) {
     this.storage = storage;
     this.length = bytes.length;
-    this.evictWhenStored = evictWhenStored;
+    this.retention = evictWhenStored ? Retention.UNTIL_STORED : Retention.UNTIL_SPILLED;
     this.bytes = bytes;
   }
 
   StoredBlob(CheckpointStorage storage, BlobLocation location) {
     this.storage = storage;
     this.length = location.length();
-    this.evictWhenStored = true;
+    this.retention = Retention.UNTIL_STORED;
     this.location = location;
   }
 
@@ -56,10 +64,11 @@ final class StoredBlob implements Blob {
 
   @Override
   public synchronized void spillBytes() {
-    if (bytes != null && location == null) {
+    if (bytes != null && location == null && retention != Retention.REFUSED_BY_DISK) {
       spillRange = storage.getSpillFiles().writeRange(bytes);
+      retention = spillRange == null ? Retention.REFUSED_BY_DISK : retention;
     }
-    bytes = null;
+    bytes = retention == Retention.REFUSED_BY_DISK ? bytes : null;
   }
 
   @Override
@@ -70,7 +79,7 @@ final class StoredBlob implements Blob {
   @Override
   public synchronized void releaseBlob() {
     if (--referenceCount == 0) {
-      releaseSpillRange();
+      releaseSpillSpace();
     }
   }
 
@@ -86,8 +95,8 @@ final class StoredBlob implements Blob {
     if (location == null || location.checkpointId() < stored.checkpointId()) {
       location = stored;
     }
-    bytes = evictWhenStored ? null : bytes;
-    releaseSpillRange();
+    bytes = retention == Retention.UNTIL_SPILLED ? bytes : null;
+    releaseSpillSpace();
   }
 
   private synchronized byte @Nullable [] readLocalBytes() {
@@ -102,7 +111,11 @@ final class StoredBlob implements Blob {
     }
   }
 
-  private void releaseSpillRange() {
+  private void releaseSpillSpace() {
+    if (retention == Retention.REFUSED_BY_DISK) {
+      storage.getSpillFiles().releaseRefusedBytes(length);
+      retention = Retention.UNTIL_STORED;
+    }
     if (spillRange != null) {
       storage.getSpillFiles().releaseRange(spillRange);
       spillRange = null;

@@ -15,7 +15,7 @@ public final class FileCaches {
   /** Identifies an extent across jobs. */
   record ExtentId(String objectName, long offset) {}
 
-  final DiskCache disk;
+  public final DiskCache disk;
   final long memoryBytes;
   final LruCache<ExtentId, RunIndex> indexes;
   final LruCache<ExtentId, SegmentSummary> summaries;

@@ -65,7 +65,7 @@ public final class SinkOperator implements Operator {
     state.packs().forEach(pack -> pack.blob().retainBlob());
     staged =
         new StagedChunks(
-            context.storage(), context.memoryBytes(), state.releasedSequence(), state.packs());
+            context.storage(), context.memoryLimit(), state.releasedSequence(), state.packs());
     publisher = new ShardPublisher(context, sink, state, this::handlePublication);
     committedSequence = staged.getLastSequence();
     backlogBytes = staged.getByteCount();

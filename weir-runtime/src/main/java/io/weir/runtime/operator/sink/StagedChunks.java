@@ -1,10 +1,12 @@
 package io.weir.runtime.operator.sink;
 
+import io.weir.runtime.operator.ResidentBlobs;
 import io.weir.state.JobStorage;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -21,22 +23,25 @@ final class StagedChunks {
   private static final long MAX_PACK_BYTES = 1024 * 1024;
 
   /** {@code snapshotIndex} is that of the first snapshot with the pack's first chunk. */
-  private record Entry(ChunkPack pack, long snapshotIndex, boolean spilled) {
+  private record Entry(ChunkPack pack, long snapshotIndex) {
     int getLength() {
       return pack.blob().getLength();
     }
   }
 
   private final JobStorage storage;
-  private final long memoryBytes;
-  private final long packBytes;
+  private final LongSupplier memoryBytes;
+
+  /** The packs before the tail. Their limit leaves room for it. */
+  private final ResidentBlobs resident;
+
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
 
   /** The number of last entries that may still be merged. They are in memory. */
   private int tailCount;
 
   private long tailBytes;
-  private long heapBytes;
+
   private long byteCount;
   private long snapshotIndex;
   private long releasedSequence;
@@ -44,13 +49,16 @@ final class StagedChunks {
 
   /** Takes over a reference to each of the {@code restored} packs. May block. */
   StagedChunks(
-      JobStorage storage, long memoryBytes, long releasedSequence, List<ChunkPack> restored) {
+      JobStorage storage,
+      LongSupplier memoryBytes,
+      long releasedSequence,
+      List<ChunkPack> restored) {
     this.storage = storage;
     this.memoryBytes = memoryBytes;
-    this.packBytes = Math.min(MAX_PACK_BYTES, memoryBytes / 4);
+    this.resident = new ResidentBlobs(() -> memoryBytes.getAsLong() - getPackBytes());
     this.releasedSequence = releasedSequence;
     this.lastSequence = restored.isEmpty() ? releasedSequence : restored.getLast().lastSequence();
-    restored.forEach(pack -> addEntry(new Entry(pack, 0, true)));
+    restored.forEach(pack -> addEntry(new Entry(pack, 0)));
     mergeRestoredPacks();
   }
 
@@ -81,10 +89,9 @@ final class StagedChunks {
 
   void addChunk(byte[] chunk) {
     addToTail(
-        new Entry(
-            new ChunkPack(++lastSequence, 1, storage.createBlob(chunk)), snapshotIndex, false));
+        new Entry(new ChunkPack(++lastSequence, 1, storage.createBlob(chunk)), snapshotIndex));
     boolean lagging = snapshotIndex - entries.getFirst().snapshotIndex() >= MERGE_FACTOR;
-    if (tailBytes >= packBytes) {
+    if (tailBytes >= getPackBytes()) {
       if (lagging && tailCount > MERGE_FACTOR / 4) {
         mergeTail(tailCount);
       }
@@ -99,6 +106,7 @@ final class StagedChunks {
   /** Returns all packs, for one snapshot. */
   List<ChunkPack> takeSnapshot() {
     snapshotIndex++;
+    resident.spillExcess();
     return entries.stream().map(Entry::pack).toList();
   }
 
@@ -127,7 +135,8 @@ final class StagedChunks {
         tailCount--;
         tailBytes -= entry.getLength();
       }
-      countEntry(entry, -1);
+      byteCount -= entry.getLength();
+      resident.removeBlob(entry.pack().blob());
       entry.pack().blob().releaseBlob();
     }
     releasedSequence = sequence;
@@ -141,7 +150,7 @@ final class StagedChunks {
   /** Each attempt of a job that keeps failing leaves a few small packs. */
   private void mergeRestoredPacks() {
     for (Entry entry : entries.reversed()) {
-      if (tailBytes + entry.getLength() > packBytes) {
+      if (tailBytes + entry.getLength() > getPackBytes()) {
         break;
       }
       tailCount++;
@@ -178,17 +187,12 @@ final class StagedChunks {
     ChunkPack pack = ChunkPack.mergePacks(merged.stream().map(Entry::pack).toList(), storage);
     removeFromTail(count);
     merged.forEach(entry -> entry.pack().blob().releaseBlob());
-    addToTail(new Entry(pack, merged.getFirst().snapshotIndex(), false));
+    addToTail(new Entry(pack, merged.getFirst().snapshotIndex()));
   }
 
   /** Ends the merging of the tail, and spills it unless the heap has room for the next one. */
   private void sealTail() {
-    if (heapBytes + packBytes > memoryBytes) {
-      List<Entry> sealed = streamLast(tailCount).toList().reversed();
-      sealed.forEach(entry -> entry.pack().blob().spillBytes());
-      removeFromTail(tailCount);
-      sealed.forEach(entry -> addEntry(new Entry(entry.pack(), entry.snapshotIndex(), true)));
-    }
+    streamLast(tailCount).forEach(entry -> resident.addBlob(entry.pack().blob()));
     tailCount = 0;
     tailBytes = 0;
   }
@@ -206,7 +210,7 @@ final class StagedChunks {
   private void removeFromTail(int count) {
     for (int index = 0; index < count; index++) {
       Entry entry = entries.removeLast();
-      countEntry(entry, -1);
+      byteCount -= entry.getLength();
       tailCount--;
       tailBytes -= entry.getLength();
     }
@@ -214,11 +218,10 @@ final class StagedChunks {
 
   private void addEntry(Entry entry) {
     entries.add(entry);
-    countEntry(entry, 1);
+    byteCount += entry.getLength();
   }
 
-  private void countEntry(Entry entry, long sign) {
-    byteCount += sign * entry.getLength();
-    heapBytes += entry.spilled() ? 0 : sign * entry.getLength();
+  private long getPackBytes() {
+    return Math.min(MAX_PACK_BYTES, memoryBytes.getAsLong() / 4);
   }
 }

@@ -116,6 +116,9 @@ public final class TestTasks {
           if (method.isDefault()) {
             return InvocationHandler.invokeDefault(proxy, method, arguments);
           }
+          if (method.getName().equals("hashCode")) {
+            return System.identityHashCode(proxy);
+          }
           Object result = resultsByName.get(method.getName());
           return result instanceof InvocationHandler body
               ? body.invoke(proxy, method, arguments)

@@ -55,7 +55,8 @@ final class OperationsTest {
     assertThat(getAttempt())
         .as("the attempt after refusals, a savepoint and a new leader")
         .isEqualTo(1);
-    runWeir("job upgrade counter --jar " + evolvedJar);
+    assertRefusal("job upgrade counter --jar " + evolvedJar, "components [removed]");
+runWeir("job upgrade counter --allow-dropped-state --jar " + evolvedJar);
     changeWorkers();
     repairFailingJob();
     Path finalSavepoint = directory.resolve("final");
@@ -73,7 +74,7 @@ final class OperationsTest {
     runWeir(
         restore
             + movedSavepoint
-            + " --name copy --allow-repeated-output --param output-topic=repeated-counts");
+            + " --name copy --allow-dropped-state --allow-repeated-output --param output-topic=repeated-counts");
     load.close();
     assertThat(load.verifyOutput("counts").values()).containsOnly(1L);
     assertThat(load.verifyOutput("repeated-counts").values())

@@ -6,6 +6,7 @@ import static io.weir.testing.job.OperatorUpdateTest.keyByValue;
 import static io.weir.testing.job.OperatorUpdateTest.readSources;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.Job;
 import io.weir.api.Windows;
@@ -84,6 +85,31 @@ final class StateUpdateTest {
           .isThrownBy(() -> driver.updateJob(declared, Map.of("unit", "kWh")))
           .withMessageContainingAll("setting/unit", "from value=Wh to value=kWh");
     }
+  }
+
+  @Test
+  void failsInsteadOfErasingAComponentOfARecordThatASourceHolds() {
+    try (var driver = new JobTestDriver(joinRecords(Total.class), Map.of())) {
+      driver.pipeInputAt("input", 0, 1, new Total(1, 1));
+      driver.pipeInputAt("input", 0, Duration.ofDays(365).toMillis(), new Total(1, 400));
+      driver.updateJob(joinRecords(Renamed.class), Map.of());
+      assertThatThrownBy(() -> driver.readOutput("output", String.class))
+          .hasMessageContaining("[totalWh] of the records that partition=0 holds");
+    }
+  }
+
+  private static Job joinRecords(Class<?> type) {
+    return createJob(
+        graph ->
+            keyByValue(
+                    graph
+                        .readFrom("input", new InputLog(1).createSource(type))
+                        .map(String.class, Object::toString))
+                .joinTemporal(
+                    "join",
+                    keyByValue(readSources(graph, "versions")),
+                    String.class,
+                    (value, _, output) -> output.emit(value)));
   }
 
   private static String readValue(JobTestDriver driver) {

@@ -2,6 +2,7 @@ package io.weir.runtime.operator.source;
 
 import io.weir.api.io.Codec;
 import io.weir.codec.Codecs;
+import io.weir.codec.RemovedComponents;
 import io.weir.runtime.operator.source.TimeJumpFilter.Entry;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
@@ -67,6 +68,14 @@ final class StoredTimeJumps {
   private Run migrateRun(Run run, String schema) {
     if (schema.equals(Codecs.getSchema(recordType))) {
       return run;
+    }
+    // Only the checkpoint shows whether records are held, so planning cannot check their type.
+    List<String> removed =
+        RemovedComponents.findRemoved(schema, Codecs.getSchema(recordType)).paths();
+    if (!removed.isEmpty()) {
+      throw new IllegalStateException(
+          "the job would lose the components %s of the records that partition=%d holds at a time jump: undo the update, and repeat it once further records have decided the jump"
+              .formatted(removed, run.partition()));
     }
     Codec<Object> codec = Codecs.forStoredSchema(recordType, schema);
     return new Run(

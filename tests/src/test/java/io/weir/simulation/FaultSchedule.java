@@ -3,6 +3,7 @@ package io.weir.simulation;
 import static io.weir.simulation.SimulatedCluster.COORDINATOR_IDS;
 
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.store.MemoryStore;
 import java.util.ArrayList;
@@ -31,11 +32,14 @@ final class FaultSchedule {
     CORRUPT_FILES,
     STORE_ERRORS,
     SINK_ERRORS,
+    SINK_OUTAGE,
+    JOB_FAILURES,
     POWER_LOSS,
     RESCALE,
     UPGRADE,
     DRAIN_WORKER,
     SAVEPOINT,
+    REPAIR,
     STOP_JOB;
 
     /** Returns true if it can affect coordinators alone. */
@@ -136,6 +140,8 @@ final class FaultSchedule {
       }
       case STORE_ERRORS -> cluster.store.startErrors(durationMillis, 1 << random.nextInt(6));
       case SINK_ERRORS -> cluster.sinkErrorsUntilMillis = queue.getMillis() + durationMillis;
+      case SINK_OUTAGE -> cluster.sinkOutageUntilMillis = queue.getMillis() + 3L * durationMillis;
+      case JOB_FAILURES -> cluster.jobFailuresUntilMillis = queue.getMillis() + durationMillis;
       case POWER_LOSS -> {
         cluster.workerIds.forEach(id -> killWorker(id, random.nextInt(1 + durationMillis)));
         truncateLog(random.nextInt(1 + durationMillis));
@@ -158,6 +164,10 @@ final class FaultSchedule {
       case SAVEPOINT -> {
         var _ =
             cluster.callLeader(leader -> leader.createSavepoint("job", new MemoryStore(() -> {})));
+      }
+      case REPAIR -> {
+        var repair = new Repair(0, Repair.Action.ACCEPT_LOG, "source0", null, null, null);
+        var _ = cluster.callLeader(leader -> leader.repairJob("job", repair));
       }
       case STOP_JOB -> {
         var _ = cluster.callLeader(leader -> leader.stopJob("job"));

@@ -41,6 +41,10 @@ final class SimulatedCluster {
   final List<String> expectedErrors = new ArrayList<>(List.of("injected"));
 
   long sinkErrorsUntilMillis;
+  long sinkOutageUntilMillis;
+
+  /** Until then, each publication fails the job. */
+  long jobFailuresUntilMillis;
 
   private final EventQueue queue;
   private final Random random;
@@ -180,6 +184,12 @@ final class SimulatedCluster {
   }
 
   private void injectSinkError() throws IOException {
+    if (queue.getMillis() < jobFailuresUntilMillis) {
+      throw new IllegalStateException("injected");
+    }
+    if (queue.getMillis() < sinkOutageUntilMillis) {
+      throw new IOException("injected outage");
+    }
     if (queue.getMillis() < sinkErrorsUntilMillis && random.nextInt(5) == 0) {
       throw new IOException("injected");
     }

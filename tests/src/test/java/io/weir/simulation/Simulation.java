@@ -48,6 +48,10 @@ final class Simulation {
           replaceJobFromSavepoint();
           runWithAllFaults();
         }
+        case 4, 5 -> {
+          rescueJobThroughSavepoint();
+          runWithAllFaults();
+        }
         default -> runWithAllFaults();
       }
       return queue.getEventCount();
@@ -96,6 +100,29 @@ final class Simulation {
       requireOperation(leader -> leader.cancelJob("job", false));
       queue.runUntil(1000 + queue.random.nextInt(2000), () -> false);
       requireOperation(leader -> leader.restoreJob(spec, savepoint, null));
+    }
+  }
+
+  /** Like {@link #replaceJobFromSavepoint}, for a job that fails or whose sinks are unavailable. */
+  private void rescueJobThroughSavepoint() {
+    queue.runUntil(queue.random.nextInt(RandomJob.DURATION_MILLIS - 1500), () -> false);
+    cluster.sinkOutageUntilMillis = Long.MAX_VALUE;
+    cluster.jobFailuresUntilMillis = queue.random.nextBoolean() ? Long.MAX_VALUE : 0;
+    queue.runUntil(queue.random.nextInt(700), () -> false);
+    requireOperation(leader -> leader.stopJob("job").handle((_, _) -> true));
+    // The workers may still publish, until they learn of the stop.
+    cluster.sinkOutageUntilMillis = 0;
+    cluster.jobFailuresUntilMillis = 0;
+    JobRecord stopped = cluster.getLastRecord();
+    if (stopped.state() == JobRecord.State.RUNNING) {
+      throw new AssertionError("liveness: the job does not stop: " + cluster.describeProgress());
+    }
+    if (stopped.isActive() && stopped.deployment().base() != null) {
+      var savepoint = new MemoryStore(() -> {});
+      requireOperation(leader -> leader.createSavepoint("job", savepoint));
+      requireOperation(leader -> leader.cancelJob("job", true));
+      queue.runUntil(1000 + queue.random.nextInt(2000), () -> false);
+      requireOperation(leader -> leader.restoreJob(stopped.deployment().job(), savepoint, null));
     }
   }
 

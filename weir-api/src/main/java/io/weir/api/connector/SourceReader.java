@@ -87,6 +87,14 @@ public interface SourceReader<T> extends AutoCloseable {
     return 0;
   }
 
+  /**
+   * Returns true if {@code partition} is known to have unread records. Tasks that are far ahead of
+   * it in log time then pause.
+   */
+  default boolean hasUnreadRecords(int partition) {
+    return getLag() > 0;
+  }
+
   /** Returns the error, without secrets, that the reader is retrying, or "" if there is none. */
   default String getStallCause() {
     return "";

@@ -125,6 +125,11 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   public void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {}
 
   @Override
+  public boolean hasUnreadRecords(int partition) {
+    return requireNonNull(partitionsByIndex.get(partition)).getLag() > 0;
+  }
+
+  @Override
   public long getLag() {
     return partitions.stream().mapToLong(FilePartition::getLag).sum();
   }

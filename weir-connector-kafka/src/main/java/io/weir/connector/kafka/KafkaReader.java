@@ -107,6 +107,11 @@ final class KafkaReader<T> implements SourceReader<T> {
   }
 
   @Override
+  public boolean hasUnreadRecords(int partition) {
+    return requireNonNull(cursors.get(partition)).isInBacklog();
+  }
+
+  @Override
   public long getLag() {
     return fetcher.getLag();
   }

@@ -177,7 +177,7 @@ final class HaltController {
               ? planUpdate(change, job, base)
               : null;
       case HaltRequest.ApplyRepair(Repair repair) ->
-          isInPhase(Phase.RESTARTING)
+          isInPhase(Phase.RESTARTING) || progress.isAlignedAt(base) || progress.isReady(job)
               ? Successor.keepJob(job.record(), () -> enterPhase(Phase.REPAIRING))
                   .withRepair(repair)
               : null;

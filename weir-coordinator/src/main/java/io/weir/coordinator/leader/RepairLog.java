@@ -40,7 +40,7 @@ final class RepairLog {
 
   /** Its id is the next attempt's number, which increases across savepoints too. */
   void addRepair(Repair request, long epochMillis) {
-    Repair repair = request.withId(record.deployment().attempt() + 1);
+    Repair repair = request.withId(record.deployment().attempt() + 1).withDefaultTime(epochMillis);
     String jobName = record.deployment().job().name();
     LOGGER.warn("job={} gets repair={}: {}", jobName, repair.id(), repair.formatCommand(jobName));
     pending.add(repair);

@@ -3,6 +3,7 @@ package io.weir.coordinator.leader;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.Repair;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,9 @@ final class RequestProgress {
           case HaltRequest.Update _ ->
               needsPublication(plan) ? Phase.AWAITING_SINKS : Phase.ALIGNING;
           case HaltRequest.Cancel _ -> Phase.AWAITING_SINKS;
-          case HaltRequest.ApplyRepair _ -> Phase.RESTARTING;
+          // Frames in the channels would carry the time from before a reset.
+          case HaltRequest.ApplyRepair(Repair repair) ->
+              repair.action() == Repair.Action.RESET_TIME ? Phase.ALIGNING : Phase.RESTARTING;
         };
   }
 
@@ -138,7 +141,7 @@ final class RequestProgress {
   private boolean needsPublication(JobPlan plan) {
     return request instanceof HaltRequest.Update(JobChange change)
         ? !change.listSinksToPublish(plan).isEmpty()
-        : !(request instanceof HaltRequest.Pin);
+        : request instanceof HaltRequest.Stop || request instanceof HaltRequest.Cancel;
   }
 
   private boolean hasElapsed(long startMillis, long durationMillis) {

@@ -80,6 +80,13 @@ public record Repair(
     return new Repair(assignedId, action, operatorId, partition, offset, timeMillis);
   }
 
+  /** Gives a {@code reset-time} without a time the time {@code epochMillis}. */
+  public Repair withDefaultTime(long epochMillis) {
+    return action == Action.RESET_TIME && timeMillis == null
+        ? new Repair(id, action, operatorId, partition, offset, epochMillis)
+        : this;
+  }
+
   public boolean coversPartition(int partitionIndex) {
     return partition == null || partition == partitionIndex;
   }

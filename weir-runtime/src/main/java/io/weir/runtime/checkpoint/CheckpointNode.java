@@ -29,7 +29,7 @@ public final class CheckpointNode {
   public interface LocalTasks {
     int getTaskCount();
 
-    void triggerCheckpoint(Marker marker);
+    void triggerCheckpoint(Marker marker, BacklogLimits limits);
 
     /**
      * Notifies the tasks. If {@code publicationListener} is set, each task calls it once it has
@@ -123,7 +123,7 @@ public final class CheckpointNode {
       case TreeMessage.Trigger trigger -> {
         triggerNanos = context.scheduler().getNanoTime();
         sendMessage(children, message);
-        tasks.triggerCheckpoint(trigger.marker());
+        tasks.triggerCheckpoint(trigger.marker(), trigger.limits());
       }
       case TreeMessage.Durable durable -> countDurable(durable);
       case TreeMessage.Request request -> forwardRequest(request);

@@ -37,6 +37,7 @@ public final class CheckpointRoot {
   private final GarbageCollector collector;
   private final CheckpointHistory history = new CheckpointHistory(HISTORY_LENGTH);
   private long nextCheckpointId;
+  private BacklogLimits limits = BacklogLimits.NONE;
   private long durableId;
   private long committedId;
   private long triggerNanos;
@@ -72,7 +73,7 @@ public final class CheckpointRoot {
       request.checkpointId = checkpointId;
       alignmentNanos = Marker.UNLIMITED_ALIGNMENT;
     }
-    tree.accept(new TreeMessage.Trigger(new Marker(checkpointId, alignmentNanos)));
+    tree.accept(new TreeMessage.Trigger(new Marker(checkpointId, alignmentNanos), limits));
   }
 
   public void handleCommit(long checkpointId) {
@@ -160,6 +161,7 @@ public final class CheckpointRoot {
     }
     inProgress = false;
     durableId = checkpointId;
+    limits = summary.limits();
     finished = summary.finished();
     proposeCommit();
     history.recordDurable(

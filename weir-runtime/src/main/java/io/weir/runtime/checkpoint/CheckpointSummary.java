@@ -8,26 +8,29 @@ package io.weir.runtime.checkpoint;
 public record CheckpointSummary(
     boolean finished,
     Activity activity,
+    BacklogLimits limits,
     long channelStateBytes,
     long sizeBytes,
     long snapshotNanos,
     long writeNanos) {
   /** The identity of {@link #mergeWith}. */
-  static final CheckpointSummary EMPTY = describeTask(true, Activity.NONE, 0);
+  static final CheckpointSummary EMPTY = describeTask(true, Activity.NONE, BacklogLimits.NONE, 0);
 
   public static CheckpointSummary describeTask(
-      boolean finished, Activity activity, long channelStateBytes) {
-    return new CheckpointSummary(finished, activity, channelStateBytes, 0, 0, 0);
+      boolean finished, Activity activity, BacklogLimits limits, long channelStateBytes) {
+    return new CheckpointSummary(finished, activity, limits, channelStateBytes, 0, 0, 0);
   }
 
   static CheckpointSummary describeWrite(long sizeBytes, long snapshotNanos, long writeNanos) {
-    return new CheckpointSummary(true, Activity.NONE, 0, sizeBytes, snapshotNanos, writeNanos);
+    return new CheckpointSummary(
+        true, Activity.NONE, BacklogLimits.NONE, 0, sizeBytes, snapshotNanos, writeNanos);
   }
 
   CheckpointSummary mergeWith(CheckpointSummary other) {
     return new CheckpointSummary(
         finished && other.finished,
         activity.mergeWith(other.activity),
+        limits.mergeWith(other.limits),
         channelStateBytes + other.channelStateBytes,
         sizeBytes + other.sizeBytes,
         Math.max(snapshotNanos, other.snapshotNanos),

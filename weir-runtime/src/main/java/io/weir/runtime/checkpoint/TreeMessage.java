@@ -9,8 +9,8 @@ public sealed interface TreeMessage {
     return false;
   }
 
-  /** Down: the sources emit this marker. */
-  record Trigger(Marker marker) implements TreeMessage {
+  /** Down: the sources emit this marker. {@code limits} are those of the previous checkpoint. */
+  record Trigger(Marker marker, BacklogLimits limits) implements TreeMessage {
     @Override
     public boolean canWaitForMarkers() {
       return !marker.requiresEmptyChannels();

@@ -13,17 +13,20 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * How one source treats time jumps and tombstones, given the job's rules and its consumers.
+ * How one source treats time jumps, tombstones and backlogs, given the job's rules and its
+ * consumers.
  *
  * @param holdsJumpRecords true if the records of a time jump wait for its decision. A temporal join
  *     needs their final log time; other operators use only their timestamps.
  * @param deletionEdges the indexes of the edges into temporal joins that tombstones travel on
+ * @param alignmentGroup see {@link SourceGroups}
  */
 public record SourceRules(
     long maxJumpMillis,
     boolean holdsJumpRecords,
     boolean detectsTombstones,
-    List<Integer> deletionEdges) {
+    List<Integer> deletionEdges,
+    int alignmentGroup) {
 
   /** Throws an IllegalArgumentException if {@code source} cannot follow the rules. */
   public static SourceRules deriveRules(PhysicalGraph graph, Node source, InputRules jobRules) {
@@ -52,7 +55,8 @@ public record SourceRules(
         maxJumpMillis,
         holdsJumpRecords,
         keyDecoder != null || (jobRules.detectsTombstones() && !eventTime.tombstonesAsHeartbeats()),
-        keyDecoder == null ? List.of() : findDeletionEdges(graph, source, keyDecoder));
+        keyDecoder == null ? List.of() : findDeletionEdges(graph, source, keyDecoder),
+        SourceGroups.findGroup(graph, source));
   }
 
   private static boolean receivesRecords(PhysicalGraph graph, Node join, Node source) {

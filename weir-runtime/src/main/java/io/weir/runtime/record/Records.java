@@ -118,6 +118,10 @@ public final class Records {
     return Bytes.getLong(array, start + LOG_TIME);
   }
 
+  public static void setLogTime(byte[] array, int start, long logTime) {
+    Bytes.putLong(array, start + LOG_TIME, logTime);
+  }
+
   public static long findMinLogTime(byte[] records) {
     long minimum = Times.END;
     for (int start = 0; start < records.length; start += getLength(records, start)) {

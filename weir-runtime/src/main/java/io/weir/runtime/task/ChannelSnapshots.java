@@ -1,5 +1,7 @@
 package io.weir.runtime.task;
 
+import io.weir.protocol.job.Repair;
+import io.weir.protocol.job.RepairException;
 import io.weir.runtime.channel.ChannelState;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
@@ -54,12 +56,23 @@ final class ChannelSnapshots {
         throw new IllegalStateException(
             "the checkpoint has channel state, so it cannot be restored under another plan");
       }
+      checkNoTimeReset(setup);
       for (Channel channel : stored.value().channels()) {
         target.accept(
             channel.channelIndex(),
             new ChannelState(
                 channel.frameBlobs().stream().map(stored.blobs()::get).toList(),
                 channel.position()));
+      }
+    }
+  }
+
+  private static void checkNoTimeReset(TaskSetup setup) {
+    for (Repair repair : setup.context().deployment().repairs()) {
+      if (repair.action() == Repair.Action.RESET_TIME) {
+        throw new RepairException(
+            repair,
+            "the last checkpoint has frames with the old time in its channels: repeat the command while the job runs");
       }
     }
   }

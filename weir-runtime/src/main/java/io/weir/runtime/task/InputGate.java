@@ -233,9 +233,9 @@ final class InputGate {
     return frontier;
   }
 
-  void writeSnapshot(SnapshotWriter snapshot) {
+  void writeSnapshot(SnapshotWriter snapshot, long outputWatermark) {
     if (watermarks != null) {
-      watermarks.writeSnapshot(snapshot);
+      watermarks.writeSnapshot(snapshot, outputWatermark);
     }
   }
 

@@ -1,15 +1,19 @@
 package io.weir.runtime.task;
 
+import io.weir.api.EventTime;
 import io.weir.api.Windows;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
-import io.weir.protocol.job.OperatorDescription;
-import io.weir.runtime.plan.OperatorDescriptions;
+import io.weir.protocol.job.Repair;
+import io.weir.protocol.job.RepairException;
+import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.plan.PhysicalGraph;
+import io.weir.runtime.plan.SourceGroups;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class StoredWatermarks {
   private static final String SECTION_PREFIX = "watermarks-";
 
-  /** The stored form. */
-  record State(long firstWatermark, long secondWatermark) {}
+  /** The stored form. {@code outputWatermark} is lower while windows or timers are firing. */
+  record State(long firstWatermark, long secondWatermark, long outputWatermark) {}
 
   private final String section;
 
@@ -44,10 +48,14 @@ final class StoredWatermarks {
     for (int port = 0; port < (hasVersionPort ? 1 : PhysicalGraph.countPorts(consumer)); port++) {
       latenessMillis[port] = setup.graph().getInputProperties(consumer, port).latenessMillis();
     }
+    TimeResets resets = TimeResets.findUpstream(setup.context(), consumer);
     for (RestoredState.Section<State> stored :
         setup.context().restored().readSections(section, State.class)) {
-      raiseWatermark(0, stored.value().firstWatermark());
-      raiseWatermark(1, stored.value().secondWatermark());
+      if (!hasVersionPort) {
+        checkReset(resets, consumer, stored.value());
+      }
+      raiseWatermark(0, resets.limitWatermark(stored.value().firstWatermark()));
+      raiseWatermark(1, resets.limitWatermark(stored.value().secondWatermark()));
     }
   }
 
@@ -57,7 +65,8 @@ final class StoredWatermarks {
         .filter(edge -> edge.targetVertex() == setup.vertexIndex())
         .map(PhysicalGraph.Edge::consumer)
         .findFirst()
-        .filter(consumer -> usesEventTime(setup.graph(), consumer))
+        .filter(
+            consumer -> SourceGroups.listEventTimeUsers(setup.graph()).contains(consumer.name()))
         .map(consumer -> new StoredWatermarks(setup, consumer))
         .orElse(null);
   }
@@ -75,8 +84,9 @@ final class StoredWatermarks {
     }
   }
 
-  void writeSnapshot(SnapshotWriter snapshot) {
-    snapshot.putSection(section, State.class, new State(watermarks[0], watermarks[1]));
+  void writeSnapshot(SnapshotWriter snapshot, long outputWatermark) {
+    snapshot.putSection(
+        section, State.class, new State(watermarks[0], watermarks[1], outputWatermark));
   }
 
   private void raiseWatermark(int port, long watermark) {
@@ -86,12 +96,28 @@ final class StoredWatermarks {
     }
   }
 
-  private static boolean usesEventTime(PhysicalGraph graph, Node node) {
-    return OperatorDescriptions.describeOperators(graph).stream()
-        .anyMatch(
-            operator ->
-                operator instanceof OperatorDescription.Keyed keyed
-                    && keyed.id().equals(node.name())
-                    && keyed.usesEventTime());
+  /** Refuses to reopen windows that are firing, or that correct timestamps have closed. */
+  private static void checkReset(TimeResets resets, Node consumer, State stored) {
+    long watermark =
+        PhysicalGraph.countPorts(consumer) == 1
+            ? stored.firstWatermark()
+            : Math.min(stored.firstWatermark(), stored.secondWatermark());
+    long lowered = resets.limitWatermark(watermark);
+    if (lowered == watermark) {
+      return;
+    }
+    Repair repair = resets.getRepairs().getFirst();
+    if (Times.addMillis(lowered, EventTime.DEFAULT_MAX_JUMP.toMillis()) >= watermark) {
+      throw new RepairException(
+          repair,
+          "operator %s has emitted its results up to watermark=%s: choose a time at least %d ms later"
+              .formatted(consumer.name(), Instant.ofEpochMilli(watermark), watermark - lowered));
+    }
+    if (stored.outputWatermark() < watermark) {
+      throw new RepairException(
+          repair,
+          "operator %s is still firing windows or timers: repeat the command once it has finished"
+              .formatted(consumer.name()));
+    }
   }
 }

@@ -8,6 +8,7 @@ import io.weir.protocol.job.JobError;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.channel.Marker;
 import io.weir.runtime.channel.TaskSignals;
+import io.weir.runtime.checkpoint.BacklogLimits;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.operator.source.SourceOperator;
@@ -77,7 +78,10 @@ public final class Task {
    * it requires empty channels: then a task that waits for its next snapshot to free memory must
    * resume reading, or its producers could never send that marker.
    */
-  public void triggerCheckpoint(Marker marker) {
+  public void triggerCheckpoint(Marker marker, BacklogLimits limits) {
+    if (chain.source != null) {
+      chain.source.applyBacklogLimits(limits);
+    }
     long nowNanos = scheduler.getNanoTime();
     flushIntervalNanos =
         Math.min(

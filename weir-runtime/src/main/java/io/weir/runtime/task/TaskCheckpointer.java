@@ -4,6 +4,7 @@ import io.weir.runtime.channel.ChannelState;
 import io.weir.runtime.channel.InputChannel;
 import io.weir.runtime.channel.Marker;
 import io.weir.runtime.channel.OutputChannel;
+import io.weir.runtime.checkpoint.BacklogLimits;
 import io.weir.runtime.checkpoint.CheckpointSummary;
 import io.weir.runtime.operator.order.OrderedOperator;
 import io.weir.runtime.record.Times;
@@ -179,7 +180,7 @@ final class TaskCheckpointer {
     long outputBytes = ChannelSnapshots.writeStates(writer, ChannelSnapshots.OUTPUTS, outputs);
     List<ChannelState> inputs =
         gate.getChannels().stream().map(InputChannel::captureState).toList();
-    gate.writeSnapshot(writer);
+    gate.writeSnapshot(writer, chain.getOutputWatermark());
     chain.writeSnapshot(writer);
     boolean finished =
         chain.operators.stream().allMatch(operator -> operator.getOutputTime() == Times.END);
@@ -209,6 +210,7 @@ final class TaskCheckpointer {
         CheckpointSummary.describeTask(
             snapshot.finished() && channelBytes == 0,
             activity.finishInterval(writer.getCheckpointId(), channelBytes > 0),
+            chain.source == null ? BacklogLimits.NONE : chain.source.reportBacklogLimit(),
             channelBytes);
     setup
         .host()

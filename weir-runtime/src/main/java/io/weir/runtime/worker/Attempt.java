@@ -13,6 +13,7 @@ import io.weir.runtime.channel.BundlingLink;
 import io.weir.runtime.channel.ChannelId;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.channel.Marker;
+import io.weir.runtime.checkpoint.BacklogLimits;
 import io.weir.runtime.checkpoint.CheckpointContext;
 import io.weir.runtime.checkpoint.CheckpointNode;
 import io.weir.runtime.checkpoint.CheckpointRoot;
@@ -257,11 +258,11 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   }
 
   @Override
-  public void triggerCheckpoint(Marker marker) {
+  public void triggerCheckpoint(Marker marker, BacklogLimits limits) {
     slots.forEach(
         (id, slot) -> {
           if (getKind(id) == JobPlan.VertexKind.SOURCE || marker.requiresEmptyChannels()) {
-            slot.actor.executeAction(task -> task.triggerCheckpoint(marker));
+            slot.actor.executeAction(task -> task.triggerCheckpoint(marker, limits));
           }
         });
   }

@@ -12,6 +12,7 @@ import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.operator.RecordEncoder;
+import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Origins;
@@ -92,6 +93,11 @@ public final class TemporalJoinOperator implements Operator {
             .mapToLong(section -> section.value().minLookupTime())
             .min()
             .orElse(Times.UNKNOWN);
+    TimeResets resets = TimeResets.findUpstream(context, node);
+    minLookupTime = resets.limitWatermark(minLookupTime);
+    if (!resets.getRepairs().isEmpty()) {
+      versions.applyResets(resets);
+    }
     sections.forEach(
         section ->
             section
@@ -99,7 +105,8 @@ public final class TemporalJoinOperator implements Operator {
                 .waitingBlobs()
                 .forEach(
                     index ->
-                        restoreRecords(context, join.broadcast(), section.blobs().get(index))));
+                        restoreRecords(
+                            context, join.broadcast(), resets, section.blobs().get(index))));
   }
 
   /**
@@ -266,10 +273,29 @@ public final class TemporalJoinOperator implements Operator {
     function.joinRecord(value, version, output);
   }
 
-  private void restoreRecords(OperatorContext context, boolean broadcast, Blob blob) {
-    byte[] records = blob.readBytes();
+  /**
+   * Returns the waiting records of {@code blob}, with the log times that {@code resets} give them.
+   */
+  private static byte[] readRecords(TimeResets resets, Blob blob) {
+    if (resets.getRepairs().isEmpty()) {
+      return blob.readBytes();
+    }
+    byte[] records = blob.readBytes().clone();
+    for (int start = 0; start < records.length; start += Records.getLength(records, start)) {
+      Records.setLogTime(
+          records,
+          start,
+          resets.limitLogTime(
+              Records.getOrigin(records, start), Records.getLogTime(records, start)));
+    }
+    return records;
+  }
+
+  private void restoreRecords(
+      OperatorContext context, boolean broadcast, TimeResets resets, Blob blob) {
+    byte[] records = readRecords(resets, blob);
     outputTimeLimit.addRestoredRecords(records);
-    if (!context.restored().isRescaled()) {
+    if (!context.restored().isRescaled() && resets.getRepairs().isEmpty()) {
       waiting.restoreChunk(blob, records);
       return;
     }

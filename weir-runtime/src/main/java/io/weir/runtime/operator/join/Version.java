@@ -37,6 +37,10 @@ final class Version {
     element.writeBytes(encodedValue);
   }
 
+  Version withLogTime(long time) {
+    return new Version(time, origin, offset, new ByteReader(encodedValue));
+  }
+
   boolean isDeletion() {
     return encodedValue.length == 0;
   }

@@ -1,6 +1,7 @@
 package io.weir.runtime.operator.join;
 
 import io.weir.api.io.Codec;
+import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.record.Times;
 import io.weir.state.StateKey;
 import java.util.Arrays;
@@ -96,6 +97,30 @@ final class VersionHistory {
     if (firstIndex > 0 || kept.size() < first.storedCount) {
       replaceSegment(0, kept);
     }
+  }
+
+  boolean isAffectedBy(TimeResets resets) {
+    for (int index = 0; index < segmentCount; index++) {
+      if (storage.readSegment(key, starts[index]).versions.stream()
+          .anyMatch(
+              version -> resets.limitLogTime(version.origin, version.logTime) < version.logTime)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void applyResets(TimeResets resets) {
+    int firstIndex = findSegmentIndex(resets.limitWatermark(Times.END));
+    var merged = new VersionSegment();
+    for (int index = firstIndex; index < segmentCount; index++) {
+      for (Version version : storage.readSegment(key, starts[index]).versions) {
+        merged.addVersion(
+            version.withLogTime(resets.limitLogTime(version.origin, version.logTime)));
+      }
+    }
+    removeSegments(firstIndex + 1, segmentCount);
+    splitSegment(firstIndex, merged.versions);
   }
 
   void unloadSegments() {

@@ -7,6 +7,9 @@ import io.weir.runtime.record.Times;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
 import io.weir.state.StateTable;
+import io.weir.state.memory.Entry;
+import io.weir.state.memory.EntryCursor;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
@@ -67,6 +70,16 @@ final class VersionStorage {
 
   void removeSegment(StateKey key, long start) {
     selectTable(start).removeEntry(0, deriveKey(key, start));
+  }
+
+  /** Visits each key at least once. {@code visitor} must not write. */
+  void visitKeys(Consumer<StateKey> visitor) {
+    for (StateTable table : List.of(firstSegments, indexes)) {
+      EntryCursor cursor = table.openCursor(0, null);
+      for (Entry entry = cursor.readEntry(); entry != null; entry = cursor.readEntry()) {
+        visitor.accept(entry.key);
+      }
+    }
   }
 
   private StateTable selectTable(long start) {

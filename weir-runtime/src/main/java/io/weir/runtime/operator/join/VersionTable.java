@@ -3,10 +3,12 @@ package io.weir.runtime.operator.join;
 import io.weir.api.io.Bytes;
 import io.weir.api.io.Codec;
 import io.weir.runtime.operator.KeyBatch;
+import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -109,6 +111,22 @@ final class VersionTable {
       accountChange(history, previousBytes);
     }
     return true;
+  }
+
+  /**
+   * Lowers the log times of the stored versions. It scans the table, and must precede any other
+   * call.
+   */
+  void applyResets(TimeResets resets) {
+    var affected = new ArrayList<StateKey>();
+    storage.visitKeys(
+        key -> {
+          var history = new VersionHistory(key, storage);
+          if (history.isAffectedBy(resets)) {
+            affected.add(history.key);
+          }
+        });
+    affected.forEach(key -> new VersionHistory(key, storage).applyResets(resets));
   }
 
   private VersionHistory loadHistory(StateKey key) {

@@ -6,6 +6,7 @@ import io.weir.api.state.StateSpec;
 import io.weir.runtime.operator.Emitter;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.RecordEncoder;
+import io.weir.runtime.operator.TimeResets;
 import io.weir.state.KeyedStore;
 import java.util.List;
 
@@ -30,5 +31,9 @@ public record KeyedSetup(
 
   public KeyedEmitter createEmitter(List<StateSpec> states) {
     return new KeyedEmitter(context, node, states, store, targets);
+  }
+
+  public TimeResets findTimeResets() {
+    return TimeResets.findUpstream(context, node);
   }
 }

@@ -34,6 +34,10 @@ public final class ProcessOperator extends TimerOperator {
             .mapToLong(section -> section.value().outputTime())
             .min()
             .orElse(Times.UNKNOWN);
+    outputTime =
+        Math.min(
+            outputTime,
+            Times.addMillis(setup.findTimeResets().limitWatermark(Times.END), latenessMillis));
     floor = TimestampFloor.restoreFloor(setup.context(), outputTime, latenessMillis);
   }
 

@@ -28,7 +28,7 @@ public abstract class TimerOperator implements Operator, TimerQueue.Handler {
   protected TimerOperator(KeyedSetup setup) {
     current = setup.context().record();
     signals = setup.context().signals();
-    timers = new TimerQueue(setup.context(), setup.store());
+    timers = new TimerQueue(setup.context(), setup.store(), setup.findTimeResets());
     latenessMillis = setup.latenessMillis().getFirst();
   }
 

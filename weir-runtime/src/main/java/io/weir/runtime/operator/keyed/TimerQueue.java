@@ -3,6 +3,7 @@ package io.weir.runtime.operator.keyed;
 import io.weir.api.io.Bytes;
 import io.weir.runtime.channel.TaskSignals;
 import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.record.KeyHash;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
@@ -41,14 +42,19 @@ public final class TimerQueue {
   private final long[] keyHashes = new long[STEPS_PER_CALL];
   private long watermark;
 
-  public TimerQueue(OperatorContext context, KeyedStore store) {
+  public TimerQueue(OperatorContext context, KeyedStore store, TimeResets resets) {
     List<RestoredState.Section<State>> sections =
         context.restored().readSections(SECTION, State.class);
     signals = context.signals();
-    watermark = findMinimum(sections, State::watermark);
-    wheel = new TimerWheel(store, findMinimum(sections, State::wheelTime));
+    watermark = resets.limitWatermark(findMinimum(sections, State::watermark));
+    wheel = new TimerWheel(store, resets.limitWatermark(findMinimum(sections, State::wheelTime)));
     nearTimers =
-        new NearTimers(store, findMinimum(sections, State::polledTime), context.memoryBytes());
+        new NearTimers(
+            store,
+            Math.min(
+                findMinimum(sections, State::polledTime),
+                Times.subtractMillis(resets.limitWatermark(Times.END), 1)),
+            context.memoryBytes());
   }
 
   public long getWatermark() {

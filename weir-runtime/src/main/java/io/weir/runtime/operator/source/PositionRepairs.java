@@ -8,6 +8,7 @@ import io.weir.api.connector.SourceReader;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RepairException;
 import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.operator.source.SourcePartition.Position;
 import io.weir.runtime.record.OrderedOffsets;
 import java.io.IOException;
@@ -23,7 +24,11 @@ import org.slf4j.LoggerFactory;
 final class PositionRepairs {
   private static final Logger LOGGER = LoggerFactory.getLogger(PositionRepairs.class);
   private static final Set<Repair.Action> ACTIONS =
-      Set.of(Repair.Action.SET_POSITION, Repair.Action.ACCEPT_LOG, Repair.Action.SKIP_RECORD);
+      Set.of(
+          Repair.Action.SET_POSITION,
+          Repair.Action.ACCEPT_LOG,
+          Repair.Action.SKIP_RECORD,
+          Repair.Action.RESET_TIME);
 
   private final OperatorContext context;
   private final Source<?> source;
@@ -49,6 +54,7 @@ final class PositionRepairs {
             repair ->
                 repair.coversPartition(partition)
                     && repair.action() != Repair.Action.SKIP_RECORD
+                    && repair.action() != Repair.Action.RESET_TIME
                     && !skipsRemovedRecords(repair));
   }
 
@@ -78,6 +84,9 @@ final class PositionRepairs {
       }
       return start;
     }
+    if (repair.action() == Repair.Action.RESET_TIME) {
+      return resetTime(repair, start);
+    }
     if (repair.action() == Repair.Action.SKIP_RECORD) {
       return skipRecord(repair, start);
     }
@@ -89,6 +98,15 @@ final class PositionRepairs {
 
   private static boolean skipsRemovedRecords(Repair repair) {
     return Objects.equals(repair.offset(), Repair.SKIP_REMOVED_OFFSET);
+  }
+
+  private static PartitionStart resetTime(Repair repair, PartitionStart start) {
+    Position position = start.position();
+    long logTime = Math.min(position.logTime(), TimeResets.getTime(repair));
+    return new PartitionStart(
+        new Position(position.partition(), position.nextOffset(), logTime, false),
+        start.logIdentity(),
+        start.adjustment());
   }
 
   private static PartitionStart skipRecord(Repair repair, PartitionStart start) {

@@ -9,8 +9,10 @@ import io.weir.api.connector.SourceRecord;
 import io.weir.api.graph.Operation;
 import io.weir.api.io.Decoder;
 import io.weir.protocol.job.AttemptReport;
+import io.weir.runtime.checkpoint.BacklogLimits;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.operator.TimestampFloor;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Frontier;
@@ -51,6 +53,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final TimeJumpFilter.Settings jumpSettings;
   private final StoredTimeJumps storedJumps;
   private final TimestampFloor floor;
+  private final BacklogAlignment alignment;
   private final int parallelism;
   private final List<SourcePartition> partitions = new ArrayList<>();
   private final NavigableMap<Long, List<SourcePartition.Position>> positionsByCheckpoint =
@@ -74,6 +77,8 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     this.storedJumps =
         new StoredTimeJumps(
             read.source().getRecordType(), context.restored(), context::ownsPartition);
+    this.alignment =
+        new BacklogAlignment(setup.rules().alignmentGroup(), context.scheduler(), context.wakeUp());
     this.parallelism = context.vertex().parallelism();
     this.reader = read.source().createReader(context.createConnectorContext(), context.wakeUp());
     this.idleness =
@@ -93,7 +98,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
 
   @Override
   public boolean runPendingWork() {
-    if (fusedOperator != null && !fusedOperator.acceptsInput(0)) {
+    if (alignment.isPaused() || (fusedOperator != null && !fusedOperator.acceptsInput(0))) {
       return false;
     }
     if (storedJumps.hasRestoredRuns()) {
@@ -202,6 +207,24 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     reader.close();
   }
 
+  /** Call it once for each checkpoint. */
+  public BacklogLimits reportBacklogLimit() {
+    long backlogTime = Times.END;
+    for (SourcePartition partition : partitions) {
+      if (!partition.finished
+          && partition.logTime != Times.UNKNOWN
+          && partition.logTime < backlogTime
+          && reader.hasUnreadRecords(partition.index)) {
+        backlogTime = partition.logTime;
+      }
+    }
+    return alignment.reportLimit(backlogTime, time, getRecordCount());
+  }
+
+  public void applyBacklogLimits(BacklogLimits limits) {
+    alignment.applyLimits(limits);
+  }
+
   public long getRecordCount() {
     return emitter.getRecordCount();
   }
@@ -251,6 +274,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
             .map(RestoredState.Section::value)
             .toList();
     time = states.stream().mapToLong(State::time).min().orElse(Times.UNKNOWN);
+    if (time != Times.END) {
+      time = TimeResets.findForSource(context).limitWatermark(time);
+    }
     var positions = new HashMap<Integer, SourcePartition.Position>();
     states.forEach(
         state ->

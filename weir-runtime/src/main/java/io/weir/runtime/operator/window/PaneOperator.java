@@ -77,6 +77,7 @@ final class PaneOperator implements Operator {
     this.watermarks = new InputWatermarks(setup);
     this.functionContext = setup.createEmitter(states);
     restorePositions(setup.context().restored().readSections(SECTION, State.class));
+    reopenWindows(setup.findTimeResets().limitWatermark(Times.END));
     firstPane = findFirstPane();
     nextWindow = findNextWindow();
   }
@@ -211,6 +212,20 @@ final class PaneOperator implements Operator {
     }
   }
 
+  /** Marks the windows that end after {@code watermark} as unfired. */
+  private void reopenWindows(long watermark) {
+    long start = findFirstStartAfter(Times.subtractMillis(watermark, sizeMillis));
+    if (watermark != Times.END && start < unfiredStart) {
+      unfiredStart = start;
+      key = null;
+      inherited.clear();
+    }
+  }
+
+  private long findFirstStartAfter(long time) {
+    return time + (slideMillis - Math.floorMod(time, slideMillis));
+  }
+
   private long findFirstPane() {
     return tables.stream()
         .mapToLong(table -> table.findNamespace(Long.MIN_VALUE))
@@ -222,9 +237,7 @@ final class PaneOperator implements Operator {
     if (firstPane == StateTable.NO_NAMESPACE) {
       return new Window(Times.END, Times.END);
     }
-    long lastStartWithoutPane = Times.subtractMillis(firstPane, sizeMillis);
-    long firstStart =
-        lastStartWithoutPane + (slideMillis - Math.floorMod(lastStartWithoutPane, slideMillis));
+    long firstStart = findFirstStartAfter(Times.subtractMillis(firstPane, sizeMillis));
     long start = Math.max(unfiredStart, firstStart);
     return new Window(start, Times.addMillis(start, sizeMillis));
   }

@@ -1,0 +1,176 @@
+package io.weir.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.Graph;
+import io.weir.api.KeyedStream;
+import io.weir.api.Parameters;
+import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.Source;
+import io.weir.api.connector.SourceOutput;
+import io.weir.api.connector.SourceReader;
+import io.weir.api.connector.SourceRecord;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Source tasks pause while they are ahead of a backlog that is being read, and only then. */
+final class InputAlignmentTest {
+  private static final int RECORD_COUNT = 10_000;
+  private static final int POLL_INTERVAL_MILLIS = 20;
+
+  /** Enough for a fast partition, and far less than the slow one needs. */
+  private static final int FAST_READ_MILLIS = 30_000;
+
+  private final EventQueue queue = new EventQueue(1);
+  private final Partition slow = new Partition(1);
+  private final Partition fast = new Partition(10);
+  private final Partition versions = new Partition(10);
+  private final Partition unrelated = new Partition(10);
+
+  @TempDir private Path directory;
+
+  /** A backlog with one record for each second of log time. */
+  private static final class Partition {
+    int recordsPerPoll;
+    long endOffset = RECORD_COUNT;
+    long offset;
+
+    Partition(int recordsPerPoll) {
+      this.recordsPerPoll = recordsPerPoll;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void boundsTheLeadWithoutSlowingTheSlowestPartition(boolean broadcast) {
+    startJob(broadcast);
+    for (int second = 0; second < FAST_READ_MILLIS / 1000; second++) {
+      queue.runUntil(1000, () -> false);
+      assertThat(fast.offset - slow.offset).isBetween(0L, 1000L);
+      assertThat(versions.offset - slow.offset).isBetween(0L, 1000L);
+    }
+    assertThat(slow.offset).isGreaterThan(FAST_READ_MILLIS / POLL_INTERVAL_MILLIS * 9 / 10);
+    assertThat(unrelated.offset).isEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  void ignoresAPartitionWithoutUnreadRecords() {
+    slow.endOffset = 100;
+    startJob(false);
+    queue.runUntil(FAST_READ_MILLIS, () -> false);
+    assertThat(fast.offset).isEqualTo(RECORD_COUNT);
+    assertThat(versions.offset).isEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  void ignoresABacklogThatCannotBeRead() {
+    startJob(false);
+    queue.runUntil(5_000, () -> false);
+    slow.recordsPerPoll = 0;
+    queue.runUntil(FAST_READ_MILLIS, () -> false);
+    assertThat(fast.offset).isEqualTo(RECORD_COUNT);
+    assertThat(versions.offset).isEqualTo(RECORD_COUNT);
+  }
+
+  private void startJob(boolean broadcast) {
+    var cluster =
+        new SimulatedCluster(queue, directory, (_, commits, _) -> createJob(commits, broadcast));
+    queue.runUntil(600, () -> false);
+    var submission = cluster.callLeader(leader -> leader.submitJob(RescueScenario.createSpec(2)));
+    assertThat(queue.runUntil(60_000, () -> submission.isDone() && slow.offset > 0)).isTrue();
+  }
+
+  private CheckedJob createJob(CommitHistory commits, boolean broadcast) {
+    var sink = new SimulatedSink(queue, commits, new ExpectedOutput(queue, "sink"), () -> {});
+    return new CheckedJob() {
+      @Override
+      public void buildGraph(Graph graph, Parameters parameters) {
+        KeyedStream<Long, Long> left =
+            graph.readFrom("left", createSource(slow, fast)).keyBy(Long.class, value -> value % 8);
+        KeyedStream<Long, Long> right =
+            graph.readFrom("right", createSource(versions)).keyBy(Long.class, value -> value % 8);
+        (broadcast
+                ? left.<Long, String>joinBroadcast("join", right, String.class, (_, _, _) -> {})
+                : left.<Long, String>joinTemporal("join", right, String.class, (_, _, _) -> {}))
+            .union(
+                graph
+                    .readFrom("unrelated", createSource(unrelated))
+                    .filter(_ -> false)
+                    .map(String.class, _ -> ""))
+            .writeTo("sink", sink);
+      }
+    };
+  }
+
+  private Source<Long> createSource(Partition... partitions) {
+    return new Source<>() {
+      @Override
+      public Class<Long> getRecordType() {
+        return Long.class;
+      }
+
+      @Override
+      public int fetchPartitionCount() {
+        return partitions.length;
+      }
+
+      @Override
+      public SourceReader<Long> createReader(ConnectorContext context, Runnable wakeUp) {
+        return new Reader(partitions, wakeUp);
+      }
+    };
+  }
+
+  /** Reads one partition at its limited rate. */
+  private final class Reader implements SourceReader<Long> {
+    private final Partition[] partitions;
+    private final Runnable wakeUp;
+    private final SourceRecord record = new SourceRecord();
+    private long nextPollMillis;
+
+    Reader(Partition[] partitions, Runnable wakeUp) {
+      this.partitions = partitions;
+      this.wakeUp = wakeUp;
+      record.array = new byte[1];
+      record.valueLength = 1;
+    }
+
+    @Override
+    public void addPartition(int index, long startOffset) {
+      record.partition = index;
+      partitions[index].offset = Math.max(0, startOffset);
+    }
+
+    @Override
+    public boolean pollRecords(SourceOutput<Long> output) {
+      if (queue.getMillis() >= nextPollMillis) {
+        nextPollMillis = queue.getMillis() + POLL_INTERVAL_MILLIS;
+        queue.scheduleAfterMillis(POLL_INTERVAL_MILLIS, wakeUp);
+        Partition partition = partitions[record.partition];
+        long endOffset = Math.min(partition.endOffset, partition.offset + partition.recordsPerPoll);
+        for (boolean accepting = true; accepting && partition.offset < endOffset; ) {
+          record.offset = partition.offset++;
+          record.nextOffset = partition.offset;
+          record.timestamp = 1000 * record.offset;
+          accepting = output.emitRecord(record, (_, _, _) -> record.offset);
+        }
+      }
+      return false;
+    }
+
+    @Override
+    public long getLag() {
+      return partitions[record.partition].endOffset - partitions[record.partition].offset;
+    }
+
+    @Override
+    public void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {}
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,27 @@
+package io.weir.runtime.checkpoint;
+
+import io.weir.runtime.record.Times;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * For each group of connected sources, the log time beyond which a task pauses for another's
+ * backlog. It merges up the checkpoint tree, and returns with the next trigger.
+ */
+public record BacklogLimits(Map<Integer, Long> limitByGroup) {
+  /** The identity of {@link #mergeWith}. */
+  public static final BacklogLimits NONE = new BacklogLimits(Map.of());
+
+  public long getLimit(int group) {
+    return limitByGroup.getOrDefault(group, Times.END);
+  }
+
+  BacklogLimits mergeWith(BacklogLimits other) {
+    if (other.limitByGroup.isEmpty()) {
+      return this;
+    }
+    var merged = new TreeMap<>(limitByGroup);
+    other.limitByGroup.forEach((group, limit) -> merged.merge(group, limit, Math::min));
+    return new BacklogLimits(merged);
+  }
+}

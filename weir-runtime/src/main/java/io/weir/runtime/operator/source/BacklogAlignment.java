@@ -1,0 +1,92 @@
+package io.weir.runtime.operator.source;
+
+import io.weir.protocol.concurrent.Scheduler;
+import io.weir.runtime.checkpoint.BacklogLimits;
+import io.weir.runtime.plan.SourceGroups;
+import io.weir.runtime.record.Times;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Pauses a source task while it is far ahead of another task's backlog in log time.
+ *
+ * <p>Each task compares the limit with the time that it had at the same snapshot, so the task that
+ * sets the limit never pauses. If that task stops reading, its limit lapses. So no cycle of waits
+ * lasts. See journal/input-alignment.md.
+ */
+final class BacklogAlignment {
+  private static final long MIN_LEAD_MILLIS = TimeUnit.SECONDS.toMillis(30);
+
+  /** A pause ends two checkpoint intervals after the snapshot that caused it, at the earliest. */
+  private static final int LEAD_INTERVAL_COUNT = 4;
+
+  /** Shorter backlogs are normal in a live partition, whose log time can be permanently behind. */
+  private static final long MIN_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Ends a pause when checkpoints, which deliver the limits, have stopped. */
+  private static final long PAUSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final int group;
+  private final Scheduler scheduler;
+  private final Runnable wakeUp;
+  private long snapshotTime = Times.UNKNOWN;
+  private long previousBacklogTime = Times.END;
+  private long previousRecordCount;
+  private long caughtUpNanos;
+  private long progressNanos;
+  private long pauseStartNanos;
+  private boolean paused;
+
+  BacklogAlignment(int group, Scheduler scheduler, Runnable wakeUp) {
+    this.group = group;
+    this.scheduler = scheduler;
+    this.wakeUp = wakeUp;
+    progressNanos = scheduler.getNanoTime();
+    caughtUpNanos = progressNanos - MIN_BACKLOG_NANOS;
+  }
+
+  /**
+   * Returns the task's limit at a snapshot.
+   *
+   * @param backlogTime the lowest log time of the partitions with unread records, or {@link
+   *     Times#END}
+   * @param outputTime the lowest log time of all partitions
+   */
+  BacklogLimits reportLimit(long backlogTime, long outputTime, long recordCount) {
+    long nowNanos = scheduler.getNanoTime();
+    if (paused || recordCount != previousRecordCount) {
+      progressNanos = nowNanos;
+    }
+    if (backlogTime == Times.END && recordCount > 0) {
+      caughtUpNanos = nowNanos;
+    }
+    long progressMillis = Math.max(0, backlogTime - previousBacklogTime);
+    previousRecordCount = recordCount;
+    previousBacklogTime = backlogTime;
+    snapshotTime = backlogTime == Times.END ? outputTime : backlogTime;
+    if (group == SourceGroups.NONE
+        || backlogTime == Times.END
+        || nowNanos - caughtUpNanos < MIN_BACKLOG_NANOS
+        || nowNanos - progressNanos > PROGRESS_TIMEOUT_NANOS) {
+      return BacklogLimits.NONE;
+    }
+    long leadMillis =
+        Math.max(MIN_LEAD_MILLIS, (long) ((double) LEAD_INTERVAL_COUNT * progressMillis));
+    return new BacklogLimits(Map.of(group, Times.addMillis(backlogTime, leadMillis)));
+  }
+
+  /** Takes the merged result of the latest {@link #reportLimit} of all tasks. */
+  void applyLimits(BacklogLimits limits) {
+    paused = snapshotTime != Times.END && snapshotTime > limits.getLimit(group);
+    if (paused) {
+      pauseStartNanos = scheduler.getNanoTime();
+      scheduler.scheduleAction(PAUSE_TIMEOUT_NANOS, wakeUp);
+    }
+  }
+
+  boolean isPaused() {
+    return paused && scheduler.getNanoTime() - pauseStartNanos < PAUSE_TIMEOUT_NANOS;
+  }
+}

@@ -21,12 +21,16 @@ earlier chunks, a repeated or late write stores the same bytes in the same place
 The source numbers files in name order, so a new file that sorts first would shift every stored offset onto another file. A name hash in the offset's high bits
 was rejected because offsets appear in rejects and in the UI. Checkpoints store each partition's name instead, and a restore compares them.
 
-Commons CSV reports character positions, and a checkpoint needs byte offsets. Parsing each block as Latin-1 makes them equal. The parser must be lenient so that one bad row
-does not end the block, and in that mode it kept the space in `"a" ,b`, which a test found. Rows with a trailing space are parsed again strictly.
+Commons CSV reports character positions, and a checkpoint needs byte offsets. Parsing each block as Latin-1 makes them equal. The parser first ran in its lenient mode, so that one bad row
+did not end the block. That joined all rows between an unclosed quote and the next quote into one accepted record. It is now strict, and restarts at the line after an error.
+On a busy machine, a million rows took a median of 1.97 CPU seconds before and 2.35 after, 1.54 and 1.69 with quotes, and 1.93 and 2.14 with times as text; the five alternating rounds ranged from 1.0 to 2.9.
+
+`ZonedDateTime.parse` alone would still misread times: it takes `EST` in July for daylight time, `BST` in the US locale for UTC, and February 30 for the 28th. `TimeParser` rejects those.
 
 A CSV file with times as text took 2.4 times as long as one with numbers, the largest gap among the connectors. `DateTimeFormatter` copies its parsed fields for each optional section.
 `PlainTime` now reads the usual spelling, and all others still go to the formatter. Parsing a million rows on one thread, after a warm-up and in three alternating rounds,
 took 2.2 to 4.9 s before and 0.8 to 1.5 s after; with numbers it takes 0.9 to 1.6 s.
+A formatter without optional sections was tried later as its replacement, and took 2.4 to 2.6 s against 1.7 to 2.0 s. So `PlainTime` stays, and a test compares it with the formatter on mutated text.
 
 ## PostgreSQL
 

@@ -142,6 +142,27 @@ public final class PhysicalGraph {
     return edge.input().port() == 0 && receivesStamps(edge.consumer());
   }
 
+  /**
+   * Returns true if the consumer waits for the stamp frontier of {@code edge}. The last consumer of
+   * stamps waits only for the offsets of an edge without updates, so that a record in a temporal
+   * join on that branch delays no other partition.
+   */
+  public boolean awaitsStamps(Edge edge) {
+    return carriesStamps(edge)
+        && (emitsStamps(edge.consumer())
+            || edge.properties().updates() != StreamProperties.Updates.NONE);
+  }
+
+  /**
+   * Returns true if the operator's reorder buffer waits for the offsets of its input's frontier.
+   */
+  public boolean awaitsOffsets(Node node) {
+    return needsStampOrder(node)
+        ? edges.stream()
+            .anyMatch(edge -> edge.consumer().index() == node.index() && !awaitsStamps(edge))
+        : needsReordering(node);
+  }
+
   public static boolean isStatefulProcess(Node node) {
     return node.operation() instanceof Operation.ProcessKeys<?, ?, ?> process
         && (!process.states().isEmpty() || handlesTimers(process.function()));
@@ -307,7 +328,7 @@ public final class PhysicalGraph {
   }
 
   private void markFrontierConsumers(Node node) {
-    if ((needsReordering(node) && !needsStampOrder(node)) || frontierConsumers.get(node.index())) {
+    if (awaitsOffsets(node) || frontierConsumers.get(node.index())) {
       frontierConsumers.set(node.index());
       node.inputs().stream()
           .filter(input -> input.port() == 0 && !getProperties(input).sourceCodes().isEmpty())

@@ -139,7 +139,11 @@ final class OperatorChain {
     boolean needsOffsetOrder = setup.graph().needsReordering(head);
     if (setup.graph().needsStampOrder(head)) {
       return OrderedOperator.orderByStamp(
-          context, operator, gate::getFrontierStamp, sink != null && !needsOffsetOrder);
+          context,
+          operator,
+          gate::getFrontierStamp,
+          setup.graph().awaitsOffsets(head) ? gate::getFrontierOffset : null,
+          sink != null && !needsOffsetOrder);
     }
     if (needsOffsetOrder) {
       return new OrderedOperator(context, operator, gate::getFrontierOffset);

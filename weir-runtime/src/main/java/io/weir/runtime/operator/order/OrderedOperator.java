@@ -1,5 +1,7 @@
 package io.weir.runtime.operator.order;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.io.ByteWriter;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
@@ -39,6 +41,7 @@ public final class OrderedOperator implements Operator {
   private final Operator delegate;
   private final IntToLongFunction inputFrontier;
   private final @Nullable Supplier<Stamp> inputStamp;
+  private final boolean awaitsOffsets;
   private final boolean forwardsBareRecords;
   private final MergeBuffer stamped;
   private final ReorderBuffer buffer = new ReorderBuffer();
@@ -63,7 +66,7 @@ public final class OrderedOperator implements Operator {
   private OrderedOperator(
       OperatorContext context,
       Operator delegate,
-      IntToLongFunction inputFrontier,
+      @Nullable IntToLongFunction inputFrontier,
       @Nullable Supplier<Stamp> inputStamp,
       boolean forwardsBareRecords) {
     this.inputStamp = inputStamp;
@@ -71,7 +74,11 @@ public final class OrderedOperator implements Operator {
     this.stamped = new MergeBuffer(context.storage(), context.memoryLimit());
     this.context = context;
     this.delegate = delegate;
-    this.inputFrontier = inputFrontier;
+    this.awaitsOffsets = inputFrontier != null;
+    this.inputFrontier =
+        inputFrontier != null
+            ? inputFrontier
+            : _ -> requireNonNull(inputStamp).get().isNone() ? 0 : Long.MAX_VALUE;
     this.spilled = new SpilledRecords(context.storage(), getChunkBytes());
     this.released = new RecordCursor(context.record());
     for (RestoredState.Section<State> section :
@@ -84,7 +91,8 @@ public final class OrderedOperator implements Operator {
   }
 
   /**
-   * Orders by stamp. {@code inputStamp} returns the lowest stamp that can still arrive.
+   * Orders by stamp. {@code inputStamp} returns the lowest stamp that can still arrive. If it omits
+   * channels, records then also wait for {@code inputFrontier}, which is otherwise null.
    *
    * <p>A checkpoint can hold records from before its job used stamps. Those leave first, in offset
    * order, or at once if {@code forwardsBareRecords} declares that they have no header.
@@ -93,13 +101,9 @@ public final class OrderedOperator implements Operator {
       OperatorContext context,
       Operator delegate,
       Supplier<Stamp> inputStamp,
+      @Nullable IntToLongFunction inputFrontier,
       boolean forwardsBareRecords) {
-    return new OrderedOperator(
-        context,
-        delegate,
-        _ -> inputStamp.get().isNone() ? 0 : Long.MAX_VALUE,
-        inputStamp,
-        forwardsBareRecords);
+    return new OrderedOperator(context, delegate, inputFrontier, inputStamp, forwardsBareRecords);
   }
 
   /**
@@ -167,7 +171,7 @@ public final class OrderedOperator implements Operator {
 
   @Override
   public boolean prepareSnapshot() {
-    if (!preparedSnapshot && !released.hasNext()) {
+    if (!preparedSnapshot && !released.hasNext() && !canReleaseStampedRecords()) {
       preparedSnapshot = true;
       if (context.signals().isDraining() && !spilled.isEmpty()) {
         // This snapshot can be the job's last, and no input arrives before it.
@@ -257,12 +261,21 @@ public final class OrderedOperator implements Operator {
   private void releaseRecords() {
     var output = new ByteWriter(buffer.getHeldRecords().getPosition());
     releasedLogTime = getMinHeldLogTime();
+    if (inputStamp != null && awaitsOffsets) {
+      stamped.releaseRecords(inputStamp.get(), output);
+      for (int start = 0;
+          start < output.getPosition();
+          start += Records.getLength(output.getArray(), start)) {
+        buffer.addRecord(output.getArray(), start);
+      }
+      output.setPosition(0);
+    }
     if (canReleaseSpilledRecords()) {
       awaitedOrigins = spilled.releaseRecords(inputFrontier, buffer, output);
     }
     if (spilled.isEmpty()) {
       awaitedOrigins = buffer.releaseRecords(inputFrontier, output);
-      if (inputStamp != null) {
+      if (inputStamp != null && !awaitsOffsets) {
         stamped.releaseRecords(inputStamp.get(), output);
       }
     }

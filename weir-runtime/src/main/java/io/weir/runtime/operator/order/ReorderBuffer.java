@@ -91,22 +91,20 @@ final class ReorderBuffer {
   }
 
   /**
-   * Returns the records' starts, with each key and origin sorted among the positions that it
-   * occupies.
+   * Returns the records' starts in stamp order, with each key and origin sorted among the positions
+   * that it occupies.
    */
   static int[] sortRecords(byte[] array) {
-    var starts = new IntArrayList();
+    int[] result = sortByStamp(array);
     var lastOffsets = new Long2LongHashMap(Long.MIN_VALUE);
     var unsortedGroups = new HashMap<Long, List<Integer>>();
-    for (int start = 0; start < array.length; start += Records.getLength(array, start)) {
-      starts.addInt(start);
+    for (int start : result) {
       long group = computeGroup(array, start);
       long offset = Records.getOffset(array, start);
       if (lastOffsets.put(group, offset) > offset) {
         unsortedGroups.putIfAbsent(group, new ArrayList<>());
       }
     }
-    int[] result = starts.toIntArray();
     for (int index = 0; index < result.length && !unsortedGroups.isEmpty(); index++) {
       List<Integer> indexes = unsortedGroups.get(computeGroup(array, result[index]));
       if (indexes != null) {
@@ -123,6 +121,19 @@ final class ReorderBuffer {
       indexes.forEach(index -> result[index] = sorted.next());
     }
     return result;
+  }
+
+  private static int[] sortByStamp(byte[] array) {
+    var starts = new IntArrayList();
+    boolean hasStamps = false;
+    for (int start = 0; start < array.length; start += Records.getLength(array, start)) {
+      starts.addInt(start);
+      hasStamps |= Records.hasStamp(array, start);
+    }
+    if (hasStamps) {
+      starts.sort(Comparator.comparing(start -> Records.getStamp(array, start)));
+    }
+    return starts.toIntArray();
   }
 
   /** Returns a hash of the key and origin that is never the maps' reserved value. */

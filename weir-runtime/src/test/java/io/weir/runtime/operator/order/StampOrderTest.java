@@ -131,7 +131,7 @@ final class StampOrderTest {
 
   private Operator createOperator(boolean bare) {
     return OrderedOperator.orderByStamp(
-        context, new RecordingOperator(output, bare), () -> frontier, bare);
+        context, new RecordingOperator(output, bare), () -> frontier, null, bare);
   }
 
   private void restoreContext() {

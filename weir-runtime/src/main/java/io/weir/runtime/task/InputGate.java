@@ -89,7 +89,7 @@ final class InputGate {
               edgeChannels);
       edges.put(index, edge);
       channels.addAll(edgeChannels);
-      if (setup.graph().carriesStamps(graphEdges.get(index))) {
+      if (setup.graph().awaitsStamps(graphEdges.get(index))) {
         stampedChannels.addAll(edgeChannels);
       }
       portTimes.get(edge.port()).addChannels(edgeChannels);
@@ -184,7 +184,7 @@ final class InputGate {
     return Outcome.NO_CHANNEL_READY;
   }
 
-  /** Returns the lowest stamp that can still arrive on port 0, which must carry stamps. */
+  /** Returns the lowest stamp that can still arrive on the edges whose stamps are awaited. */
   Stamp getFrontierStamp() {
     if (slowestChannel == null) {
       slowestChannel =

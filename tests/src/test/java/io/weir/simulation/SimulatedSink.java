@@ -3,6 +3,8 @@ package io.weir.simulation;
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.RecordDiverter;
+import io.weir.api.connector.RecordRefusedException;
 import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkProgress;
@@ -12,6 +14,7 @@ import io.weir.codec.Utf8;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +50,9 @@ final class SimulatedSink implements ClaimableSink<String> {
 
   boolean available = true;
   long lineCount;
+
+  /** A line that the destination refuses, or null. */
+  String refusedLine;
 
   private final EventQueue queue;
   private final CommitHistory commits;
@@ -143,6 +149,10 @@ final class SimulatedSink implements ClaimableSink<String> {
         if (epoch != shard.epoch) {
           throw new IOException("another writer has opened");
         }
+        if (refusedLine != null
+            && chunks.stream().anyMatch(chunk -> parseLines(chunk).contains(refusedLine))) {
+          throw new RecordRefusedException("injected refusal", null);
+        }
         SinkProgress progress = shard.progressByName.get(context.jobName());
         if (lastSequence - chunks.size() != progress.sequence()) {
           queue.reportViolation("P2: sequence=" + lastSequence + " does not continue " + progress);
@@ -156,6 +166,16 @@ final class SimulatedSink implements ClaimableSink<String> {
         prepared = List.of();
         shard.recordProgress(context, lastSequence);
         faults.injectFault();
+      }
+
+      @Override
+      public void publishAcceptedRecords(byte[] chunk, long sequence, RecordDiverter diverter)
+          throws IOException {
+        var lines = new ArrayList<>(parseLines(chunk));
+        if (lines.remove(refusedLine)) {
+          diverter.divertRecords(List.of(new RecordDiverter.RefusedRecord(refusedLine, "refused")));
+        }
+        publishChunks(List.of(String.join("\n", lines).getBytes(StandardCharsets.UTF_8)), sequence);
       }
 
       @Override
@@ -182,7 +202,7 @@ final class SimulatedSink implements ClaimableSink<String> {
   }
 
   private void checkChunk(byte[] chunk) {
-    List<String> lines = new String(chunk, StandardCharsets.UTF_8).lines().toList();
+    List<String> lines = parseLines(chunk);
     if (Long.parseLong(lines.getLast()) > commits.getCommittedEventCount()) {
       queue.reportViolation(
           "P2: line="
@@ -192,5 +212,9 @@ final class SimulatedSink implements ClaimableSink<String> {
     }
     lineCount += lines.size() - 1;
     lines.subList(0, lines.size() - 1).forEach(expected::checkLine);
+  }
+
+  private static List<String> parseLines(byte[] chunk) {
+    return new String(chunk, StandardCharsets.UTF_8).lines().toList();
   }
 }

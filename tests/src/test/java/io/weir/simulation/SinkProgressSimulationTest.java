@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.api.DataStream;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
+import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.Sink;
 import io.weir.api.store.ObjectInfo;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +103,7 @@ final class SinkProgressSimulationTest {
   private EventQueue queue;
   private SimulatedCluster cluster;
   private CopyJob job;
+  private Runnable deleteProgress;
   private long savepointCheckpointId;
 
   @SeededTest(seedCount = 6)
@@ -113,6 +117,74 @@ final class SinkProgressSimulationTest {
 
     assertStopped("has gone back", RESET_COMMAND);
     restorePrimary.run();
+    assertExactOutput();
+  }
+
+  @SeededTest(seedCount = 6)
+  void continuesWithoutProgressOnlyAfterAReset(long seed) {
+    startJob(seed, seed % 2 == 0);
+    job.sink.available = false;
+    runFor(1000);
+
+    deleteProgress.run();
+    job.sink.available = true;
+
+    assertStopped(RESET_COMMAND);
+    repairSink(Repair.Action.RESET_SINK);
+    assertExactOutput();
+  }
+
+  @SeededTest(seedCount = 6)
+  void takesAShardBackFromALaterJob(long seed) throws IOException {
+    startJob(seed, true);
+
+    job.sink
+        .openWriter(new ConnectorContext("job", "later", Long.MAX_VALUE, 1, "sink", 0), 0)
+        .close();
+
+    waitForError("weir job repair take-over-sink job --operator sink");
+    repairSink(Repair.Action.TAKE_OVER_SINK);
+    assertExactOutput();
+  }
+
+  @SeededTest(seedCount = 6)
+  void divertsOnlyRecordsThatWereCommittedAtTheRepair(long seed) throws IOException {
+    startJob(seed, seed % 2 == 0);
+    for (long id : new long[] {400, 1900}) {
+      job.sink.refusedLine = CopyJob.formatLine(id);
+      waitForError("weir job repair divert-record job --operator sink");
+      assertThat(readDivertedRecords()).doesNotContain(job.sink.refusedLine);
+
+      repairSink(Repair.Action.DIVERT_RECORD);
+
+      runFor(5000);
+      assertThat(readDivertedRecords()).containsOnlyOnce(job.sink.refusedLine);
+    }
+    waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    assertThat(job.sink.lineCount).isEqualTo(job.source.listEntries().size() - 2);
+  }
+
+  @SeededTest(seedCount = 10)
+  void publishesWhatTheDestinationLacksOfASavepoint(long seed) {
+    startJob(seed, seed % 2 == 0);
+    job.sink.available = false;
+    runFor(1000);
+    cluster.sinkErrorsUntilMillis = queue.getMillis() + 1000;
+    job.sink.available = true;
+    long lineCount = job.sink.lineCount;
+    waitUntil(() -> job.sink.lineCount > lineCount);
+    job.sink.available = false;
+    killWorkerSoon();
+    runFor(2000);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    job.sink.available = true;
+
+    restoreJob(queue.random.nextBoolean() ? "job" : "renamed", savepoint);
+
+    if (job.claimable) {
+      killWorkerSoon();
+    }
     assertExactOutput();
   }
 
@@ -182,6 +254,7 @@ final class SinkProgressSimulationTest {
     cluster = new SimulatedCluster(queue, directory, CopyJob::new);
     job = (CopyJob) cluster.job;
     job.claimable = claimable;
+    deleteProgress = job.sink.createBackup();
     runFor(600);
     callLeader(leader -> leader.submitJob(createSpec("job")));
     runFor(1000 + queue.random.nextInt(1000));
@@ -209,6 +282,31 @@ final class SinkProgressSimulationTest {
 
   private void updateJob(Map<String, String> parameters) {
     callLeader(leader -> leader.updateJob("job", spec -> spec.withParameters(parameters)));
+  }
+
+  private void repairSink(Repair.Action action) {
+    callLeader(leader -> leader.repairJob("job", new Repair(0, action, "sink", null, null, null)));
+    killWorkerSoon();
+  }
+
+  private String readDivertedRecords() throws IOException {
+    var text = new StringBuilder();
+    for (ObjectInfo object : cluster.store.listObjects("diverted/", "")) {
+      text.append(new String(cluster.store.readObject(object.name()), StandardCharsets.UTF_8));
+    }
+    return text.toString();
+  }
+
+  private void waitForError(String expectedText) {
+    cluster.expectedErrors.add(expectedText);
+    int attempt = cluster.getLastRecord().deployment().attempt();
+    waitUntil(
+        () ->
+            cluster.getLastRecord().errors().stream()
+                .anyMatch(
+                    failure ->
+                        failure.attempt() >= attempt
+                            && failure.error().message().contains(expectedText)));
   }
 
   private void killWorkerSoon() {

@@ -4,28 +4,45 @@ import static io.weir.testing.connector.Sample.createSamples;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.Sink;
+import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
 import io.weir.codec.json.JsonNaming;
 import io.weir.testing.connector.RecordingOutput;
 import io.weir.testing.connector.Sample;
 import io.weir.testing.connector.SinkContract;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass
 @ValueSource(strings = {"csv", "jsonl"})
 class FileSinkTest extends SinkContract {
   record Note(String text, double amount) {}
+
+  private static final class InheritingClaim implements ShardClaim {
+    @Override
+    public long resolveSequence(@Nullable SinkProgress current, History history) {
+      return 0;
+    }
+
+    @Override
+    public boolean inheritsChunksOf(SinkProgress progress) {
+      return true;
+    }
+  }
 
   @Parameter String extension;
   @TempDir Path directory;
@@ -47,8 +64,17 @@ class FileSinkTest extends SinkContract {
     return output.listValues();
   }
 
-  @Test
-  void completesAWriteThatACrashInterrupted() throws Exception {
+  @Override
+  protected void deleteProgress() throws IOException {
+    for (File file : directory.resolve(".progress").toFile().listFiles()) {
+      Files.delete(file.toPath());
+    }
+  }
+
+  /** Job 2 continues a savepoint of job 1. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void completesAWriteThatACrashInterrupted(long jobSequence) throws Exception {
     Sink<Sample> sink = createSink(1);
     byte[] second = createChunk(sink, createSamples(10, 20));
     openWriter(sink, 1, 1, 0).publishChunks(List.of(createChunk(sink, createSamples(0, 10))), 1);
@@ -57,9 +83,12 @@ class FileSinkTest extends SinkContract {
         getSegment(1),
         Arrays.copyOfRange(second, headerLength, headerLength + 33),
         StandardOpenOption.APPEND);
-    openWriter(sink, 1, 2, 0).publishChunks(List.of(second), 2);
+    if (jobSequence == 2) {
+      claimShard(sink, 2, 1, new InheritingClaim());
+    }
+    openWriter(sink, jobSequence, 2, 0).publishChunks(List.of(second), jobSequence == 2 ? 1 : 2);
     assertOutput(createSamples(0, 20));
-    assertThat(directory.resolve(".progress").toFile().list()).hasSize(1);
+    assertThat(directory.resolve(".progress").toFile().list()).hasSize((int) jobSequence);
   }
 
   @Test

@@ -4,6 +4,8 @@ import static io.weir.testing.connector.Sample.createSamples;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.api.connector.RecordDiverter;
+import io.weir.api.connector.RecordRefusedException;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.ByteWriter;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PostgresSinkTest extends SinkContract {
   record Typed(
@@ -76,8 +80,70 @@ class PostgresSinkTest extends SinkContract {
     return samples;
   }
 
+  @Override
+  protected void deleteProgress() throws SQLException {
+    server.executeSql("DELETE FROM weir_progress");
+  }
+
   @Test
-  void keepsTheLastRecordOfEachKey() throws Exception {
+  void stopsAnOpenWriterWhoseProgressHasGoneBack() throws Exception {
+    Sink<Sample> sink = createSink(1);
+    SinkWriter writer = openWriter(sink, 1, 1, 0);
+    writer.publishChunks(List.of(createChunk(sink, createSamples(0, 10))), 1);
+    server.executeSql("UPDATE weir_progress SET sequence = 0; TRUNCATE samples");
+    List<byte[]> second = List.of(createChunk(sink, createSamples(10, 20)));
+    assertThatThrownBy(() -> writer.publishChunks(second, 2)).hasMessageContaining("sequence=1");
+    assertThat(readOutput()).isEmpty();
+  }
+
+  @Test
+  void sharesOneSessionOfATransactionPooler() throws Exception {
+    server.executeSql("ALTER TABLE latest ADD CHECK (number >= 0)");
+    String url = server.startPooler() + "&prepareThreshold=1";
+    Sink<Sample> append = PostgresSink.ofAppend(url, "samples", Sample.class);
+    SinkWriter appendWriter = openWriter(append, 1, 1, 0);
+    Sink<Sample> upsert = PostgresSink.ofUpsert(url, "latest", Sample.class, "key");
+    SinkWriter upsertWriter = openWriter(upsert, 1, 1, 0);
+    for (int index = 0; index < 14; index++) {
+      appendWriter.publishChunks(
+          List.of(createChunk(append, createSamples(index, index + 1))), index + 1);
+      upsertWriter.publishChunks(
+          List.of(createChunk(upsert, createSamples(70 + index, 71 + index))), index + 1);
+    }
+    assertOutput(createSamples(0, 14));
+    assertThat(server.executeSql("SELECT number FROM latest ORDER BY key"))
+        .containsExactly("77", "78", "79", "80", "81", "82", "83");
+  }
+
+  @Test
+  void divertsOnlyTheRefusedRowsOfAChunk() throws Exception {
+    server.executeSql("ALTER TABLE latest ADD CHECK (number <> 8)");
+    Sink<Sample> sink = createUpsertSink();
+    byte[] chunk = createChunk(sink, createSamples(0, 10));
+    assertThatThrownBy(() -> openWriter(sink, 1, 1, 0).publishChunks(List.of(chunk), 1))
+        .isInstanceOf(RecordRefusedException.class);
+    try (SinkWriter writer = openWriter(sink, 1, 2, 0)) {
+      RecordDiverter failing =
+          _ -> {
+            throw new IOException("store outage");
+          };
+      assertThatThrownBy(() -> writer.publishAcceptedRecords(chunk, 1, failing))
+          .hasMessage("store outage");
+    }
+    assertThat(server.executeSql("TABLE latest")).isEmpty();
+    var refused = new ArrayList<RecordDiverter.RefusedRecord>();
+    openWriter(sink, 1, 3, 0).publishAcceptedRecords(chunk, 1, refused::addAll);
+    assertThat(refused).singleElement().asString().contains("\"number\":8", "check constraint");
+    assertThat(server.executeSql("SELECT number FROM latest ORDER BY key"))
+        .containsExactly("7", "1", "9", "3", "4", "5", "6");
+    assertThat(openWriter(sink, 1, 4, 0).getPublishedSequence()).isEqualTo(1);
+  }
+
+  /** A table with a check constraint takes one statement for each row. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ALTER TABLE latest ADD CHECK (number >= 0)"})
+  void keepsTheLastRecordOfEachKey(String alteration) throws Exception {
+    server.executeSql(alteration);
     Sink<Sample> sink = createUpsertSink();
     SinkWriter paused = openWriter(sink, 1, 1, 0);
     byte[] first = createChunk(sink, createSamples(0, 50));
@@ -88,6 +154,16 @@ class PostgresSinkTest extends SinkContract {
         .isInstanceOf(IOException.class);
     assertThat(server.executeSql("SELECT number FROM latest ORDER BY key"))
         .containsExactly("70", "71", "65", "66", "67", "68", "69");
+  }
+
+  @Test
+  void quotesNamesInsideTheRowLoop() throws Exception {
+    String table = "\"it's? $$ \\ %s\"";
+    server.executeSql(
+        "CREATE TABLE " + table + " (LIKE latest INCLUDING ALL, CHECK (number >= 0))");
+    Sink<Sample> sink = PostgresSink.ofUpsert(server.getUrl(), table, Sample.class, "key");
+    openWriter(sink, 1, 1, 0).publishChunks(List.of(createChunk(sink, createSamples(0, 9))), 1);
+    assertThat(server.executeSql("SELECT sum(number) FROM " + table)).containsExactly("35");
   }
 
   @Test
@@ -157,12 +233,15 @@ class PostgresSinkTest extends SinkContract {
   }
 
   @Test
-  void refusesNulBeforeItIsStaged() {
+  void refusesNulAndUnpairedSurrogatesBeforeTheyAreStaged() {
     var encoder = createSink(1).createEncoder();
     assertThat(encoder.encodeRecord(new Sample("a", 1, "\\u0000"), new ByteWriter()))
         .isNotNegative();
     assertThatThrownBy(() -> encoder.encodeRecord(new Sample("a", 1, "\0"), new ByteWriter()))
         .hasMessageContaining("U+0000");
+    assertThatThrownBy(
+            () -> encoder.encodeRecord(new Sample("a", 1, "😀".substring(0, 1)), new ByteWriter()))
+        .hasMessageContaining("unpaired surrogate U+D83D");
   }
 
   private static Sink<Sample> createUpsertSink() {

@@ -62,7 +62,17 @@ record JobChange(JobSpec spec, JobPlan plan, @Nullable JobPlan statePlan) {
     var description = earlier.adoptDescriptions(statePlan).findOperator(sink.id());
     return index >= 0
         && plan.vertices().get(index).kind() == JobPlan.VertexKind.SINK
+        // Another routing moves keys to a shard that could overtake their unpublished records.
+        && usesFirstShard(plan, sink.id()) == usesFirstShard(earlier, sink.id())
         && (description == null || description.equals(plan.findOperator(sink.id())));
+  }
+
+  private static boolean usesFirstShard(JobPlan plan, String sinkId) {
+    return plan.edges().stream()
+        .anyMatch(
+            edge ->
+                edge.routing() == JobPlan.Routing.FIRST_SHARD
+                    && edge.targetVertex() == plan.findVertex(sinkId));
   }
 
   private boolean canRestore(Deployment.Base base) {

@@ -1,14 +1,20 @@
 package io.weir.testing.connector;
 
 import static io.weir.testing.connector.Sample.createSamples;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.abort;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.weir.api.connector.ChunkBuilder;
+import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.FencedException;
+import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
+import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.ByteWriter;
 import java.io.IOException;
@@ -18,9 +24,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +39,10 @@ import org.junit.jupiter.api.Test;
 public abstract class SinkContract {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+  private interface Opener {
+    SinkWriter openWriter() throws IOException;
+  }
+
   private final String jobName = "contract-" + UUID.randomUUID();
   private final List<SinkWriter> writers = new ArrayList<>();
 
@@ -39,6 +51,11 @@ public abstract class SinkContract {
 
   /** Returns what a consumer sees, with the records of each key in the order of publication. */
   protected abstract List<Sample> readOutput() throws Exception;
+
+  /** Deletes the destination's progress. Unless it is overridden, its test is skipped. */
+  protected void deleteProgress() throws Exception {
+    abort("the test class does not override deleteProgress");
+  }
 
   @AfterEach
   void closeWriters() {
@@ -153,16 +170,100 @@ public abstract class SinkContract {
     assertOutput(createSamples(0, 300));
   }
 
+  @Test
+  void neverContinuesOverDeletedProgress() throws Exception {
+    Sink<Sample> sink = createSink(1);
+    List<byte[]> second = List.of(createChunk(sink, 10, 20));
+    SinkWriter writer = openWriter(sink, 1, 1, 0);
+    writer.publishChunks(List.of(createChunk(sink, 0, 10)), 1);
+    deleteProgress();
+    assertThatThrownBy(() -> writer.publishChunks(second, 2)).isInstanceOf(IOException.class);
+    if (sink instanceof ClaimableSink) {
+      assertThat(readProgress(sink)).isNull();
+    }
+    assertThat(openWriter(sink, 1, 1, 0).getPublishedSequence()).isZero();
+    assertOutput(createSamples(0, 10));
+  }
+
+  @Test
+  void keepsTheProgressWhenAClaimIsRefused() throws Exception {
+    Sink<Sample> sink = createSink(1);
+    assertThat(readProgress(sink)).isNull();
+    openWriter(sink, 1, 2, 0);
+    assertThat(readProgress(sink)).isEqualTo(new SinkProgress(1, 2, 0));
+    openWriter(sink, 1, 3, 0).publishChunks(List.of(createChunk(sink, 0, 10)), 1);
+    assertThat(readProgress(sink)).isEqualTo(new SinkProgress(1, 3, 1));
+    assertThat(openWriter(sink, 1, 3, 0).getPublishedSequence()).isEqualTo(1);
+  }
+
+  @Test
+  void recordsTheSequenceOfAClaimAndKeepsEarlierOutput() throws Exception {
+    Sink<Sample> sink = createSink(1);
+    int attempt = 0;
+    for (long sequence : new long[] {0, 7, 0}) {
+      claimShard(sink, 1, ++attempt, (_, _) -> sequence);
+      SinkWriter writer = openWriter(sink, 1, attempt, 0);
+      assertThat(writer.getPublishedSequence()).isEqualTo(sequence);
+      writer.publishChunks(
+          List.of(createChunk(sink, attempt * 10, attempt * 10 + 10)), sequence + 1);
+    }
+    assertOutput(createSamples(10, 40));
+  }
+
+  @Test
+  void returnsAShardToAnEarlierJob() throws Exception {
+    Sink<Sample> sink = createSink(1);
+    openWriter(sink, 1, 1, 0).publishChunks(List.of(createChunk(sink, 0, 10)), 1);
+    openWriter(sink, 2, 1, 0);
+    SinkWriter displaced = openWriter(sink, 3, 1, 0);
+    SinkWriter writer =
+        claimShard(sink, 1, 2, (_, history) -> requireNonNull(history.findProgress(1)).sequence());
+    assertThat(writer.getPublishedSequence()).isEqualTo(1);
+    tryPublication(displaced, List.of(createChunk(sink, 100, 110)), 1);
+    writer.publishChunks(List.of(createChunk(sink, 10, 20)), 2);
+    assertThat(readProgress(sink)).isEqualTo(new SinkProgress(1, 2, 2));
+    assertOutput(createSamples(0, 20));
+  }
+
   /** Opens a writer, and retries transient errors as the runtime does. */
   protected final SinkWriter openWriter(Sink<?> sink, long jobSequence, int attempt, int shard)
       throws IOException {
-    var context =
-        new ConnectorContext(
-            jobName, jobName + "-" + jobSequence, jobSequence, attempt, "output", 1 << 24);
+    return retryOpening(sink, () -> sink.openWriter(createContext(jobSequence, attempt), shard));
+  }
+
+  /** Claims shard 0. Skips the test unless {@code sink} is a {@link ClaimableSink}. */
+  protected final SinkWriter claimShard(
+      Sink<?> sink, long jobSequence, int attempt, ShardClaim claim) throws IOException {
+    assumeTrue(sink instanceof ClaimableSink, "the sink is not claimable");
+    return retryOpening(
+        sink,
+        () -> ((ClaimableSink<?>) sink).claimShard(createContext(jobSequence, attempt), 0, claim));
+  }
+
+  /** Returns the progress of shard 0 that a later job sees, whose claim is then refused. */
+  private @Nullable SinkProgress readProgress(Sink<?> sink) {
+    assumeTrue(sink instanceof ClaimableSink, "the sink is not claimable");
+    var progress = new AtomicReference<@Nullable SinkProgress>();
+    var refusal = new IllegalStateException("refused");
+    ShardClaim claim =
+        (current, _) -> {
+          progress.set(current);
+          throw refusal;
+        };
+    assertThatThrownBy(() -> claimShard(sink, 9, 1, claim)).isSameAs(refusal);
+    return progress.get();
+  }
+
+  private ConnectorContext createContext(long jobSequence, int attempt) {
+    return new ConnectorContext(
+        jobName, jobName + "-" + jobSequence, jobSequence, attempt, "output", 1 << 24);
+  }
+
+  private SinkWriter retryOpening(Sink<?> sink, Opener opener) throws IOException {
     for (long startNanos = System.nanoTime(); ; LockSupport.parkNanos(50_000_000)) {
       try {
         sink.fetchPartitionCount();
-        writers.add(sink.openWriter(context, shard));
+        writers.add(opener.openWriter());
         return writers.getLast();
       } catch (IOException exception) {
         if (exception instanceof FencedException

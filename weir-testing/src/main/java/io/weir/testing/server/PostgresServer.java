@@ -52,6 +52,36 @@ public final class PostgresServer implements AutoCloseable {
     return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=weir&password=" + password;
   }
 
+  /**
+   * Starts PgBouncer, which must be on PATH, and returns its URL. It runs the transactions of all
+   * its clients in one session.
+   */
+  public String startPooler() throws IOException {
+    Files.writeString(
+        process.directory.resolve("pgbouncer.ini"),
+        """
+        [databases]
+        postgres = host=127.0.0.1 port=%s user=weir password=%s
+        [pgbouncer]
+        listen_addr = 127.0.0.1
+        listen_port = %s
+        unix_socket_dir =
+        auth_type = any
+        pool_mode = transaction
+        default_pool_size = 1
+        ignore_startup_parameters = extra_float_digits
+        """
+            .formatted(port, password, port + 1));
+    process.startProcess(createCommand(ServerProcess.findProgram("pgbouncer"), "pgbouncer.ini"));
+    String url = "jdbc:postgresql://127.0.0.1:" + (port + 1) + "/postgres?user=weir";
+    process.waitUntil(
+        () -> {
+          DriverManager.getConnection(url).close();
+          return true;
+        });
+    return url;
+  }
+
   /** Runs {@code sql} and returns the first column of its rows, if it has any. */
   public List<String> executeSql(String sql) throws SQLException {
     try (var connection = DriverManager.getConnection(getUrl());
@@ -97,12 +127,16 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   private void runProgram(String... arguments) throws IOException {
+    process.runCommand(createCommand(arguments));
+  }
+
+  private static List<String> createCommand(String... arguments) {
     var command =
         new ArrayList<String>(
             ROOT
                 ? List.of("setpriv", "--reuid=nobody", "--regid=65534", "--clear-groups")
                 : List.of());
     command.addAll(List.of(arguments));
-    process.runCommand(command);
+    return command;
   }
 }

@@ -97,9 +97,7 @@ final class StagedChunks {
       }
       sealTail();
     } else if (lagging) {
-      for (int count = countSmallestPacks(); count >= MERGE_FACTOR; count = countSmallestPacks()) {
-        mergeTail(count);
-      }
+      mergeSmallPacks();
     }
   }
 
@@ -157,10 +155,7 @@ final class StagedChunks {
       tailBytes += entry.getLength();
     }
     try {
-      if (tailCount > MERGE_FACTOR) {
-        mergeTail(tailCount);
-        return;
-      }
+      mergeSmallPacks();
     } catch (UncheckedIOException _) {
       // The packs stay separate, and their publication reports a store error that persists.
     }
@@ -168,18 +163,19 @@ final class StagedChunks {
     tailBytes = 0;
   }
 
-  /** Counts the last packs of the tail whose chunk count has the last one's order of magnitude. */
-  private int countSmallestPacks() {
-    int level = computeLevel(entries.getLast());
-    return (int) streamLast(tailCount).takeWhile(entry -> computeLevel(entry) <= level).count();
-  }
-
-  private static int computeLevel(Entry entry) {
-    int level = 0;
-    for (int count = entry.pack().chunkCount(); count >= MERGE_FACTOR; count /= MERGE_FACTOR) {
-      level++;
+  /** Leaves fewer than n times the merge factor of last packs below its nth power in chunks. */
+  private void mergeSmallPacks() {
+    for (int level = 1; level * MERGE_FACTOR <= tailCount; level++) {
+      double chunkLimit = Math.pow(MERGE_FACTOR, level);
+      int count =
+          (int)
+              streamLast(tailCount)
+                  .takeWhile(entry -> entry.pack().chunkCount() < chunkLimit)
+                  .count();
+      if (count >= level * MERGE_FACTOR) {
+        mergeTail(count);
+      }
     }
-    return level;
   }
 
   private void mergeTail(int count) {

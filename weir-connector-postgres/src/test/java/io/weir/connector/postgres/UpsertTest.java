@@ -1,0 +1,136 @@
+package io.weir.connector.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.connector.ChunkBuilder;
+import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.Sink;
+import io.weir.api.connector.SinkWriter;
+import io.weir.api.io.ByteWriter;
+import io.weir.testing.server.PostgresServer;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class UpsertTest {
+  record Row(@Nullable String key, long number, @Nullable String note) {}
+
+  private static final String CREATE_SCHEMA =
+      """
+      DROP SCHEMA public CASCADE; CREATE SCHEMA public;
+      CREATE FUNCTION trim_key() RETURNS trigger LANGUAGE plpgsql AS
+        'BEGIN NEW.key = trim(NEW.key); RETURN NEW; END';
+      CREATE FUNCTION add_number() RETURNS trigger LANGUAGE plpgsql AS
+        'BEGIN NEW.number = NEW.number + OLD.number; RETURN NEW; END';
+      CREATE TABLE target (key %s, number bigint, note text); %s""";
+
+  private static PostgresServer server;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    server = new PostgresServer();
+  }
+
+  @AfterAll
+  static void stopServer() throws IOException {
+    if (server != null) {
+      server.close();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | text UNIQUE       | ''
+          true  | text PRIMARY KEY  | ''
+          false | integer UNIQUE    | ''
+          false | numeric UNIQUE    | ''
+          false | char(3) UNIQUE    | ''
+          false | varchar(1) UNIQUE | ''
+          false | text UNIQUE NULLS NOT DISTINCT | ''
+          true  | text UNIQUE | ALTER TABLE target ALTER note SET NOT NULL
+          true  | text UNIQUE | ALTER TABLE target ADD CHECK (number % 5 > 0)
+          true  | text UNIQUE | ALTER TABLE target ADD UNIQUE (note) DEFERRABLE INITIALLY DEFERRED
+          false | text UNIQUE | ALTER TABLE target ADD FOREIGN KEY (note) REFERENCES target (key)
+          false | text UNIQUE | CREATE TRIGGER t BEFORE INSERT ON target FOR EACH ROW EXECUTE FUNCTION trim_key()
+          false | text UNIQUE | CREATE TRIGGER t BEFORE UPDATE ON target FOR EACH ROW EXECUTE FUNCTION add_number()
+          """)
+  void writesAndRefusesTheSameRowsAtAnyBatchSize(
+      boolean expectedConsistency, String keyDefinition, String alteration) throws Exception {
+    var random = new Random(1);
+    List<String> texts = Arrays.asList("1", "1 ", "1.0", "2", "3", "{\"},\\", null);
+    List<Row> rows =
+        IntStream.range(0, 40)
+            .mapToObj(
+                number ->
+                    new Row(
+                        texts.get(random.nextInt(texts.size())),
+                        number,
+                        texts.get(random.nextInt(texts.size()))))
+            .toList();
+    String schema = CREATE_SCHEMA.formatted(keyDefinition, alteration);
+
+    List<String> expected = writeRows(schema, rows, 1);
+
+    assertThat(expected).anyMatch(outcome -> !outcome.startsWith("refused"));
+    assertThat(writeRows(schema, rows, 7)).isEqualTo(expected);
+    assertThat(writeRows(schema, rows, rows.size())).isEqualTo(expected);
+    assertThat(createSink().fetchHashConsistency()).isEqualTo(expectedConsistency);
+  }
+
+  @Test
+  void keepsTheLastSpellingOfAKeyAndEachRowWithoutOne() throws Exception {
+    List<Row> rows =
+        List.of(
+            new Row("1", 1, "a"),
+            new Row(null, 2, "b"),
+            new Row(null, 3, "c"),
+            new Row("1.0", 4, "d"));
+
+    assertThat(writeRows(CREATE_SCHEMA.formatted("numeric UNIQUE", ""), rows, 3))
+        .containsExactly("(,2,b)", "(,3,c)", "(1.0,4,d)");
+  }
+
+  /** Returns the refused records and then the table's rows. */
+  private static List<String> writeRows(String schema, List<Row> rows, int batchSize)
+      throws IOException, SQLException {
+    server.executeSql(schema);
+    Sink<Row> sink = createSink();
+    ChunkBuilder builder = sink.createChunkBuilder(sink.fetchPartitionCount());
+    var outcomes = new ArrayList<String>();
+    long sequence = 0;
+    try (SinkWriter writer =
+        sink.openWriter(new ConnectorContext("job", "job-1", 1, 1, "sink", 0), 0)) {
+      for (List<Row> batch : rows.stream().gather(Gatherers.windowFixed(batchSize)).toList()) {
+        for (Row row : batch) {
+          var encoded = new ByteWriter();
+          sink.createEncoder().encodeRecord(row, encoded);
+          builder.addRecord(encoded.getArray(), 0, encoded.getPosition());
+        }
+        writer.publishAcceptedRecords(
+            builder.finishChunk(),
+            ++sequence,
+            refused -> refused.forEach(record -> outcomes.add("refused " + record.content())));
+      }
+    }
+    outcomes.addAll(server.executeSql("SELECT target::text FROM target ORDER BY number, key"));
+    return outcomes;
+  }
+
+  private static Sink<Row> createSink() {
+    return PostgresSink.ofUpsert(server.getUrl(), "target", Row.class, "key");
+  }
+}

@@ -129,7 +129,7 @@ final class HaltController {
 
   /** Ends the pending request of a job that has ended in {@code state}. */
   void handleEnd(JobRecord.State state) {
-    if (isCancelling()) {
+    if (isCancelling() || (state == JobRecord.State.FINISHED && isInPhase(Phase.REPAIRING))) {
       completeRequest();
     } else {
       refuseRequest("is " + state);

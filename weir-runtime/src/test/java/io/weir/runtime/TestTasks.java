@@ -107,8 +107,8 @@ public final class TestTasks {
   }
 
   /**
-   * Its abstract methods return their value in {@code resultsByName}, or null. A value that is an
-   * {@link InvocationHandler} is called instead.
+   * Its abstract methods return their value in {@code resultsByName}, or else false or null. A
+   * value that is an {@link InvocationHandler} is called instead.
    */
   public static <T> T createStub(Class<T> type, Map<String, Object> resultsByName) {
     InvocationHandler handler =
@@ -119,7 +119,9 @@ public final class TestTasks {
           if (method.getName().equals("hashCode")) {
             return System.identityHashCode(proxy);
           }
-          Object result = resultsByName.get(method.getName());
+          Object result =
+              resultsByName.getOrDefault(
+                  method.getName(), method.getReturnType() == boolean.class ? false : null);
           return result instanceof InvocationHandler body
               ? body.invoke(proxy, method, arguments)
               : result;

@@ -36,6 +36,10 @@ final class ActivityTracker {
     worked = true;
   }
 
+  long getLastSnapshotId() {
+    return checkpointId;
+  }
+
   boolean hasReportedIdle() {
     return reportedIdle;
   }

@@ -49,6 +49,9 @@ public final class Task {
   private long busyNanos;
   private long backpressuredNanos;
 
+  /** While the local disk is full, the task takes one step after each snapshot. */
+  private long pausedSnapshotId = -1;
+
   /** Restores the task, which may block. */
   public Task(TaskSetup setup) {
     this.setup = setup;
@@ -201,7 +204,16 @@ public final class Task {
   }
 
   private boolean isOverBudget() {
-    return store != null && store.isOverBudget() && !signals.isDraining();
+    return ((store != null && store.isOverBudget())
+            || pausedSnapshotId == activity.getLastSnapshotId())
+        && !signals.isDraining();
+  }
+
+  private void recordWork() {
+    activity.recordWork();
+    if (setup.context().storage().isSpillBlocked()) {
+      pausedSnapshotId = activity.getLastSnapshotId();
+    }
   }
 
   private boolean isReadingAhead() {
@@ -219,7 +231,7 @@ public final class Task {
     }
     boolean worked = !isOverBudget() && !isReadingAhead() && inputOperator.runPendingWork();
     if (worked) {
-      activity.recordWork();
+      recordWork();
       pacing.recordWork(scheduler.getNanoTime() - nowNanos);
       pacing.yieldProcessor(scheduler);
     }
@@ -237,7 +249,7 @@ public final class Task {
       worked |= !operator.hasOnlyBackgroundWork() && !isReadingAhead() && operator.runPendingWork();
     }
     if (worked) {
-      activity.recordWork();
+      recordWork();
     }
     return worked || input == InputGate.Outcome.CONSUMED_ONLY_STAMP;
   }

@@ -44,3 +44,11 @@ Producers cannot write during an outage either, so a slow answer restarts the id
 
 Faster periodic discovery only shrinks the interval in which a new partition's records become late. Holding the watermark for a metadata response closes it, at the cost of that round trip,
 which `withFixedPartitions` avoids. The count comes from one broker. Asking all of them would also cover a broker with stale metadata, but one silent broker would then stop the watermark.
+
+## Repairs
+
+A task resolves `latest` and `skip-removed` while it restores, so its first snapshot has a plain offset and the repair cannot apply twice.
+`earliest` for all partitions would also rewind those that retention has not passed, which is why `skip-removed` exists.
+
+Reorder buffers and joins order records by offset, and a checkpoint can hold records of the old log. After a rewind they would wait for the new log to reach their offsets, and then leave in the wrong order.
+Draining them first is impossible, since a join waits for time. A further field would enlarge every record. So a rewind raises a base in the offset's high bits, which `getOffset` removes.

@@ -92,6 +92,43 @@ final class PositionRepairTest {
     run.waitForOutput();
   }
 
+  /**
+   * The first item is far ahead of the log time, so the source holds it until others confirm it.
+   */
+  @SeededTest(seedCount = 4)
+  void publishesPendingRecordsBeforeThoseOfTheNextLog(long seed) {
+    run =
+        new ScriptedLogRun(
+            seed,
+            directory,
+            time -> time,
+            items ->
+                items
+                    .keyBy(Integer.class, Item::id)
+                    .joinTemporal(
+                        "join",
+                        items.keyBy(Integer.class, Item::id),
+                        Item.class,
+                        (item, _, context) -> context.emit(item)));
+    run.appendToAll(10);
+    run.log.clockOffsetMillis = 1_000_000_000_000L;
+    Item pending = run.appendExpected(0);
+    run.runFor(3000);
+    assertThat(run.observedOffsets).doesNotContainKey(pending.id());
+    run.log.replaceLog();
+    run.waitForFailure();
+
+    run.repairSource(SET_POSITION, null, Repair.EARLIEST_OFFSET).join();
+    Item next = run.appendExpected(0);
+    for (int index = 0; index < 8; index++) {
+      run.appendToAll(1);
+      run.runFor(2000);
+    }
+    run.waitForItem(next);
+    run.waitForItem(pending);
+    assertThat(run.observedOffsets).containsEntry(pending.id(), 10L);
+  }
+
   @SeededTest(seedCount = 2)
   void refusesRepairsThatDoNotFit(long seed) {
     startJob(seed);

@@ -2,6 +2,7 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.DataStream;
 import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
@@ -35,6 +36,15 @@ final class ScriptedLogRun {
   private final ExpectedOutput expected;
 
   ScriptedLogRun(long seed, Path directory, UnaryOperator<EventTime<Item>> timeOptions) {
+    this(seed, directory, timeOptions, items -> items);
+  }
+
+  /** {@code operators} follow the source, and must pass on every item. */
+  ScriptedLogRun(
+      long seed,
+      Path directory,
+      UnaryOperator<EventTime<Item>> timeOptions,
+      UnaryOperator<DataStream<Item>> operators) {
     queue = new EventQueue(seed);
     log = new ScriptedLog(queue);
     log.addPartition();
@@ -47,7 +57,7 @@ final class ScriptedLogRun {
             queue,
             directory,
             (_, commits, faults) ->
-                createJob(time, new SimulatedSink(queue, commits, expected, faults)));
+                createJob(time, operators, new SimulatedSink(queue, commits, expected, faults)));
     runFor(600);
     var spec = new JobSpec("", 0, "job", "", Map.of(), List.of(), 1 + queue.random.nextInt(3));
     var _ = cluster.callLeader(leader -> leader.submitJob(spec));
@@ -79,6 +89,10 @@ final class ScriptedLogRun {
 
   void waitForOutput() {
     waitUntil(expected::isComplete);
+  }
+
+  void waitForItem(Item item) {
+    waitUntil(() -> expected.isPublished(formatLine(item)));
   }
 
   /** Returns the message of the next failure. */
@@ -114,12 +128,13 @@ final class ScriptedLogRun {
     assertThat(queue.runUntil(300_000, condition)).as(cluster::describeProgress).isTrue();
   }
 
-  private CheckedJob createJob(EventTime<Item> time, SimulatedSink sink) {
+  private CheckedJob createJob(
+      EventTime<Item> time, UnaryOperator<DataStream<Item>> operators, SimulatedSink sink) {
     return new CheckedJob() {
       @Override
       public void buildGraph(Graph graph, Parameters parameters) {
-        graph
-            .readFrom("input", log, time)
+        operators
+            .apply(graph.readFrom("input", log, time))
             .map(Item.class, item -> checkItem(item))
             .keyBy(Integer.class, Item::id)
             .process(

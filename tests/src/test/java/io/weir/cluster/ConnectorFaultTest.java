@@ -61,9 +61,9 @@ final class ConnectorFaultTest {
         var _ = load.scheduleWithFixedDelay(this::appendRows, 0, 20, TimeUnit.MILLISECONDS);
         injectFaults(cluster, postgres);
       }
-      long rowCount = expectedTotals.values().stream().mapToLong(List::size).sum();
-      Polling.waitUntil(
-          TestCluster.TIMEOUT, "the output is incomplete", () -> countRows(postgres) >= rowCount);
+      waitForOutput(postgres);
+      repairTruncatedFile(cluster);
+      waitForOutput(postgres);
       cluster.runWeir("job stop totals").requireSuccess();
       verifyOutput(postgres);
       verifyRenamedFileFailsTheJob(cluster);
@@ -96,6 +96,27 @@ final class ConnectorFaultTest {
     cluster.runWeir("cluster start").requireSuccess();
     cluster.waitForCommit("totals");
     cluster.runWeir("job update totals --parallelism 2").requireSuccess();
+  }
+
+  private void waitForOutput(PostgresServer postgres) throws IOException {
+    long rowCount = expectedTotals.values().stream().mapToLong(List::size).sum();
+    Polling.waitUntil(
+        TestCluster.TIMEOUT, "the output is incomplete", () -> countRows(postgres) >= rowCount);
+  }
+
+  /** The totals of the new rows continue from the job's state. */
+  private void repairTruncatedFile(TestCluster cluster) throws IOException {
+    Files.writeString(getInputFile(0), "key,amount\n");
+    for (int count = 0; count < 20; count++) {
+      appendRows();
+    }
+    String command =
+        "job repair set-position totals --operator input --partition 0 --offset earliest";
+    Polling.waitUntil(
+        TestCluster.TIMEOUT,
+        "no error names the repair",
+        () -> cluster.getJobStatus("totals").toString().contains(command));
+    cluster.runWeir(command).requireSuccess();
   }
 
   private void verifyOutput(PostgresServer postgres) throws SQLException, IOException {

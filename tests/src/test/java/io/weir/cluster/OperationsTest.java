@@ -56,7 +56,7 @@ final class OperationsTest {
         .as("the attempt after refusals, a savepoint and a new leader")
         .isEqualTo(1);
     assertRefusal("job upgrade counter --jar " + evolvedJar, "components [removed]");
-runWeir("job upgrade counter --allow-dropped-state --jar " + evolvedJar);
+    runWeir("job upgrade counter --allow-dropped-state --jar " + evolvedJar);
     changeWorkers();
     repairFailingJob();
     Path finalSavepoint = directory.resolve("final");

@@ -47,10 +47,8 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   }
 
   @Override
-  public void restorePartition(int partition, long startOffset, String logIdentity)
-      throws IOException {
-    openPartition(partition, startOffset, ReadPrefix.Fingerprint.parseText(logIdentity))
-        .checkContent();
+  public void restorePartition(int partition, long startOffset, String logIdentity) {
+    openPartition(partition, startOffset, ReadPrefix.Fingerprint.parseText(logIdentity));
   }
 
   @Override

@@ -25,6 +25,8 @@ final class EdgeReader implements OperationQueue.RoundExecutor<Long, byte[]> {
   private static final int MAX_PARTITIONS_PER_ROUND = 8;
   private static final int MAX_CACHE_BYTES = 4 * 1024 * 1024;
   private static final int CACHE_ENTRY_OVERHEAD_BYTES = 96;
+  private static final String REMEDY =
+      ". The checkpoint needs it, so replace the job by `weir job submit --savepoint`";
 
   private final String topic;
   private final RecordDecoder records = new RecordDecoder();
@@ -106,7 +108,8 @@ final class EdgeReader implements OperationQueue.RoundExecutor<Long, byte[]> {
           new IllegalStateException(
               "the edge's batch at "
                   + location
-                  + " is out of range: retention removed it or Kafka lost it"));
+                  + " is out of range: retention removed it or Kafka lost it"
+                  + REMEDY));
       return;
     }
     BrokerClient.checkError(data.errorCode(), "read " + location);
@@ -135,7 +138,8 @@ final class EdgeReader implements OperationQueue.RoundExecutor<Long, byte[]> {
           new IllegalStateException(
               "the record at "
                   + location
-                  + " is not the edge's batch: Kafka lost data or the topic was recreated"));
+                  + " is not the edge's batch: Kafka lost data or the topic was recreated"
+                  + REMEDY));
     }
   }
 

@@ -65,7 +65,7 @@ final class LogReferences {
         || (reference.length > BATCH_CHECKSUM
             && computeChecksum(batch) != Bytes.getInt(reference, BATCH_CHECKSUM))) {
       throw new IllegalStateException(
-          "the edge's log has another batch at position=%d: it lost data or was replaced"
+          "the edge's log has another batch at position=%d: it lost data or was replaced. The checkpoint needs it, so replace the job by `weir job submit --savepoint`"
               .formatted(Bytes.getLong(reference, POSITION)));
     }
     return batch;

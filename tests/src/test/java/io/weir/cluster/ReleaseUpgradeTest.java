@@ -1,5 +1,6 @@
 package io.weir.cluster;
 
+import io.weir.http.Polling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.http.JsonFormat;
@@ -60,6 +61,15 @@ final class ReleaseUpgradeTest {
         cluster.runWeir("job stop " + name).requireSuccess();
         workload.verifyOutput(name, VERIFIED_END_TIME);
       }
+      var _ =
+          cluster.runWeir(
+              "job submit %s/job.jar --name second --savepoint %1$s/savepoint --param destination=saved"
+                  .formatted(directory));
+      Polling.waitUntil(
+          TestCluster.TIMEOUT,
+          "the second job of the savepoint is not refused",
+          () -> cluster.getJobStatus("second").toString().contains("would repeat output"));
+      workload.verifyOutput("saved", VERIFIED_END_TIME);
     }
     assertPrivateFiles(directory.resolve("cluster/store"));
     assertPrivateFiles(directory.resolve("cluster/nodes/coordinator-1"));

@@ -99,6 +99,8 @@ final class FaultSchedule {
             RandomJob.RELEASE_PARAMETER,
             Integer.toString(random.nextInt(4)),
             RuntimeParameters.ALLOW_DROPPED_STATE,
+            "true",
+            RuntimeParameters.ALLOW_PARTIAL_RESULTS,
             "true"),
         spec.transportOverrides(),
         random.nextBoolean() ? spec.parallelism() : 1 + random.nextInt(5));

@@ -246,17 +246,14 @@ final class CodecBuilder {
   /** Returns a handle without parameters for the value of an added component. */
   private static MethodHandle createDefaultSupplier(Shape record, int componentIndex) {
     Class<?> type = record.children().get(componentIndex).getType();
-    for (Field field : record.getType().getDeclaredFields()) {
-      if (field.getAnnotation(DefaultFor.class) instanceof DefaultFor annotation
-          && annotation.value().equals(record.names().get(componentIndex))) {
-        if (!Modifier.isStatic(field.getModifiers()) || !type.isAssignableFrom(field.getType())) {
-          throw new IllegalArgumentException(
-              "field=" + field + " has @DefaultFor, so it must be a static " + type.getName());
-        }
-        return RecordType.of(record.getType())
-            .findGetter(field)
-            .asType(MethodType.methodType(type));
+    RecordType recordType = RecordType.of(record.getType());
+    Field field = recordType.findDefaultField(record.names().get(componentIndex));
+    if (field != null) {
+      if (!Modifier.isStatic(field.getModifiers()) || !type.isAssignableFrom(field.getType())) {
+        throw new IllegalArgumentException(
+            "field=" + field + " has @DefaultFor, so it must be a static " + type.getName());
       }
+      return recordType.findGetter(field).asType(MethodType.methodType(type));
     }
     return Shape.COLLECTION_KINDS.containsKey(type)
         ? findMethod("createContainer")

@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Method handles for the components and the canonical constructor of a record class, public or not.
@@ -25,6 +26,17 @@ public record RecordType(Class<?> type, List<RecordComponent> components) {
       throw new IllegalArgumentException(
           "cannot access the components of " + type.getName(), exception);
     }
+  }
+
+  /** Returns the field with {@link DefaultFor} of the component {@code name}, or null. */
+  @Nullable Field findDefaultField(String name) {
+    for (Field field : type.getDeclaredFields()) {
+      if (field.getAnnotation(DefaultFor.class) instanceof DefaultFor annotation
+          && annotation.value().equals(name)) {
+        return field;
+      }
+    }
+    return null;
   }
 
   MethodHandle findGetter(Field field) {

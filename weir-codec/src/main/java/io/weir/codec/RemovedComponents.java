@@ -28,13 +28,10 @@ public record RemovedComponents(List<String> paths, String markedSchema) {
     var children = new ArrayList<>(stored.children());
     for (int index = 0; index < names.size(); index++) {
       String name = names.get(index);
-      // The children of a collection have no names.
-      int laterIndex = name.isEmpty() ? index : later.names().indexOf(name);
-      String childPath = name.isEmpty() ? path + "[]" : path.isEmpty() ? name : path + "." + name;
-      if (laterIndex >= 0) {
-        children.set(
-            index,
-            markRemoved(children.get(index), later.children().get(laterIndex), childPath, paths));
+      Shape laterChild = later.findChild(name, index);
+      String childPath = Shape.extendPath(path, name);
+      if (laterChild != null) {
+        children.set(index, markRemoved(children.get(index), laterChild, childPath, paths));
       } else if (stored.kind().equals("record") && !name.startsWith(MARK)) {
         paths.add(childPath);
         names.set(index, MARK + name);

@@ -72,6 +72,16 @@ record Shape(String kind, @Nullable Class<?> type, List<String> names, List<Shap
     return requireNonNull(type);
   }
 
+  /** Returns the child {@code name}, or for a collection, whose children have none, by index. */
+  @Nullable Shape findChild(String name, int index) {
+    int childIndex = name.isEmpty() ? index : names.indexOf(name);
+    return childIndex < 0 ? null : children.get(childIndex);
+  }
+
+  static String extendPath(String path, String childName) {
+    return childName.isEmpty() ? path + "[]" : path.isEmpty() ? childName : path + "." + childName;
+  }
+
   String toSchema() {
     return names.isEmpty()
         ? kind

@@ -64,11 +64,20 @@ public final class JobCommand {
         description = "Discard the unpublished output of sinks that the graph no longer has.")
     boolean allowDroppedOutput;
 
+    @Option(
+        names = "--allow-partial-results",
+        description =
+            "Accept a new window, interval join or stored component, whose first results lack the earlier records.")
+    boolean allowPartialResults;
+
     byte[] createRequest(
         ApiClient client, @Nullable String name, @Nullable Path jar, @Nullable String savepoint)
         throws IOException {
       if (allowDroppedState) {
         parameters.put(RuntimeParameters.ALLOW_DROPPED_STATE, "true");
+      }
+      if (allowPartialResults) {
+        parameters.put(RuntimeParameters.ALLOW_PARTIAL_RESULTS, "true");
       }
       if (allowDroppedOutput) {
         parameters.put(RuntimeParameters.ALLOW_DROPPED_OUTPUT, "true");

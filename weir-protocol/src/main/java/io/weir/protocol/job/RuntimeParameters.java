@@ -19,6 +19,12 @@ public final class RuntimeParameters {
    */
   public static final String ALLOW_REPEATED_OUTPUT = "weir.allow-repeated-output";
 
+  /** Lets one submission or update add results that lack the records before it. */
+  public static final String ALLOW_PARTIAL_RESULTS = "weir.allow-partial-results";
+
+  /** The lateness under which release 0.1.0 wrote the state, as {@code SOURCE_ID:MILLISECONDS}. */
+  public static final String PREVIOUS_LATENESS = "weir.previous-lateness-ms";
+
   /** Lets a new job read its savepoint's state files instead of copying them. */
   public static final String LINK_SAVEPOINT = "weir.link-savepoint";
 
@@ -37,11 +43,13 @@ public final class RuntimeParameters {
       List.of(
           ALLOW_DROPPED_OUTPUT,
           ALLOW_DROPPED_STATE,
+          ALLOW_PARTIAL_RESULTS,
           ALLOW_REPEATED_OUTPUT,
           InputRules.CONFIRM_TIME_JUMPS,
           InputRules.DETECT_TOMBSTONES,
           LINK_SAVEPOINT,
           NARROW_PARALLELISM,
+          PREVIOUS_LATENESS,
           RELAY_MIN_WORKERS,
           STORE_READ_MEGABYTES,
           STORE_READ_REQUESTS,

@@ -5,15 +5,19 @@ import io.weir.protocol.job.OperatorDescription;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
+import io.weir.state.TaskSnapshot;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an update that raises the lateness from reopening closed windows: a source or a process
  * function emits no timestamp behind the watermark that it announced before. A stored form.
  *
  * @param minTimestamp that watermark, or {@link Times#UNKNOWN} if the lateness was never raised
+ * @param unknownLateness null unless that watermark may have been higher
  */
-public record TimestampFloor(long latenessMillis, long minTimestamp) {
+public record TimestampFloor(
+    long latenessMillis, long minTimestamp, @Nullable UnknownLateness unknownLateness) {
   private static final String SECTION = "timestamp-floor";
 
   /** Returns the floor of a task whose restored snapshots have announced {@code outputTime}. */
@@ -24,14 +28,38 @@ public record TimestampFloor(long latenessMillis, long minTimestamp) {
             .map(RestoredState.Section::value)
             .min(Comparator.comparingLong(TimestampFloor::minTimestamp))
             .orElseGet(
-                () -> new TimestampFloor(findBaseLateness(context, latenessMillis), Times.UNKNOWN));
+                () ->
+                    new TimestampFloor(
+                        findBaseLateness(context, latenessMillis), Times.UNKNOWN, null));
     long watermark =
         latenessMillis > stored.latenessMillis && feedsEventTimeOperator(context)
             ? Times.subtractMillis(Math.min(outputTime, Times.END - 1), stored.latenessMillis)
             : Times.UNKNOWN;
+    UnknownLateness unknown = stored.unknownLateness;
+    if (unknown != null
+        && UnknownLateness.parseDeclarations(context.deployment().job().parameters())
+                .get(context.vertex().id())
+            instanceof Long declaredMillis) {
+      watermark = Math.max(watermark, Times.subtractMillis(unknown.logTime(), declaredMillis));
+      unknown = null;
+    } else if (unknown != null && outputTime < unknown.logTime()) {
+      unknown = null; // A repair has reset the time, and so accepts repeated windows.
+    }
     // The floor exceeds the output time only after an operator has reset that.
     return new TimestampFloor(
-        latenessMillis, Math.min(outputTime, Math.max(stored.minTimestamp, watermark)));
+        latenessMillis, Math.min(outputTime, Math.max(stored.minTimestamp, watermark)), unknown);
+  }
+
+  /** Returns the lowest timestamp that is known to be in no closed window. */
+  public long findMinSafeTimestamp() {
+    return unknownLateness == null
+        ? minTimestamp
+        : Math.max(minTimestamp, unknownLateness.maxClosedTime());
+  }
+
+  /** Returns {@code snapshot} with this floor, unless it has one. */
+  public TaskSnapshot addTo(TaskSnapshot snapshot) {
+    return RestoredState.addMissingSection(snapshot, SECTION, TimestampFloor.class, this);
   }
 
   public void writeSnapshot(SnapshotWriter snapshot) {

@@ -62,7 +62,7 @@ public final class Planner {
     var _ = StoreReadLimit.parseLimit(job);
     List<OperatorDescription> operators =
         OperatorRules.continueOperators(
-            OperatorDescriptions.describeOperators(graph), previousPlan);
+            OperatorDescriptions.describeOperators(graph), previousPlan, job.parameters());
     var vertices = new JobPlan.Vertex[graph.getVertices().size()];
     int defaultParallelism = job.parallelism() > 0 ? job.parallelism() : threadCount;
     for (boolean sinks : List.of(false, true)) {

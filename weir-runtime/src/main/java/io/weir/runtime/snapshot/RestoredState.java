@@ -6,6 +6,7 @@ import io.weir.state.Blob;
 import io.weir.state.TaskSnapshot;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -63,6 +64,19 @@ public final class RestoredState {
                 target.putEncodedSection(name, bytes);
               }
             });
+  }
+
+  /** Returns {@code snapshot} with the section {@code name}, which keeps any value that it has. */
+  public static <S extends Record> TaskSnapshot addMissingSection(
+      TaskSnapshot snapshot, String name, Class<S> type, S value) {
+    var sections = new LinkedHashMap<>(decodeSections(snapshot));
+    sections.putIfAbsent(name, Codecs.forType(type).toBytes(value));
+    return new TaskSnapshot(
+        snapshot.vertexIndex(),
+        snapshot.taskIndex(),
+        SnapshotWriter.encodeSections(sections),
+        snapshot.blobs(),
+        snapshot.keyedState());
   }
 
   private static Map<String, byte[]> decodeSections(TaskSnapshot snapshot) {

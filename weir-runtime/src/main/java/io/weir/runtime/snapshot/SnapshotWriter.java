@@ -64,11 +64,15 @@ public final class SnapshotWriter {
 
   public TaskSnapshot finishSnapshot(
       int vertexIndex, int taskIndex, @Nullable KeyedSnapshot keyedState) {
+    return new TaskSnapshot(
+        vertexIndex, taskIndex, encodeSections(sections), List.copyOf(blobs), keyedState);
+  }
+
+  static byte[] encodeSections(Map<String, byte[]> sections) {
     var metadata = new ByteWriter();
     metadata.writeByte(FORMAT_VERSION);
     Codecs.forType(Metadata.class).writeValue(new Metadata(sections), metadata);
-    return new TaskSnapshot(
-        vertexIndex, taskIndex, metadata.toByteArray(), List.copyOf(blobs), keyedState);
+    return metadata.toByteArray();
   }
 
   /** Releases the blobs of a snapshot that will not be finished. */

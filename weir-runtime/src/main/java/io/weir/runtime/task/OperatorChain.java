@@ -16,6 +16,7 @@ import io.weir.runtime.operator.Stages;
 import io.weir.runtime.operator.join.TemporalJoinOperator;
 import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.runtime.operator.keyed.ProcessOperator;
+import io.weir.runtime.operator.keyed.VersionPositions;
 import io.weir.runtime.operator.order.ClockStamper;
 import io.weir.runtime.operator.order.InputStamper;
 import io.weir.runtime.operator.order.OrderedOperator;
@@ -64,6 +65,7 @@ final class OperatorChain {
   @Nullable KeyedStore store;
   private final Emitter.Targets headTargets;
   private final @Nullable Stamper stamper;
+  private @Nullable VersionPositions versionPositions;
 
   OperatorChain(TaskSetup setup, InputGate gate) {
     this.setup = setup;
@@ -162,7 +164,8 @@ final class OperatorChain {
       case Operation.ProcessKeys<?, ?, ?> process ->
           new ProcessOperator(
               createKeyedSetup(node, targets),
-              (Operation.ProcessKeys<Object, Object, Object>) process);
+              (Operation.ProcessKeys<Object, Object, Object>) process,
+              versionPositions);
       case Operation.Combining combining ->
           CombiningOperators.createOperator(combining, createKeyedSetup(node, targets));
       case Operation.TemporalJoin<?, ?, ?> _ -> createJoin(node, targets);
@@ -222,8 +225,7 @@ final class OperatorChain {
         .forEach(
             index ->
                 connect.accept(
-                    edges.get(index).input(),
-                    () -> createOutputEdge(index, operatorCount).getInput()));
+                    edges.get(index).input(), () -> createEdgeInput(index, operatorCount)));
     var sideOutputs = new HashMap<OutputTag<?>, Consumer<Object>>();
     consumers.forEach(
         (tag, list) ->
@@ -248,6 +250,20 @@ final class OperatorChain {
             node.inputs().getFirst(),
             record,
             setup.graph().receivesStamps(node)));
+  }
+
+  private Consumer<Object> createEdgeInput(int edgeIndex, int operatorCount) {
+    Consumer<Object> input = createOutputEdge(edgeIndex, operatorCount).getInput();
+    PhysicalGraph.Edge edge = setup.graph().getEdges().get(edgeIndex);
+    boolean carriesVersions =
+        edge.consumer().operation() instanceof Operation.TemporalJoin && edge.input().port() == 1;
+    if (!carriesVersions || !PhysicalGraph.isStatefulProcess(vertex.head())) {
+      return input;
+    }
+    if (versionPositions == null) {
+      versionPositions = new VersionPositions(setup.context().record());
+    }
+    return versionPositions.wrapEdge(input);
   }
 
   private OutputEdge createOutputEdge(int edgeIndex, int operatorCount) {

@@ -8,8 +8,12 @@ import io.weir.protocol.job.OperatorDescription.Port;
 import io.weir.protocol.job.OperatorDescription.RemovedSource;
 import io.weir.protocol.job.OperatorDescription.Sink;
 import io.weir.protocol.job.OperatorDescription.Source;
+import io.weir.protocol.job.RuntimeParameters;
+import io.weir.runtime.operator.UnknownLateness;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the event-time settings, inputs, destinations and ids of a graph's operators. */
@@ -20,9 +24,17 @@ public final class OperatorRules {
   private final JobPlan previous;
 
   private final List<String> newKeyedIds;
+  private final boolean partialResultsAllowed;
 
-  private OperatorRules(JobPlan previous, List<OperatorDescription> operators) {
+  private OperatorRules(
+      JobPlan previous, List<OperatorDescription> operators, Map<String, String> parameters) {
     this.previous = previous;
+    List<String> ids = operators.stream().map(OperatorDescription::id).toList();
+    // Replacing such an operator needs --allow-dropped-state, which asks for an empty start.
+    partialResultsAllowed =
+        StateRules.isAllowed(parameters, RuntimeParameters.ALLOW_PARTIAL_RESULTS)
+            || previous.operators().stream()
+                .anyMatch(old -> combinesRecords(old) && !ids.contains(old.id()));
     newKeyedIds =
         operators.stream()
             .filter(
@@ -34,11 +46,19 @@ public final class OperatorRules {
 
   /** Checks {@code operators}, and returns them with the ids that must stay reserved. */
   public static List<OperatorDescription> continueOperators(
-      List<OperatorDescription> operators, @Nullable JobPlan previous) {
+      List<OperatorDescription> operators,
+      @Nullable JobPlan stored,
+      Map<String, String> parameters) {
+    Set<String> declaredIds = UnknownLateness.parseDeclarations(parameters).keySet();
+    JobPlan previous = stored;
+    if (previous != null && InferredDescriptions.needsInference(previous)) {
+      previous = InferredDescriptions.describePlan(previous, operators);
+      checkSourceIds(previous, declaredIds);
+    }
     if (previous == null || !previous.isDescribed()) {
       return operators;
     }
-    operators.forEach(new OperatorRules(previous, operators)::checkOperator);
+    operators.forEach(new OperatorRules(previous, operators, parameters)::checkOperator);
     var result = new ArrayList<>(operators);
     previous.operators().stream()
         .filter(old -> old instanceof Source || old instanceof RemovedSource)
@@ -52,6 +72,8 @@ public final class OperatorRules {
       case null -> {
         if (operator instanceof Keyed join && join.kind() == Kind.TEMPORAL_JOIN) {
           checkNewTemporalJoin(join);
+        } else if (operator instanceof Keyed keyed && combinesRecords(keyed)) {
+          checkCompleteInput(keyed);
         }
       }
       case Source old when operator instanceof Source source -> checkSource(old, source);
@@ -144,6 +166,34 @@ public final class OperatorRules {
           old.upstreamIds().stream().allMatch(id -> previous.findOperator(id) instanceof Source);
       case PROCESS -> false;
     };
+  }
+
+  private static boolean combinesRecords(OperatorDescription operator) {
+    return operator instanceof Keyed keyed
+        && (keyed.kind() == Kind.WINDOW || keyed.kind() == Kind.INTERVAL_JOIN);
+  }
+
+  private void checkCompleteInput(Keyed added) {
+    for (Port port : added.ports()) {
+      for (String id : port.upstreamIds()) {
+        if (previous.findOperator(id) instanceof Source && !partialResultsAllowed) {
+          throw createRefusal(
+              added,
+              "its first results would lack the records that source " + id + " has already read",
+              "read them with a source that has a new id, or pass --allow-partial-results");
+        }
+      }
+    }
+  }
+
+  private static void checkSourceIds(JobPlan plan, Set<String> declaredIds) {
+    for (String id : declaredIds) {
+      if (!(plan.findOperator(id) instanceof Source)) {
+        throw new IllegalArgumentException(
+            "parameter %s names id=%s, which is not a stored source"
+                .formatted(RuntimeParameters.PREVIOUS_LATENESS, id));
+      }
+    }
   }
 
   private void checkNewTemporalJoin(Keyed join) {

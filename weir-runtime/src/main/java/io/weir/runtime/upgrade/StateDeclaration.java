@@ -22,8 +22,16 @@ public record StateDeclaration(String name, String layout, Class<?> type, boolea
   /** Marks a dropped state. Its values may remain in the store, so its name stays reserved. */
   public static final String DROPPED_LAYOUT = "dropped";
 
+  /** The state of {@link io.weir.api.KeyedStream#aggregate}. */
+  private static final String RUNNING_ACCUMULATOR = STATE_PREFIX + "accumulator";
+
   public StateDeclaration(String name, String layout, Class<?> type) {
     this(name, layout, type, true);
+  }
+
+  /** Returns true for input records and accumulators, which no function of the job migrates. */
+  boolean isDerivedFromInput() {
+    return !name.startsWith(STATE_PREFIX) || name.equals(RUNNING_ACCUMULATOR);
   }
 
   public StateDeclaration withoutRetention() {

@@ -6,6 +6,7 @@ import static io.weir.runtime.upgrade.StateDeclaration.SETTING_PREFIX;
 import static io.weir.runtime.upgrade.StateDeclaration.STATE_PREFIX;
 
 import io.weir.api.Parameters;
+import io.weir.codec.AddedComponents;
 import io.weir.codec.Codecs;
 import io.weir.codec.RemovedComponents;
 import io.weir.protocol.job.JobPlan;
@@ -22,14 +23,17 @@ public final class StateRules {
   private final List<JobPlan.Vertex> previousVertices;
   private final List<JobPlan.Edge> previousEdges;
   private final boolean dropAllowed;
+  private final boolean partialResultsAllowed;
 
   public StateRules(@Nullable JobPlan previous, Map<String, String> parameters) {
     previousVertices = previous == null ? List.of() : previous.vertices();
     previousEdges = previous == null ? List.of() : previous.edges();
-    dropAllowed =
-        new Parameters(parameters)
-            .getChoice(RuntimeParameters.ALLOW_DROPPED_STATE, "false", "true")
-            .equals("true");
+    dropAllowed = isAllowed(parameters, RuntimeParameters.ALLOW_DROPPED_STATE);
+    partialResultsAllowed = isAllowed(parameters, RuntimeParameters.ALLOW_PARTIAL_RESULTS);
+  }
+
+  static boolean isAllowed(Map<String, String> parameters, String name) {
+    return new Parameters(parameters).getChoice(name, "false", "true").equals("true");
   }
 
   /** Returns the schemas of the vertex {@code vertexId}, with the histories of the earlier plan. */
@@ -87,6 +91,9 @@ public final class StateRules {
             "the job would lose the components %s of %s: keep their names, or pass --allow-dropped-state"
                 .formatted(removed, subject));
       }
+      if (removed.isEmpty() && hasStoredValues(vertexId, declaration)) {
+        checkAddedComponents(subject, lastSchema, declaration);
+      }
       // A history of format version 1 has no marks for the components that it has lost.
       history.replaceAll(old -> RemovedComponents.findRemoved(old, lastSchema).markedSchema());
       history.replaceAll(old -> RemovedComponents.findRemoved(old, schema).markedSchema());
@@ -98,6 +105,16 @@ public final class StateRules {
           "its type has changed more than " + (VersionedCodec.MAX_SCHEMA_COUNT - 1) + " times");
     }
     return new StateSchema(declaration.name(), declaration.layout(), history);
+  }
+
+  private void checkAddedComponents(
+      String subject, String storedSchema, StateDeclaration declaration) {
+    List<String> added = AddedComponents.findWithoutDefault(storedSchema, declaration.type());
+    if (!added.isEmpty() && declaration.isDerivedFromInput() && !partialResultsAllowed) {
+      throw new IllegalArgumentException(
+          "the stored values of %s lack the components %s, so results would take them as zero, null or empty: declare their value with @DefaultFor, or pass --allow-partial-results"
+              .formatted(subject, added));
+    }
   }
 
   /** A change of type starts from a checkpoint with empty channels. */

@@ -1,17 +1,23 @@
 package io.weir.runtime.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.protocol.job.Placement;
+import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.snapshot.RestoredState;
+import io.weir.runtime.upgrade.InferredFloors;
 import io.weir.state.JobStorage;
 import io.weir.state.TaskSnapshot;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the snapshots that tasks need from an attempt's base checkpoint in the store. Thread-safe.
@@ -21,6 +27,7 @@ final class BaseCheckpoint {
   private final JobStorage storage;
   private final boolean samePlan;
   private final Map<Integer, List<TaskSnapshot>> snapshotsByObject = new HashMap<>();
+  private @Nullable InferredFloors floors;
 
   BaseCheckpoint(Deployment deployment, JobStorage storage) {
     this.deployment = deployment;
@@ -39,7 +46,7 @@ final class BaseCheckpoint {
   /**
    * Returns the snapshots of the tasks whose keys or partitions {@code task} takes over. Blocks.
    */
-  RestoredState readState(TaskId task) throws IOException {
+  RestoredState readState(TaskId task, PhysicalGraph graph) throws IOException {
     Deployment.Base base = deployment.base();
     JobPlan.Vertex vertex = deployment.plan().vertices().get(task.vertexIndex());
     int baseVertex = base == null ? -1 : base.plan().findVertex(vertex.id());
@@ -56,7 +63,34 @@ final class BaseCheckpoint {
         snapshots.add(readSnapshot(base, new TaskId(baseVertex, index)));
       }
     }
+    if (InferredFloors.isNeeded(deployment)) {
+      snapshots.replaceAll(snapshot -> getFloors(graph).addFloor(vertex.id(), snapshot));
+    }
     return new RestoredState(snapshots, rescaled);
+  }
+
+  private synchronized InferredFloors getFloors(PhysicalGraph graph) {
+    if (floors == null) {
+      floors =
+          new InferredFloors(
+              deployment.plan(), graph.getLogicalGraph().nodes(), storage, this::readVertex);
+    }
+    return floors;
+  }
+
+  private List<TaskSnapshot> readVertex(String id) {
+    Deployment.Base base = requireNonNull(deployment.base());
+    int vertexIndex = base.plan().findVertex(id);
+    int taskCount = vertexIndex < 0 ? 0 : base.plan().vertices().get(vertexIndex).parallelism();
+    var snapshots = new ArrayList<TaskSnapshot>();
+    try {
+      for (int index = 0; index < taskCount; index++) {
+        snapshots.add(readSnapshot(base, new TaskId(vertexIndex, index)));
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return snapshots;
   }
 
   private synchronized TaskSnapshot readSnapshot(Deployment.Base base, TaskId task)

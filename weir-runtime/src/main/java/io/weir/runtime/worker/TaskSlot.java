@@ -123,7 +123,8 @@ final class TaskSlot {
     }
   }
 
-  private RestoredState restoreState(PhysicalGraph.Vertex vertex) throws IOException {
+  private RestoredState restoreState(PhysicalGraph graph) throws IOException {
+    PhysicalGraph.Vertex vertex = graph.getVertices().get(id.vertexIndex());
     BaseCheckpoint base = context.base();
     TaskSnapshot local = base.hasSamePlan() ? localState.rollBack(base.getCheckpointId()) : null;
     if (local != null) {
@@ -131,7 +132,7 @@ final class TaskSlot {
       return new RestoredState(List.of(local), false);
     }
     localState.discardState();
-    RestoredState restored = base.readState(id);
+    RestoredState restored = base.readState(id, graph);
     boolean broadcast = vertex.nodes().stream().anyMatch(PhysicalGraph::isBroadcastJoin);
     boolean keyed = getVertex().kind() == JobPlan.VertexKind.KEYED;
     if (keyed && base.hasSamePlan()) {
@@ -164,7 +165,7 @@ final class TaskSlot {
     Deployment deployment = context.deployment();
     PhysicalGraph graph = context.services().buildGraph(deployment.job());
     graph.checkMatches(deployment.plan());
-    RestoredState restored = restoreState(graph.getVertices().get(id.vertexIndex()));
+    RestoredState restored = restoreState(graph);
     var operatorContext =
         new OperatorContext(
             deployment,

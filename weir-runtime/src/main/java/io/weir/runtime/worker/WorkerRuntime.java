@@ -144,7 +144,7 @@ public final class WorkerRuntime implements JobHost {
           } catch (RuntimeException | LinkageError failure) {
             // Such a job cannot run, and only an update can replace its JAR.
             LOGGER.warn(
-                "job={} cannot build its stored graph, so only its state types are checked: {}",
+                "job={} cannot build its stored graph, so its settings are inferred from its state: {}",
                 job.name(),
                 failure.getClass().getName());
             return plan;

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Updates that change the inputs, event-time settings, destinations or ids of operators. */
 final class OperatorUpdateTest {
   static final Map<String, String> ALLOW_DROP = Map.of("weir.allow-dropped-state", "true");
+  static final Map<String, String> ALLOW_PARTIAL = Map.of("weir.allow-partial-results", "true");
   private static final Duration SECOND = Duration.ofSeconds(1);
   private static final TemporalJoinFunction<String, String, String> JOIN =
       (value, version, output) -> output.emit(value + " " + version);
@@ -55,6 +56,33 @@ final class OperatorUpdateTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new JobTestDriver(extended, ALLOW_DROP, Map.of(), savepoint))
         .withMessageContaining("new input b");
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {"TUMBLING", "SESSION", "WINDOW_BEHIND_PROCESS", "WINDOW_JOIN", "INTERVAL_JOIN"})
+  void addsAWindowOrJoinToARunningSourceOnlyWithPartialResults(Consumer consumer) {
+    Job extended = createJob(graph -> addConsumer(graph, consumer, readSources(graph, "a")));
+    try (var driver = startJob(graph -> readSources(graph, "a"))) {
+      assertRefusal(driver, extended, "lack the records that source a has already read");
+      driver.updateJob(extended, ALLOW_PARTIAL);
+    }
+  }
+
+  @Test
+  void addsACompleteWindowWithItsOwnSource() {
+    try (var driver = startJob(graph -> readSources(graph, "a"))) {
+      driver.advanceLogTime("a", 9000);
+      driver.updateJob(
+          createJob(
+              graph ->
+                  readSources(graph, "a")
+                      .union(addConsumer(graph, Consumer.TUMBLING, readSources(graph, "b")))),
+          Map.of());
+      driver.pipeInputAt("b", 0, 1100, "key");
+      driver.finishInput();
+      assertThat(driver.readOutput("output", String.class)).containsExactly("1000 1");
+    }
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.weir.testing.job;
 
 import static io.weir.testing.job.OperatorUpdateTest.ALLOW_DROP;
+import static io.weir.testing.job.OperatorUpdateTest.ALLOW_PARTIAL;
 import static io.weir.testing.job.OperatorUpdateTest.createJob;
 import static io.weir.testing.job.OperatorUpdateTest.keyByValue;
 import static io.weir.testing.job.OperatorUpdateTest.readSources;
@@ -11,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weir.api.Job;
 import io.weir.api.Windows;
 import io.weir.api.state.ValueSpec;
+import io.weir.codec.DefaultFor;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,11 @@ final class StateUpdateTest {
   record Renamed(long count, long energyWh) {}
 
   record Reduced(long count) {}
+
+  record Weighted(long count, long weight) {
+    @DefaultFor("weight")
+    static final long DEFAULT_WEIGHT = 1;
+  }
 
   @Test
   void refusesARenamedOrRemovedComponentAndKeepsItsValue() {
@@ -59,6 +66,33 @@ final class StateUpdateTest {
           .isThrownBy(
               () -> driver.updateJob(aggregateValue(Renamed.class, new Renamed(1, 1)), Map.of()))
           .withMessageContaining("[totalWh] of window/input-0");
+    }
+  }
+
+  @Test
+  void addsAComponentToOpenWindowsOnlyWithPartialResults() {
+    Job extended = aggregateValue(Total.class, new Total(1, 400));
+    try (var driver = new JobTestDriver(aggregateValue(Reduced.class, new Reduced(1)), Map.of())) {
+      driver.pipeInput("input", "key");
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> driver.updateJob(extended, ALLOW_DROP))
+          .withMessageContainingAll("[totalWh]", "--allow-partial-results");
+      driver.updateJob(extended, ALLOW_PARTIAL);
+      driver.finishInput();
+      assertThat(driver.readOutput("output", String.class))
+          .containsExactly("value Total[count=1, totalWh=0]");
+    }
+  }
+
+  @Test
+  void addsAComponentToARunningAggregateWithItsDeclaredDefault() {
+    try (var driver = new JobTestDriver(reduceValue(Reduced.class, new Reduced(7)), Map.of())) {
+      driver.pipeInput("input", "write");
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> driver.updateJob(reduceValue(Total.class, new Total(1, 1)), Map.of()))
+          .withMessageContaining("[totalWh]");
+      driver.updateJob(reduceValue(Weighted.class, new Weighted(0, 0)), Map.of());
+      assertThat(readValue(driver)).isEqualTo("value Weighted[count=7, weight=1]");
     }
   }
 
@@ -145,6 +179,16 @@ final class StateUpdateTest {
                     "window",
                     String.class,
                     (_, result, context) -> context.emit("value " + result)));
+  }
+
+  private static <T> Job reduceValue(Class<T> type, T value) {
+    return createJob(
+        graph ->
+            readSources(graph, "input")
+                .map(type, _ -> value)
+                .keyBy(String.class, _ -> "key")
+                .reduce("first", (first, _) -> first)
+                .map(String.class, first -> "value " + first));
   }
 
   private static <T> Job forwardValue(Class<T> type, T value) {

@@ -47,13 +47,17 @@ final class StoredFormatTest {
   @ParameterizedTest
   @MethodSource("listFixtures")
   void continuesFromAStoredSavepoint(Path fixture) throws IOException {
+    checkContinuation(readFixture(fixture));
+  }
+
+  static ObjectStore readFixture(Path fixture) throws IOException {
     var savepoint = new MemoryStore(() -> {});
     try (var zip = new ZipInputStream(Files.newInputStream(fixture))) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         savepoint.putObject(entry.getName(), ObjectContent.wrapBytes(zip.readAllBytes()));
       }
     }
-    checkContinuation(savepoint);
+    return savepoint;
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.StateKey;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a process function on records and timers. */
 public final class ProcessOperator extends TimerOperator {
@@ -23,9 +24,18 @@ public final class ProcessOperator extends TimerOperator {
   private final Codec<Object> valueCodec;
   private final FunctionContext functionContext;
   private final TimestampFloor floor;
+  private final @Nullable VersionPositions versionPositions;
 
-  public ProcessOperator(KeyedSetup setup, Operation.ProcessKeys<Object, Object, Object> process) {
+  /** {@code versionPositions} is null unless stateful results become versions of a join. */
+  public ProcessOperator(
+      KeyedSetup setup,
+      Operation.ProcessKeys<Object, Object, Object> process,
+      @Nullable VersionPositions versionPositions) {
     super(setup);
+    this.versionPositions = versionPositions;
+    if (versionPositions != null) {
+      versionPositions.openTable(setup);
+    }
     function = process.function();
     valueCodec = setup.createValueCodec(0);
     functionContext = new FunctionContext(setup, process.states());
@@ -54,7 +64,13 @@ public final class ProcessOperator extends TimerOperator {
   @Override
   protected boolean processRecord(StateKey key, ByteReader value) {
     functionContext.setKey(key);
+    if (versionPositions != null) {
+      versionPositions.startRecord(key);
+    }
     function.processRecord(valueCodec.readValue(value), functionContext);
+    if (versionPositions != null) {
+      versionPositions.finishRecord();
+    }
     return !signals.mustYield();
   }
 

@@ -49,7 +49,7 @@ record ShardState(
                 context.restored().readSections(SECTION, Stored.class).stream()
                     .map(ShardState::decodeSection),
                 context.restored().readSections(VERSION_1_SECTION, StoredVersion1.class).stream()
-                    .map(section -> migrateSection(section, jobName)))
+                    .map(section -> migrateSection(section, deployment)))
             .findFirst()
             .map(stored -> deployment.startsFromSavepoint() ? stored.passTo(deployment) : stored)
             .orElseGet(
@@ -150,7 +150,10 @@ record ShardState(
         stored.releasedSequence(), packs, stored.ownership(), stored.divertSequence());
   }
 
-  private static ShardState migrateSection(Section<StoredVersion1> section, String jobName) {
+  private static ShardState migrateSection(Section<StoredVersion1> section, Deployment deployment) {
+    Deployment.Origin origin =
+        deployment.startsFromSavepoint() ? requireNonNull(deployment.base()).origin() : null;
+    String jobName = origin == null ? deployment.job().name() : origin.jobName();
     long releasedSequence = section.value().lastSequence() - section.value().chunkBlobs().size();
     var packs = new ArrayList<ChunkPack>();
     for (int blobIndex : section.value().chunkBlobs()) {

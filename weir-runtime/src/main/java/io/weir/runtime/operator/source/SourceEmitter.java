@@ -15,6 +15,8 @@ import io.weir.codec.Codecs;
 import io.weir.runtime.operator.ClassCopies;
 import io.weir.runtime.operator.Emitter;
 import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.TimestampFloor;
+import io.weir.runtime.operator.UnknownLateness;
 import io.weir.runtime.record.Times;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
@@ -36,8 +38,11 @@ abstract class SourceEmitter {
   /** The records that the current poll can still take. */
   int remainingCount;
 
-  /** A record behind it is late whatever the lateness. */
+  /** A record behind it is not emitted, whatever the lateness. */
   long minTimestamp = Times.UNKNOWN;
+
+  /** A record behind it is late. It is at most {@link #minTimestamp}. */
+  private long earlierWatermark = Times.UNKNOWN;
 
   private long pollEndCount;
 
@@ -76,6 +81,11 @@ abstract class SourceEmitter {
    * @param time the record's own contribution to the log time
    */
   abstract void emitValue(SourceRecord record, Object value, long time, long logTime);
+
+  final void setFloor(TimestampFloor floor) {
+    minTimestamp = floor.findMinSafeTimestamp();
+    earlierWatermark = floor.minTimestamp();
+  }
 
   final void startPoll() {
     pollEndCount = getRecordCount() + RECORDS_PER_POLL;
@@ -193,6 +203,10 @@ abstract class SourceEmitter {
   /** Rejects a record whose {@code timestamp} is too far from the log time of its partition. */
   final void rejectTimestamp(SourceRecord record, long timestamp, long logTime) {
     boolean late = timestamp < logTime;
+    long latenessMillis = setup.read().eventTime().latenessMillis();
+    if (late && timestamp >= Math.max(earlierWatermark, logTime - latenessMillis)) {
+      throw UnknownLateness.createFailure(context.vertex().id(), timestamp);
+    }
     rejectRecord(
         record,
         logTime,
@@ -203,8 +217,8 @@ abstract class SourceEmitter {
             + (late ? "behind" : "ahead of")
             + " logTime="
             + logTime
-            + (timestamp < minTimestamp
-                ? " and watermark=" + minTimestamp + " of an earlier, lower lateness"
+            + (timestamp < earlierWatermark
+                ? " and watermark=" + earlierWatermark + " of an earlier, lower lateness"
                 : ""));
   }
 

@@ -87,7 +87,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     this.discovery = new PartitionDiscovery(reader, context.wakeUp(), this::updatePartitionCount);
     restorePartitions(read.source());
     floor = TimestampFloor.restoreFloor(context, time, eventTime.latenessMillis());
-    emitter.minTimestamp = floor.minTimestamp();
+    emitter.setFloor(floor);
     lastPartition = partitions.getFirst();
   }
 

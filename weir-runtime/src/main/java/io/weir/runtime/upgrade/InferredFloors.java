@@ -1,0 +1,211 @@
+package io.weir.runtime.upgrade;
+
+import static java.util.Objects.requireNonNull;
+
+import io.weir.api.Windows;
+import io.weir.api.graph.Node;
+import io.weir.api.graph.Operation;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.KeyGroupRange;
+import io.weir.protocol.job.OperatorDescription;
+import io.weir.protocol.job.OperatorDescription.Keyed;
+import io.weir.protocol.job.OperatorDescription.Kind;
+import io.weir.runtime.operator.TimestampFloor;
+import io.weir.runtime.operator.UnknownLateness;
+import io.weir.runtime.record.Times;
+import io.weir.runtime.snapshot.RestoredState;
+import io.weir.state.JobStorage;
+import io.weir.state.KeyedSnapshot;
+import io.weir.state.KeyedStore;
+import io.weir.state.TaskSnapshot;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+
+/**
+ * Gives a {@link TimestampFloor} to the snapshots of format version 1 whose lateness is unknown,
+ * from what the operators behind them have stored. With an unchanged lateness, no accepted record
+ * is behind that floor. Thread-safe and blocking.
+ */
+public final class InferredFloors {
+  /** The first component of the sections of a source, a timer queue and a temporal join. */
+  record TimePrefix(long time) {}
+
+  /** The first components of the section of a window with panes. */
+  record PositionPrefix(Position position) {
+    /** {@code started} is the presence byte of the last key that has fired. */
+    record Position(KeyGroupRange range, long windowStart, boolean started) {}
+  }
+
+  /**
+   * What an operator's snapshots prove.
+   *
+   * @param minWatermark some task's watermark had reached it
+   * @param maxWatermark the watermark that the tasks together had announced did not exceed it
+   */
+  private record Bounds(long minWatermark, long maxWatermark) {
+    static final Bounds NONE = new Bounds(Times.UNKNOWN, Times.END);
+  }
+
+  private final JobPlan plan;
+  private final Map<String, Operation> operationById;
+  private final JobStorage storage;
+  private final Function<String, List<TaskSnapshot>> snapshotReader;
+  private final Map<String, Bounds> boundsById = new HashMap<>();
+
+  /**
+   * {@code snapshotReader} returns the snapshots of all tasks that the base has for a vertex id.
+   */
+  public InferredFloors(
+      JobPlan plan,
+      List<Node> nodes,
+      JobStorage storage,
+      Function<String, List<TaskSnapshot>> snapshotReader) {
+    this.plan = plan;
+    this.storage = storage;
+    this.snapshotReader = snapshotReader;
+    operationById =
+        nodes.stream()
+            .filter(node -> !(node.operation() instanceof Operation.Stateless))
+            .collect(Collectors.toMap(Node::name, Node::operation));
+  }
+
+  /** Returns true if the plan of {@code deployment} was made without the settings of its base. */
+  public static boolean isNeeded(Deployment deployment) {
+    return deployment.base() != null
+        && deployment.plan().isDescribed()
+        && InferredDescriptions.needsInference(deployment.base().plan());
+  }
+
+  public synchronized TaskSnapshot addFloor(String vertexId, TaskSnapshot snapshot) {
+    return switch (plan.findOperator(vertexId)) {
+      case OperatorDescription.Source source ->
+          new TimestampFloor(
+                  source.latenessMillis(),
+                  findMinWatermark(vertexId),
+                  new UnknownLateness(
+                      getBounds(vertexId).maxWatermark(), findMaxClosedTime(vertexId)))
+              .addTo(snapshot);
+      case Keyed keyed when keyed.kind() == Kind.PROCESS ->
+          new TimestampFloor(
+                  keyed.ports().getFirst().latenessMillis(), findMinWatermark(vertexId), null)
+              .addTo(snapshot);
+      case null, default -> snapshot;
+    };
+  }
+
+  private long findMinWatermark(String id) {
+    return listConsumers(id).stream()
+        .mapToLong(consumer -> getBounds(consumer.id()).minWatermark())
+        .reduce(Times.UNKNOWN, Math::max);
+  }
+
+  /** Returns the latest end that a closed tumbling window behind the source may have. */
+  private long findMaxClosedTime(String sourceId) {
+    long result = Times.UNKNOWN;
+    for (Keyed consumer : listConsumers(sourceId)) {
+      if (operationById.get(consumer.id()) instanceof Operation.AggregateWindows<?, ?, ?> aggregate
+          && aggregate.windows() instanceof Windows.Tumbling windows) {
+        long watermark =
+            listUpstreamIds(consumer).stream()
+                .mapToLong(id -> getBounds(id).maxWatermark())
+                .reduce(getBounds(consumer.id()).maxWatermark(), Math::min);
+        long lastEnd =
+            Times.subtractMillis(watermark, Math.floorMod(watermark, windows.sizeMillis()));
+        result = Math.max(result, lastEnd);
+      }
+    }
+    return result;
+  }
+
+  /** Returns the stored operators whose watermarks have waited for that of {@code id}. */
+  private List<Keyed> listConsumers(String id) {
+    return plan.operators().stream()
+        .filter(Keyed.class::isInstance)
+        .map(Keyed.class::cast)
+        .filter(keyed -> listUpstreamIds(keyed).contains(id))
+        .filter(keyed -> !snapshotReader.apply(keyed.vertexId()).isEmpty())
+        .toList();
+  }
+
+  /** Omits the versions of a temporal join, which take effect at their log time. */
+  private static List<String> listUpstreamIds(Keyed keyed) {
+    return keyed.ports().stream()
+        .limit(keyed.kind() == Kind.TEMPORAL_JOIN ? 1 : 2)
+        .flatMap(port -> port.upstreamIds().stream())
+        .toList();
+  }
+
+  private Bounds getBounds(String id) {
+    return boundsById.computeIfAbsent(id, this::readBounds);
+  }
+
+  private Bounds readBounds(String id) {
+    List<TaskSnapshot> snapshots =
+        snapshotReader.apply(plan.findOperator(id) instanceof Keyed keyed ? keyed.vertexId() : id);
+    return switch (requireNonNull(operationById.get(id))) {
+      case Operation.Read<?> _ ->
+          new Bounds(Times.UNKNOWN, readTimes(snapshots, "source").maxWatermark());
+      case Operation.ProcessKeys<?, ?, ?> _ -> readTimes(snapshots, "timer-wheel");
+      case Operation.TemporalJoin<?, ?, ?> _ -> readTimes(snapshots, "temporal-join");
+      case Operation.GroupWindows<?, ?, ?, ?> group -> readPositions(snapshots, group.windows());
+      case Operation.JoinWindows<?, ?, ?> join -> readPositions(snapshots, join.windows());
+      case Operation.AggregateWindows<?, ?, ?> aggregate ->
+          switch (aggregate.windows()) {
+            case Windows.Session _ -> readTimes(snapshots, "timer-wheel");
+            case Windows.Sliding sliding -> readPositions(snapshots, sliding);
+            case Windows.Tumbling tumbling -> readOpenWindows(snapshots, tumbling);
+          };
+      default -> Bounds.NONE;
+    };
+  }
+
+  private static Bounds readTimes(List<TaskSnapshot> snapshots, String section) {
+    LongSummaryStatistics times =
+        summarizeSections(snapshots, section, TimePrefix.class, TimePrefix::time);
+    return new Bounds(times.getMax(), times.getMin());
+  }
+
+  private static Bounds readPositions(List<TaskSnapshot> snapshots, Windows.Aligned windows) {
+    ToLongFunction<PositionPrefix> findLastEnd =
+        section -> {
+          PositionPrefix.Position position = section.position();
+          return position.windowStart() == Times.UNKNOWN
+              ? Times.UNKNOWN
+              : Times.addMillis(
+                  position.windowStart(),
+                  windows.sizeMillis() - (position.started() ? 0 : windows.slideMillis()));
+        };
+    return new Bounds(
+        summarizeSections(snapshots, "panes", PositionPrefix.class, findLastEnd).getMax(),
+        Times.END);
+  }
+
+  /** A tumbling aggregation stored no watermark, but had not reached the end of an open window. */
+  private Bounds readOpenWindows(List<TaskSnapshot> snapshots, Windows.Tumbling windows) {
+    long firstStart = Times.END;
+    for (TaskSnapshot snapshot : snapshots) {
+      KeyedSnapshot state = requireNonNull(snapshot.keyedState());
+      try (KeyedStore store = storage.openKeyedStore(state.range(), List.of(state), "upgrade")) {
+        firstStart =
+            Math.min(
+                firstStart,
+                store.getTable("windows", KeyedStore.NO_LIST).findNamespace(Long.MIN_VALUE));
+      }
+    }
+    return new Bounds(Times.UNKNOWN, Times.addMillis(firstStart, windows.sizeMillis() - 1));
+  }
+
+  private static <S extends Record> LongSummaryStatistics summarizeSections(
+      List<TaskSnapshot> snapshots, String name, Class<S> type, ToLongFunction<S> timeFunction) {
+    return new RestoredState(snapshots, false)
+        .readSections(name, type).stream()
+            .map(RestoredState.Section::value)
+            .collect(Collectors.summarizingLong(timeFunction));
+  }
+}

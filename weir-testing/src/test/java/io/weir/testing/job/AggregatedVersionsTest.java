@@ -1,0 +1,53 @@
+package io.weir.testing.job;
+
+import static io.weir.testing.job.OperatorUpdateTest.createJob;
+import static io.weir.testing.job.OperatorUpdateTest.keyByValue;
+import static io.weir.testing.job.OperatorUpdateTest.readSources;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.Aggregation;
+import io.weir.api.Job;
+import io.weir.api.KeyedStream;
+import io.weir.api.function.TemporalJoinFunction;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Temporal joins whose versions are the updates of a running count over two partitions. */
+final class AggregatedVersionsTest {
+  private static final TemporalJoinFunction<String, Long, String> JOIN =
+      (_, count, output) -> output.emit("count " + count);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joinsTheLastUpdateAndNoneThatCountsALaterRecord(boolean broadcast) {
+    Job job = joinCounts(broadcast);
+    try (var driver = new JobTestDriver(job, Map.of(), Map.of("events", 2))) {
+      int[][] partitionsAndTimes = {{1, 1000}, {1, 3000}, {0, 2000}, {0, 3000}, {0, 4000}};
+      for (int[] event : partitionsAndTimes) {
+        driver.pipeInputAt("events", event[0], event[1], "key");
+        driver.updateJob(job, Map.of());
+      }
+      for (long time : new long[] {999, 1000, 2500, 3000, 4000}) {
+        driver.pipeInputAt("lookups", 0, time, "key");
+      }
+      driver.finishInput();
+      assertThat(driver.readOutput("output", String.class))
+          .containsExactly("count null", "count 1", "count 1", "count 4", "count 5");
+    }
+  }
+
+  private static Job joinCounts(boolean broadcast) {
+    return createJob(
+        graph -> {
+          KeyedStream<String, Long> counts =
+              keyByValue(readSources(graph, "events"))
+                  .aggregate("count", Aggregation.count(), Long.class, (_, count) -> count)
+                  .keyBy(String.class, _ -> "key");
+          KeyedStream<String, String> lookups = keyByValue(readSources(graph, "lookups"));
+          return broadcast
+              ? lookups.joinBroadcast("join", counts, String.class, JOIN)
+              : lookups.joinTemporal("join", counts, String.class, JOIN);
+        });
+  }
+}

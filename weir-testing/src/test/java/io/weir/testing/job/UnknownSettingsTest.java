@@ -1,0 +1,102 @@
+package io.weir.testing.job;
+
+import static io.weir.testing.job.LatenessJob.SAVED_LOG_TIME;
+import static io.weir.testing.job.LatenessJob.SOURCE_IDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Restores the savepoint that release 0.1.0 wrote for {@link LatenessJob}, with its default
+ * parameters, after {@link LatenessJob#pipeSavedInput}.
+ */
+final class UnknownSettingsTest {
+  private static final Path FIXTURE = Path.of("src/test/resources/lateness-0.1.0.zip");
+  private static final Map<String, String> HIGHER_LATENESS = Map.of("lateness-ms", "9000");
+
+  @Test
+  void acceptsAllPunctualRecordsOfAnUnchangedJob() throws IOException {
+    try (JobTestDriver driver = restoreJob(Map.of())) {
+      SOURCE_IDS.forEach(id -> pipeTimestamps(driver, id, 6999, 7000, 7001, 7002, 7003));
+      driver.finishInput();
+      for (String id : SOURCE_IDS) {
+        assertOutput(driver, id, "7000 1", "7001 1", "7002 1", "7003 1", "7500 1");
+      }
+    }
+  }
+
+  @Test
+  void rejectsRecordsBehindAStoredWatermarkUnderAHigherLateness() throws IOException {
+    List<String> sourceIds = SOURCE_IDS.stream().filter(id -> !id.equals("tumbling")).toList();
+    try (JobTestDriver driver = restoreJob(HIGHER_LATENESS)) {
+      sourceIds.forEach(id -> pipeTimestamps(driver, id, 6999, 7000, 7500));
+      driver.finishInput();
+      sourceIds.forEach(id -> assertOutput(driver, id, "7000 1", "7500 2"));
+    }
+  }
+
+  @Test
+  void stopsBeforeAWindowThatMayHaveFiredUntilTheLatenessIsDeclared() throws IOException {
+    try (JobTestDriver driver = restoreJob(HIGHER_LATENESS)) {
+      driver.updateJob(new LatenessJob(), HIGHER_LATENESS);
+      pipeTimestamps(driver, "tumbling", 6000);
+      assertThatThrownBy(() -> driver.readOutput("tumbling-counts", String.class))
+          .hasMessageContaining("--param weir.previous-lateness-ms=tumbling:MILLISECONDS");
+    }
+    try (JobTestDriver driver = restoreJob(HIGHER_LATENESS)) {
+      driver.updateJob(
+          new LatenessJob(),
+          Map.of("lateness-ms", "9000", "weir.previous-lateness-ms", "tumbling:3000"));
+      pipeTimestamps(driver, "tumbling", 6000, 7000, 7500);
+      driver.finishInput();
+      assertOutput(driver, "tumbling", "7000 1", "7500 2");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tumbling", "session", "process", "temporal"})
+  void refusesANewSourceForAStoredOperator(String sourceId) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> restoreJob(Map.of("extended-source", sourceId)))
+        .withMessageContaining("new input added");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"3000", "tumbling:-1", "tumbling:3s", "tumbling:1,", "absent:3000"})
+  void refusesAnInvalidDeclaration(String value) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> restoreJob(Map.of("weir.previous-lateness-ms", value)))
+        .withMessageContaining("parameter weir.previous-lateness-ms");
+  }
+
+  private static JobTestDriver restoreJob(Map<String, String> parameters) throws IOException {
+    var driver =
+        new JobTestDriver(
+            new LatenessJob(), parameters, Map.of(), StoredFormatTest.readFixture(FIXTURE));
+    LatenessJob.pipeSavedInput(driver);
+    return driver;
+  }
+
+  private static void pipeTimestamps(JobTestDriver driver, String sourceId, long... timestamps) {
+    for (long timestamp : timestamps) {
+      driver.pipeInputAt(sourceId, 0, SAVED_LOG_TIME, timestamp);
+    }
+  }
+
+  /** Expects the first record after the savepoint, and no other, to be late. */
+  private static void assertOutput(JobTestDriver driver, String id, String... expectedCounts) {
+    assertThat(driver.readOutput(id + "-rejects", String.class)).as(id).containsExactly("LATE 2");
+    assertThat(driver.readOutput(id + "-counts", String.class))
+        .as(id)
+        .filteredOn(count -> !(id.equals("sliding") && count.equals("6000 1")))
+        .containsOnly(expectedCounts);
+  }
+}

@@ -3,6 +3,7 @@ package io.weir.api.connector;
 /**
  * Identifies the operator that a reader or writer works for.
  *
+ * @param jobName for a writer that continues a savepoint's output, that of the original job
  * @param jobId unique to one submission: a later job of the same name has another id
  * @param jobSequence greater for each later submission, so that (jobSequence, attempt) orders all
  *     writers of one job name

@@ -186,7 +186,7 @@ final class StagedChunks {
     addToTail(new Entry(pack, merged.getFirst().snapshotIndex()));
   }
 
-  /** Ends the merging of the tail, and spills it unless the heap has room for the next one. */
+  /** Ends the merging of the tail, after which its blobs may spill. */
   private void sealTail() {
     streamLast(tailCount).forEach(entry -> resident.addBlob(entry.pack().blob()));
     tailCount = 0;

@@ -22,10 +22,12 @@ public interface SinkWriter extends AutoCloseable {
 
   /**
    * Atomically makes {@code chunks} visible and records {@code lastSequence}, the number of the
-   * last one. It must not modify the arrays.
+   * last one. It may do so in several such steps, each with the next whole chunks. It must not
+   * modify the arrays.
    *
    * @throws FencedException if a later attempt has published
-   * @throws RecordRefusedException if the destination refuses a record, and nothing is published
+   * @throws RecordRefusedException if the destination refuses a record, whose chunk is not
+   *     published
    * @throws IOException if the outcome is a failure or unknown; the runtime closes this writer and
    *     opens another. An unchecked exception fails the job.
    */

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class BatchChunkBuilder implements ChunkBuilder {
   private static final byte FORMAT_VERSION = 1;
   private static final int MAX_BATCH_BYTES = 900_000;
-  private static final int MIN_COMPRESSED_BYTES = 4096;
 
   /** One batch of a chunk. */
   record Batch(int partition, ByteBuffer bytes) {}
@@ -93,8 +92,7 @@ final class BatchChunkBuilder implements ChunkBuilder {
     chunk.writeInt(partition);
     chunk.writeInt(0);
     int start = chunk.getPosition();
-    batch.finishBatch(
-        batch.getSizeBytes() < MIN_COMPRESSED_BYTES ? Compression.NONE : compression, chunk);
+    batch.finishBatch(compression, chunk);
     Bytes.putInt(chunk.getArray(), start - Integer.BYTES, chunk.getPosition() - start);
   }
 }

@@ -26,6 +26,10 @@ final class BatchFormat {
 
   private BatchFormat() {}
 
+  static int getRecordCount(ByteBuffer batch) {
+    return batch.getInt(RECORD_COUNT);
+  }
+
   /**
    * Returns a copy of {@code batch} that belongs to a producer's transaction. It has the current
    * time, because retention counts from a batch's timestamp, and an outage can exceed it.

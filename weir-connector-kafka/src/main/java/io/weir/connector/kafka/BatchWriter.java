@@ -13,6 +13,11 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /** Encodes the records of one batch. They have no headers, and the timestamp of the batch. */
 final class BatchWriter {
+  /** An upper bound of the encoded size of a record, apart from its key and value. */
+  static final int MAX_RECORD_OVERHEAD_BYTES = 20;
+
+  private static final int MIN_COMPRESSED_BYTES = 4096;
+
   private final ByteWriter records;
   private int recordCount;
 
@@ -25,8 +30,16 @@ final class BatchWriter {
     return records.getPosition();
   }
 
+  int getRecordCount() {
+    return recordCount;
+  }
+
   /** Adds the key at {@code offset}, which is null if its length is -1, and the value after it. */
   void addRecord(byte[] array, int offset, int keyLength, int valueLength) {
+    addRecord(array, offset, keyLength, offset + Math.max(0, keyLength), valueLength);
+  }
+
+  void addRecord(byte[] array, int keyOffset, int keyLength, int valueOffset, int valueLength) {
     int keyBytes = Math.max(0, keyLength);
     // Attributes, timestamp delta and header count take one zero byte each.
     writeZigzag(
@@ -40,9 +53,9 @@ final class BatchWriter {
     records.writeByte(0);
     writeZigzag(recordCount++);
     writeZigzag(keyLength);
-    records.writeBytes(array, offset, keyBytes);
+    records.writeBytes(array, keyOffset, keyBytes);
     writeZigzag(valueLength);
-    records.writeBytes(array, offset + keyBytes, valueLength);
+    records.writeBytes(array, valueOffset, valueLength);
     records.writeByte(0);
   }
 
@@ -51,8 +64,9 @@ final class BatchWriter {
     return sealBatch(records, 0, CompressionType.NONE);
   }
 
-  /** Appends the batch to {@code output}. */
-  void finishBatch(Compression compression, ByteWriter output) {
+  /** Appends the batch to {@code output}, without compression if it is small. */
+  void finishBatch(Compression preferred, ByteWriter output) {
+    Compression compression = getSizeBytes() < MIN_COMPRESSED_BYTES ? Compression.NONE : preferred;
     int start = output.getPosition();
     output.writeBytes(records.getArray(), 0, BatchFormat.RECORDS);
     int end = records.getPosition();

@@ -1,26 +1,17 @@
 package io.weir.connector.kafka;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import org.apache.kafka.clients.ClientResponse;
-import org.apache.kafka.clients.NetworkClient;
-import org.apache.kafka.clients.NetworkClientUtils;
-import org.apache.kafka.clients.RequestCompletionHandler;
-import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
-import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -30,8 +21,6 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
-import org.apache.kafka.common.utils.Time;
-import org.apache.kafka.common.utils.Timer;
 
 /**
  * Sends Kafka requests through the client library's network layer, so that batches pass without
@@ -40,36 +29,28 @@ import org.apache.kafka.common.utils.Timer;
  */
 final class BrokerClient implements AutoCloseable {
   private static final long TOPIC_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long CONNECT_INTERVAL_MILLIS = 100;
 
   /** Receives a response. */
   interface ResponseHandler<R> {
     void handleResponse(R response) throws IOException;
   }
 
-  private interface Completion {
-    void runHandler() throws IOException;
-  }
+  private record Completion(PendingRequest request, ResponseHandler<PendingRequest> handler) {}
 
   private final BrokerAddresses addresses;
-  private final Map<InetSocketAddress, Node> metadataNodes = new HashMap<>();
-  private final Metrics metrics = new Metrics();
-  private final NetworkClient client;
+  private final BrokerConnections connections;
   private final int requestTimeoutMillis;
-  private final long connectTimeoutMillis;
-  private final ArrayDeque<Completion> completions = new ArrayDeque<>();
+  private final List<Completion> completions = new ArrayList<>();
+  private long maxPollMillis = Long.MAX_VALUE;
 
   BrokerClient(KafkaSettings settings) {
     this(settings, MemoryPool.NONE);
   }
 
   BrokerClient(KafkaSettings settings, MemoryPool responseBuffers) {
-    AdminClientConfig config = settings.createConfig();
     addresses = settings.getAddresses();
-    requestTimeoutMillis = config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG);
-    connectTimeoutMillis =
-        config.getLong(AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG);
-    client = NetworkClients.createClient(config, metrics, responseBuffers);
+    connections = new BrokerConnections(settings, responseBuffers);
+    requestTimeoutMillis = connections.getRequestTimeoutMillis();
   }
 
   /** Throws the exception that suits {@code errorCode}, if it is an error. */
@@ -91,58 +72,62 @@ final class BrokerClient implements AutoCloseable {
     }
   }
 
-  /** Starts a request, whose handler a later {@link #pollResponses} calls. */
-  @SuppressWarnings("unchecked")
+  /** Starts a request. A later {@link #pollResponses} calls its handler, or throws its failure. */
   <R extends AbstractResponse> void startRequest(
-      Node node, AbstractRequest.Builder<?> request, ResponseHandler<R> handler)
-      throws IOException {
-    transmitRequest(
-        node,
-        request,
-        response -> completions.add(() -> handler.handleResponse((R) getBody(node, response))));
+      Node node, AbstractRequest.Builder<?> request, ResponseHandler<R> handler) {
+    startFallibleRequest(node, request, outcome -> handler.handleResponse(outcome.getResponse()));
+  }
+
+  /** Starts a request whose handler also receives its failure. */
+  void startFallibleRequest(
+      Node node, AbstractRequest.Builder<?> request, ResponseHandler<PendingRequest> handler) {
+    completions.add(new Completion(connections.startRequest(node, request), handler));
   }
 
   /** Waits up to {@code timeoutMillis} for responses, or for {@link #wakeUp}. */
   void pollResponses(long timeoutMillis) throws IOException {
-    client.poll(completions.isEmpty() ? timeoutMillis : 0, Time.SYSTEM.milliseconds());
-    while (!completions.isEmpty()) {
-      completions.remove().runHandler();
+    connections.pollNetwork(findCompletion() < 0 ? Math.min(timeoutMillis, maxPollMillis) : 0);
+    maxPollMillis = Long.MAX_VALUE;
+    for (int index = findCompletion(); index >= 0; index = findCompletion()) {
+      Completion completion = completions.remove(index);
+      completion.handler().handleResponse(completion.request());
     }
   }
 
+  /** Makes the next {@link #pollResponses} return within {@code millis}. */
+  void limitNextPoll(long millis) {
+    maxPollMillis = Math.min(maxPollMillis, millis);
+  }
+
   void awaitResponses() throws IOException {
-    while (client.hasInFlightRequests() || !completions.isEmpty()) {
-      pollResponses(1000);
+    while (!completions.isEmpty()) {
+      pollResponses(requestTimeoutMillis);
     }
   }
 
   /** Waits for the response. It calls no handler, so an exception concerns only this request. */
-  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+  @SuppressWarnings("TypeParameterUnusedInFormals")
   <R extends AbstractResponse> R sendRequest(Node node, AbstractRequest.Builder<?> request)
       throws IOException {
-    var result = new ArrayList<ClientResponse>(1);
-    transmitRequest(node, request, result::add);
-    while (result.isEmpty()) {
-      client.poll(requestTimeoutMillis, Time.SYSTEM.milliseconds());
+    PendingRequest pending = connections.startRequest(node, request);
+    while (!pending.isDone()) {
+      connections.pollNetwork(requestTimeoutMillis);
     }
-    return (R) getBody(node, result.getFirst());
+    return pending.getResponse();
   }
 
-  private void transmitRequest(
-      Node node, AbstractRequest.Builder<?> request, RequestCompletionHandler callback)
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  <R extends AbstractResponse> R sendToAnyBroker(AbstractRequest.Builder<?> request)
       throws IOException {
-    if (node.isEmpty()) {
-      throw new IOException("a partition has no leader");
-    }
-    if (!client.ready(node, Time.SYSTEM.milliseconds())
-        && !NetworkClientUtils.awaitReady(client, node, Time.SYSTEM, connectTimeoutMillis)) {
-      throw new IOException("timeout while connecting to " + node);
-    }
-    long nowMillis = Time.SYSTEM.milliseconds();
-    client.send(
-        client.newClientRequest(
-            node.idString(), request, nowMillis, true, requestTimeoutMillis, callback),
-        nowMillis);
+    return connections.sendToAnyBroker(request);
+  }
+
+  long getThrottleMillis() {
+    return connections.getThrottleMillis();
+  }
+
+  long getThrottleCount() {
+    return connections.getThrottleCount();
   }
 
   /** Returns each partition's leader, or an empty node if it has none. */
@@ -218,8 +203,8 @@ final class BrokerClient implements AutoCloseable {
                     .setCoordinatorKeys(List.of(key))));
     var coordinator = response.coordinators().getFirst();
     checkError(coordinator.errorCode(), "find the coordinator of " + key);
-    return new Node(
-        Integer.MAX_VALUE - coordinator.nodeId(), coordinator.host(), coordinator.port());
+    return BrokerConnections.createAlias(
+        new Node(coordinator.nodeId(), coordinator.host(), coordinator.port()), 1);
   }
 
   private void createTopic(
@@ -249,85 +234,21 @@ final class BrokerClient implements AutoCloseable {
 
   /** Thread-safe. */
   void wakeUp() {
-    client.wakeup();
+    connections.wakeUp();
   }
 
   @Override
   public void close() {
-    client.close();
-    metrics.close();
+    connections.close();
   }
 
-  <R extends AbstractResponse> R sendToAnyBroker(AbstractRequest.Builder<?> request)
-      throws IOException {
-    var failures = new ArrayList<String>();
-    var candidates = new ArrayList<>(addresses.listAddresses());
-    while (!candidates.isEmpty()) {
-      List<Node> nodes = candidates.stream().map(this::getMetadataNode).toList();
-      int index = awaitFirstConnection(nodes);
-      if (index < 0) {
-        failures.add("timeout while connecting to " + nodes);
-        break;
-      }
-      InetSocketAddress address = candidates.remove(index);
-      try {
-        R response = sendRequest(nodes.get(index), request);
-        addresses.reportResponse(address);
-        return response;
-      } catch (IOException exception) {
-        failures.add(exception.getMessage());
+  /** Returns the index of the oldest request that is done, or -1. */
+  private int findCompletion() {
+    for (int index = 0; index < completions.size(); index++) {
+      if (completions.get(index).request().isDone()) {
+        return index;
       }
     }
-    throw new IOException("no broker of bootstrap-servers responded: " + failures);
-  }
-
-  /** A negative node id gives the address its own connection, on which no fetch waits. */
-  private Node getMetadataNode(InetSocketAddress address) {
-    int nodeId = -1 - metadataNodes.size();
-    return metadataNodes.computeIfAbsent(
-        address, _ -> new Node(nodeId, address.getHostString(), address.getPort()));
-  }
-
-  /**
-   * Connects to one more of {@code nodes} per interval, so that a silent one does not cost the
-   * connection timeout. Returns the index of the first that is ready or has failed, or -1 after the
-   * timeout.
-   */
-  private int awaitFirstConnection(List<Node> nodes) {
-    long timeoutMillis = connectTimeoutMillis + (nodes.size() - 1) * CONNECT_INTERVAL_MILLIS;
-    for (Timer timer = Time.SYSTEM.timer(timeoutMillis); ; timer.update()) {
-      long startedCount = Math.min(nodes.size(), 1 + timer.elapsedMs() / CONNECT_INTERVAL_MILLIS);
-      for (int index = 0; index < startedCount; index++) {
-        Node node = nodes.get(index);
-        NetworkClientUtils.maybeThrowAuthFailure(client, node);
-        if (client.ready(node, timer.currentTimeMs()) || client.connectionFailed(node)) {
-          closeConnections(
-              nodes.stream().limit(startedCount).filter(other -> !other.equals(node)).toList());
-          return index;
-        }
-      }
-      if (timer.isExpired()) {
-        closeConnections(nodes);
-        return -1;
-      }
-      client.poll(
-          CONNECT_INTERVAL_MILLIS - timer.elapsedMs() % CONNECT_INTERVAL_MILLIS,
-          timer.currentTimeMs());
-    }
-  }
-
-  /** Also cancels their handshakes, for which {@link #awaitResponses} would wait. */
-  private void closeConnections(List<Node> nodes) {
-    nodes.forEach(node -> client.close(node.idString()));
-  }
-
-  private static AbstractResponse getBody(Node node, ClientResponse response) throws IOException {
-    if (response.versionMismatch() != null) {
-      throw response.versionMismatch();
-    }
-    if (response.wasDisconnected()) {
-      throw new IOException("disconnected from " + node);
-    }
-    return response.responseBody();
+    return -1;
   }
 }

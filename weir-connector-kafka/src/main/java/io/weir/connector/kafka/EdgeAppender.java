@@ -48,7 +48,7 @@ final class EdgeAppender implements OperationQueue.RoundExecutor<EdgeAppender.Ap
     for (Map.Entry<Node, Map<TopicPartition, ByteBuffer>> request : requests.entrySet()) {
       client.<ProduceResponse>startRequest(
           request.getKey(),
-          LogRequests.createProduce(null, request.getValue()),
+          LogRequests.createProduce(null, request.getValue(), true),
           response -> completeGroups(response, groups));
     }
     client.awaitResponses();

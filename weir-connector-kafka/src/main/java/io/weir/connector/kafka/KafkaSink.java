@@ -27,6 +27,7 @@ public final class KafkaSink<T> implements ClaimableSink<T> {
   private final String topic;
   private final Function<? super T, byte @Nullable []> keyFunction;
   private final Encoder<? super T> valueEncoder;
+  private final LearnedLimits limits;
 
   /** 0 if the runtime chooses it. */
   private final int shardCount;
@@ -42,6 +43,7 @@ public final class KafkaSink<T> implements ClaimableSink<T> {
     this.keyFunction = keyFunction;
     this.valueEncoder = valueEncoder;
     this.shardCount = shardCount;
+    limits = new LearnedLimits(settings.getTransactionTimeoutMillis());
   }
 
   /** Returns a sink whose keys are bytes, or null. */
@@ -136,7 +138,10 @@ public final class KafkaSink<T> implements ClaimableSink<T> {
       throws IOException {
     var client = new BrokerClient(settings);
     try {
-      return new ShardWriter(settings, client, context, topic, shard, getShardCount(), claim);
+      var writer =
+          new ShardWriter(settings, client, context, topic, shard, getShardCount(), limits);
+      writer.claimShard(claim);
+      return writer;
     } catch (IOException | RuntimeException exception) {
       client.close();
       throw exception;

@@ -68,12 +68,17 @@ final class LogRequests {
     return topics.isEmpty() ? List.of() : topics.getFirst().partitions();
   }
 
-  /** Returns a write, acknowledged by all replicas, of one batch to each partition. */
+  /**
+   * Returns a write of one batch to each partition, which all replicas acknowledge if {@code
+   * replicated}.
+   */
   static ProduceRequest.Builder createProduce(
-      @Nullable String transactionalId, Map<TopicPartition, ByteBuffer> batches) {
+      @Nullable String transactionalId,
+      Map<TopicPartition, ByteBuffer> batches,
+      boolean replicated) {
     var request =
         new ProduceRequestData()
-            .setAcks((short) -1)
+            .setAcks((short) (replicated ? -1 : 1))
             .setTimeoutMs(PRODUCE_TIMEOUT_MILLIS)
             .setTransactionalId(transactionalId);
     var topics = new LinkedHashMap<String, List<ProduceRequestData.PartitionProduceData>>();

@@ -71,8 +71,8 @@ final class OffsetCommitter {
       if (coordinator == null) {
         coordinator = client.findCoordinator(FindCoordinatorRequest.CoordinatorType.GROUP, group);
       }
-      client.<OffsetCommitResponse>startRequest(
-          coordinator, createRequest(offsets), response -> handleResponse(response, offsets));
+      client.startFallibleRequest(
+          coordinator, createRequest(offsets), outcome -> handleOutcome(outcome, offsets));
       inFlight = true;
     } catch (IOException | IllegalStateException exception) {
       handleFailure(exception.toString());
@@ -97,8 +97,17 @@ final class OffsetCommitter {
         new OffsetCommitRequestData().setGroupId(group).setTopics(List.of(topicOffsets)));
   }
 
-  private void handleResponse(OffsetCommitResponse response, Map<Integer, Long> offsets) {
+  /** An unreachable coordinator does not interrupt the fetches that share the client. */
+  private void handleOutcome(PendingRequest outcome, Map<Integer, Long> offsets) {
     inFlight = false;
+    try {
+      handleResponse(outcome.getResponse(), offsets);
+    } catch (IOException exception) {
+      handleFailure(exception.toString());
+    }
+  }
+
+  private void handleResponse(OffsetCommitResponse response, Map<Integer, Long> offsets) {
     if (response.errorCounts().keySet().equals(Set.of(Errors.NONE))) {
       committed = offsets;
       failureCount = 0;

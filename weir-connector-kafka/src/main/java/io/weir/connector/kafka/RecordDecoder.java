@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -33,10 +34,15 @@ final class RecordDecoder {
   private long baseTimestamp;
 
   void openBatches(FetchedBatches fetched) {
-    batches.clear();
-    batches.addAll(fetched.batches());
+    openBatches(fetched.batches());
     startOffset = fetched.startOffset();
     record.partition = fetched.partition();
+  }
+
+  void openBatches(List<ByteBuffer> opened) {
+    batches.clear();
+    batches.addAll(opened);
+    startOffset = 0;
     remainingCount = 0;
   }
 

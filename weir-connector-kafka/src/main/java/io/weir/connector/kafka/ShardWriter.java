@@ -1,36 +1,74 @@
 package io.weir.connector.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.PipelinedWriter;
+import io.weir.api.connector.RecordDiverter;
+import io.weir.api.connector.RecordDiverter.RefusedRecord;
+import io.weir.api.connector.RecordRefusedException;
 import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkProgress;
-import io.weir.api.connector.SinkWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.InvalidTxnTimeoutException;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Timer;
 
 /**
  * Publishes one shard's chunks, in short transactions that also write the shard's progress.
  *
  * <p>Kafka fences in favor of the last producer to initialize, which may be a paused worker of an
- * old attempt. So each new writer reads the committed progress, and stops if a later attempt wrote
- * it.
+ * old attempt. So each new writer reads the committed progress, and its claim fails if a later
+ * attempt wrote that.
  */
-final class ShardWriter implements SinkWriter {
+final class ShardWriter implements PipelinedWriter {
+  /** How long committed chunks wait for the checkpoint of later ones in their transaction. */
+  private static final long MAX_COMMIT_WAIT_MILLIS = 100;
+
+  private interface Operation {
+    void runOperation() throws IOException;
+  }
+
   private final BrokerClient client;
   private final ConnectorContext context;
   private final String topic;
+  private final LearnedLimits limits;
+  private final int timeoutMillis;
+  private final BatchRepacker repacker;
+  private final TransactionPacing pacing;
   private final ProgressLog progressLog;
   private final Transactions transactions;
-  private final long publishedSequence;
 
-  /** The number of chunks in the open transaction. */
-  private int preparedCount;
+  /** The known chunks that are not published, by sequence. */
+  private final NavigableMap<Long, byte[]> chunks = new ConcurrentSkipListMap<>();
 
+  private final AtomicLong committedSequence = new AtomicLong();
+  private long publishedSequence;
+
+  /** The last chunk of a preparation or publication. Later ones were only announced. */
+  private long acceptedSequence;
+
+  /** The last chunk in the open transaction, or {@link #publishedSequence} if none is open. */
+  private long writtenSequence;
+
+  /** The last chunk that may still join the open transaction, or 0 once its writes are finished. */
+  private long limitSequence;
+
+  /** False once a failure may have left writes in flight, which an abort must not overtake. */
+  private boolean abortable = true;
+
+  /** Fences the shard's earlier writers. {@link #claimShard} must follow. */
   ShardWriter(
       KafkaSettings settings,
       BrokerClient client,
@@ -38,11 +76,20 @@ final class ShardWriter implements SinkWriter {
       String topic,
       int shard,
       int shardCount,
-      ShardClaim claim)
+      LearnedLimits limits)
       throws IOException {
     this.client = client;
     this.context = context;
     this.topic = topic;
+    this.limits = limits;
+    timeoutMillis = limits.getTransactionTimeoutMillis();
+    pacing = new TransactionPacing(client, timeoutMillis);
+    TopicDefinition output = TopicDefinition.fetchDefinition(client, topic);
+    repacker =
+        new BatchRepacker(
+            settings.getCompression(),
+            output.getInt(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.MAX_VALUE),
+            limits.getMaxUncompressedBytes());
     String progressTopic =
         TopicNames.createName(
             "weir-progress",
@@ -50,7 +97,6 @@ final class ShardWriter implements SinkWriter {
             context.operatorId(),
             Integer.toString(shardCount),
             topic);
-    TopicDefinition output = TopicDefinition.fetchDefinition(client, topic);
     Node progressLeader =
         ProgressTopic.ensureTopic(settings, client, progressTopic, shardCount, output)
             .leaders()
@@ -58,8 +104,18 @@ final class ShardWriter implements SinkWriter {
     progressLog = new ProgressLog(client, new TopicPartition(progressTopic, shard), progressLeader);
     Map<TopicPartition, Node> leaders = output.getLeadersByPartition();
     leaders.put(progressLog.getPartition(), progressLeader);
-    transactions =
-        new Transactions(client, progressLog, settings.getTransactionTimeoutMillis(), leaders);
+    try {
+      transactions = new Transactions(client, progressLog, timeoutMillis, leaders);
+    } catch (IllegalStateException exception) {
+      if (exception.getCause() instanceof InvalidTxnTimeoutException
+          && limits.reportRefusedTimeout(timeoutMillis)) {
+        throw new IOException(exception.getMessage(), exception);
+      }
+      throw exception;
+    }
+  }
+
+  void claimShard(ShardClaim claim) throws IOException {
     SinkProgress current = progressLog.findProgress(_ -> true);
     publishedSequence =
         claim.resolveSequence(
@@ -68,9 +124,10 @@ final class ShardWriter implements SinkWriter {
     if (current == null
         || current.jobSequence() != context.jobSequence()
         || current.sequence() != publishedSequence) {
-      writeChunks(List.of(), publishedSequence);
-      transactions.endTransaction(true);
+      startWrite(List.of(), publishedSequence);
+      transactions.commitTransaction();
     }
+    writtenSequence = publishedSequence;
   }
 
   @Override
@@ -79,52 +136,227 @@ final class ShardWriter implements SinkWriter {
   }
 
   @Override
-  public void prepareChunks(List<byte[]> chunks, long lastSequence) throws IOException {
-    writeChunks(chunks, lastSequence);
-    preparedCount = chunks.size();
+  public void announceChunk(byte[] chunk, long sequence) {
+    chunks.put(sequence, chunk);
+    client.wakeUp();
   }
 
   @Override
-  public void publishChunks(List<byte[]> chunks, long lastSequence) throws IOException {
-    List<byte[]> unwritten = chunks.subList(preparedCount, chunks.size());
-    preparedCount = 0;
-    if (!unwritten.isEmpty()) {
-      writeChunks(unwritten, lastSequence);
-    }
-    transactions.endTransaction(true);
+  public void announceCommit(long sequence) {
+    committedSequence.accumulateAndGet(sequence, Math::max);
+    client.wakeUp();
+  }
+
+  @Override
+  public void prepareChunks(List<byte[]> staged, long lastSequence) throws IOException {
+    acceptChunks(staged, lastSequence);
+    executeOperation(() -> writeTransaction(lastSequence));
+  }
+
+  /** Commits a prefix of {@code staged} whenever the rest would make its transaction long. */
+  @Override
+  public void publishChunks(List<byte[]> staged, long lastSequence) throws IOException {
+    acceptChunks(staged, lastSequence);
+    committedSequence.accumulateAndGet(lastSequence, Math::max);
+    executeOperation(
+        () -> {
+          while (publishedSequence < lastSequence) {
+            writeTransaction(lastSequence);
+            if (awaitCheckpoint()) {
+              commitTransaction();
+            } else {
+              abortTransaction();
+            }
+          }
+        });
+  }
+
+  @Override
+  public void publishAcceptedRecords(byte[] chunk, long sequence, RecordDiverter diverter)
+      throws IOException {
+    executeOperation(
+        () -> {
+          transactions.awaitAdmission();
+          pacing.startTransaction();
+          var refused = new ArrayList<RefusedRecord>();
+          for (BatchChunkBuilder.Batch batch : BatchChunkBuilder.readBatches(chunk)) {
+            writeAcceptedRecords(batch.partition(), batch.bytes(), refused);
+          }
+          if (!refused.isEmpty()) {
+            diverter.divertRecords(refused);
+          }
+          startWrite(List.of(), sequence);
+          transactions.commitTransaction();
+          publishedSequence = sequence;
+          writtenSequence = sequence;
+        });
   }
 
   @Override
   public void confirmPublication() throws IOException {
-    transactions.awaitMarkers();
+    executeOperation(
+        () -> {
+          if (writtenSequence > Math.max(publishedSequence, acceptedSequence)) {
+            abortTransaction();
+          }
+          transactions.awaitCompletion();
+        });
   }
 
   @Override
   public void close() {
     try (client) {
-      if (preparedCount > 0) {
-        preparedCount = 0;
-        transactions.endTransaction(false);
+      if (abortable) {
+        abortable = false;
+        transactions.abortTransactions();
       }
     } catch (IOException _) {
       // The next writer's initialization aborts the transaction, or else its timeout does.
     }
   }
 
-  private void writeChunks(List<byte[]> chunks, long lastSequence) throws IOException {
-    var batches = new HashMap<TopicPartition, ArrayDeque<ByteBuffer>>();
-    for (byte[] chunk : chunks) {
-      BatchChunkBuilder.readBatches(chunk)
-          .forEach(
-              batch ->
-                  batches
-                      .computeIfAbsent(
-                          new TopicPartition(topic, batch.partition()), _ -> new ArrayDeque<>())
-                      .add(batch.bytes()));
+  private void executeOperation(Operation operation) throws IOException {
+    if (!abortable) {
+      throw new IOException("the writer of " + progressLog.getPartition() + " has failed");
+    }
+    abortable = false;
+    try {
+      operation.runOperation();
+    } catch (BatchRefusedException exception) {
+      if (exception.isResolvedBySplitting()) {
+        limits.reportOversizedBatch(repacker.getMaxUncompressedBytes());
+      } else if (writtenSequence <= acceptedSequence) {
+        throw new RecordRefusedException(requireNonNull(exception.getMessage()), exception);
+      }
+      throw exception;
+    } catch (IOException exception) {
+      if (writtenSequence > publishedSequence
+          && pacing.wasThrottled()
+          && pacing.getElapsedMillis() > timeoutMillis) {
+        limits.reportExpiry(timeoutMillis);
+      }
+      throw exception;
+    }
+    abortable = true;
+  }
+
+  private void acceptChunks(List<byte[]> staged, long lastSequence) {
+    long sequence = lastSequence - staged.size();
+    for (byte[] chunk : staged) {
+      chunks.put(++sequence, chunk);
+    }
+    acceptedSequence = lastSequence;
+    publishedSequence = Math.max(publishedSequence, lastSequence - staged.size());
+    writtenSequence = Math.max(writtenSequence, publishedSequence);
+    chunks.headMap(publishedSequence, true).clear();
+  }
+
+  /** Finishes the writes of the open transaction, or of a new one up to {@code lastSequence}. */
+  private void writeTransaction(long lastSequence) throws IOException {
+    if (writtenSequence == publishedSequence && writtenSequence < lastSequence) {
+      transactions.awaitAdmission();
+      beginTransaction(lastSequence);
+    }
+    if (limitSequence > 0) {
+      transactions.awaitWrites();
+      while (writtenSequence < limitSequence && hasNextChunk() && pacing.admitsWrite()) {
+        writeNextChunks();
+        transactions.awaitWrites();
+      }
+      limitSequence = 0;
+      pacing.finishWrites();
+    }
+  }
+
+  private void beginTransaction(long lastSequence) throws IOException {
+    limitSequence = lastSequence;
+    pacing.startTransaction();
+    writeNextChunks();
+  }
+
+  /** Returns false if the checkpoint of the open transaction's last chunk is late. */
+  private boolean awaitCheckpoint() throws IOException {
+    for (Timer timer = Time.SYSTEM.timer(MAX_COMMIT_WAIT_MILLIS);
+        committedSequence.get() < writtenSequence && timer.notExpired();
+        timer.update()) {
+      client.pollResponses(timer.remainingMs());
+    }
+    return committedSequence.get() >= writtenSequence;
+  }
+
+  /** Meanwhile begins the next transaction, as soon as it has a chunk. */
+  private void commitTransaction() throws IOException {
+    long sequence = writtenSequence;
+    transactions.startCommit();
+    if (!transactions.awaitCommit(() -> hasNextChunk() && transactions.permitsOverlap())) {
+      beginTransaction(chunks.lastKey());
+      transactions.awaitCommit(() -> false);
+    }
+    publishedSequence = sequence;
+    chunks.headMap(sequence, true).clear();
+  }
+
+  private void abortTransaction() throws IOException {
+    transactions.abortTransactions();
+    writtenSequence = publishedSequence;
+    limitSequence = 0;
+    chunks.tailMap(acceptedSequence, false).clear();
+  }
+
+  private boolean hasNextChunk() {
+    return chunks.containsKey(writtenSequence + 1);
+  }
+
+  private void writeNextChunks() throws IOException {
+    var selected = new ArrayList<byte[]>();
+    for (long totalBytes = 0;
+        writtenSequence < limitSequence && hasNextChunk();
+        writtenSequence++) {
+      byte[] chunk = requireNonNull(chunks.get(writtenSequence + 1));
+      totalBytes += chunk.length;
+      if (!selected.isEmpty() && totalBytes > pacing.getWriteBytes()) {
+        break;
+      }
+      selected.add(chunk);
+    }
+    startWrite(selected, writtenSequence);
+  }
+
+  /** Includes a progress record, so that the transaction can commit without a further write. */
+  private void startWrite(List<byte[]> selected, long lastSequence) throws IOException {
+    var batches = new HashMap<TopicPartition, List<ByteBuffer>>();
+    for (byte[] chunk : selected) {
+      for (BatchChunkBuilder.Batch batch : BatchChunkBuilder.readBatches(chunk)) {
+        batches
+            .computeIfAbsent(new TopicPartition(topic, batch.partition()), _ -> new ArrayList<>())
+            .add(batch.bytes());
+      }
+    }
+    for (var entry : batches.entrySet()) {
+      entry.setValue(repacker.repackBatches(entry.getValue()));
     }
     batches.put(
-        progressLog.getPartition(),
-        new ArrayDeque<>(List.of(progressLog.createBatch(context, lastSequence))));
-    transactions.writeBatches(batches);
+        progressLog.getPartition(), List.of(progressLog.createBatch(context, lastSequence)));
+    transactions.startWrite(batches);
+  }
+
+  /** Finds the refused records by bisection. A refusal leaves the transaction open. */
+  private void writeAcceptedRecords(int partition, ByteBuffer batch, List<RefusedRecord> refused)
+      throws IOException {
+    try {
+      transactions.startWrite(Map.of(new TopicPartition(topic, partition), List.of(batch)));
+      transactions.awaitWrites();
+    } catch (BatchRefusedException exception) {
+      if (BatchFormat.getRecordCount(batch) == 1) {
+        refused.add(
+            new RefusedRecord(
+                RefusedRecords.formatRecord(topic, partition, batch),
+                requireNonNull(exception.getMessage())));
+        return;
+      }
+      for (ByteBuffer part : repacker.splitBatch(batch, 2)) {
+        writeAcceptedRecords(partition, part, refused);
+      }
+    }
   }
 }

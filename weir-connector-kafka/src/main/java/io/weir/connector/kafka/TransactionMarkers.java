@@ -3,8 +3,10 @@ package io.weir.connector.kafka;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.TransactionState;
@@ -59,11 +61,6 @@ final class TransactionMarkers {
     this.leaders = leaders;
   }
 
-  /** Returns true if none of {@code partitions} has an open transaction of the producer. */
-  boolean hasMarkers(long producerId, Collection<TopicPartition> partitions) throws IOException {
-    return fetchOpenTransactions(producerId, partitions).isEmpty();
-  }
-
   /**
    * Writes the missing markers. Returns false if a transaction is in transition, so that the call
    * must be repeated. The producer's epoch must not be used afterward.
@@ -110,8 +107,12 @@ final class TransactionMarkers {
     if (transaction.transactionState().startsWith("Prepare")) {
       return null;
     }
-    Map<TopicPartition, ProducerState> unmarked =
-        fetchOpenTransactions(transaction.producerId(), leaders.keySet());
+    var results = new ArrayList<Map<TopicPartition, ProducerState>>(1);
+    startCheck(transaction.producerId(), leaders.keySet(), results::add);
+    while (results.isEmpty()) {
+      client.pollResponses(1000);
+    }
+    Map<TopicPartition, ProducerState> unmarked = results.getFirst();
     for (var topic : transaction.topics()) {
       topic
           .partitions()
@@ -120,8 +121,14 @@ final class TransactionMarkers {
     return new Observation(transaction, unmarked);
   }
 
-  private Map<TopicPartition, ProducerState> fetchOpenTransactions(
-      long producerId, Collection<TopicPartition> partitions) throws IOException {
+  /**
+   * Has a later poll pass those {@code partitions} with an open transaction of the producer to
+   * {@code handler}.
+   */
+  void startCheck(
+      long producerId,
+      Collection<TopicPartition> partitions,
+      BrokerClient.ResponseHandler<Map<TopicPartition, ProducerState>> handler) {
     var requests = new HashMap<Node, Map<String, DescribeProducersRequestData.TopicRequest>>();
     for (TopicPartition partition : partitions) {
       requests
@@ -133,18 +140,22 @@ final class TransactionMarkers {
           .add(partition.partition());
     }
     var open = new HashMap<TopicPartition, ProducerState>();
+    var pendingLeaders = new HashSet<>(requests.keySet());
     for (var request : requests.entrySet()) {
       client.<DescribeProducersResponse>startRequest(
-          request.getKey(),
+          BrokerConnections.createAlias(request.getKey(), 1),
           new DescribeProducersRequest.Builder(
               new DescribeProducersRequestData()
                   .setTopics(
                       new DescribeProducersRequestData.TopicRequestCollection(
                           request.getValue().values().iterator()))),
-          response -> collectOpenTransactions(response, producerId, open));
+          response -> {
+            collectOpenTransactions(response, producerId, open);
+            if (pendingLeaders.remove(request.getKey()) && pendingLeaders.isEmpty()) {
+              handler.handleResponse(open);
+            }
+          });
     }
-    client.awaitResponses();
-    return open;
   }
 
   private static void collectOpenTransactions(

@@ -1,71 +1,73 @@
 package io.weir.connector.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.EnumSet;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.message.EndTxnRequestData;
-import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
-import org.apache.kafka.common.requests.EndTxnRequest;
-import org.apache.kafka.common.requests.FindCoordinatorRequest;
-import org.apache.kafka.common.requests.InitProducerIdRequest;
-import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.ProduceResponse;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Writes finished batches in transactions. After any exception it must be replaced, which aborts or
- * completes what was open.
+ * Writes one shard's finished batches in consecutive transactions. After an IOException it must be
+ * replaced, which aborts or completes what was open.
+ *
+ * <p>The transactions rotate among several producers, so that none waits for the markers of its
+ * predecessor. Two writers whose initializations interleave can each hold some of the producers.
+ * Still only one commits: a writer initializes the first producer before the others, and commits
+ * with it before it uses them. So a writer that has committed has fenced all the producers of every
+ * writer that committed before it.
  */
 final class Transactions {
-  private static final long MIN_BACKOFF_MICROS = 500;
-  private static final long MAX_COMPLETION_WAIT_MICROS = 5_000_000;
+  /**
+   * A transaction takes five replicated writes in sequence: registration, records, decision,
+   * markers and completion. The count must never fall, since a writer must fence every producer
+   * that an earlier release used.
+   */
+  private static final int PRODUCER_COUNT = 5;
 
-  /** Errors that a new producer epoch resolves. */
-  private static final Set<Errors> RECOVERABLE_ERRORS =
-      EnumSet.of(
-          Errors.PRODUCER_FENCED,
-          Errors.INVALID_PRODUCER_EPOCH,
-          Errors.INVALID_PRODUCER_ID_MAPPING,
-          Errors.INVALID_TXN_STATE,
-          Errors.TRANSACTION_ABORTABLE,
-          Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
-          Errors.UNKNOWN_PRODUCER_ID);
+  /** Each registered partition gets a marker, even if the transaction writes nothing to it. */
+  private static final int MAX_PREDICTED_PARTITIONS = 17;
 
-  private interface CoordinatorCall<R> {
-    /** Returns null if the coordinator is still completing a transaction. */
-    @Nullable R tryCall() throws IOException;
+  private static final long POLL_MILLIS = 50;
+
+  /** A step of a wait, which may start requests. */
+  interface Condition {
+    boolean isSatisfied() throws IOException;
+  }
+
+  private static final class WriteRequest {
+    final Map<TopicPartition, ByteBuffer> batches = new HashMap<>();
+    boolean replicated;
   }
 
   private final BrokerClient client;
   private final ProgressLog progressLog;
-  private final String transactionalId;
+  private final int timeoutMillis;
   private final Map<TopicPartition, Node> leaders;
-  private final Node coordinator;
-  private final TransactionMarkers markers;
-  private final long producerId;
-  private final short producerEpoch;
-  private final Map<TopicPartition, Integer> sequences = new HashMap<>();
-  private final Set<TopicPartition> openPartitions = new HashSet<>();
-  private final Set<TopicPartition> endedPartitions = new HashSet<>();
+
+  /** The first has the current transaction, the second the next, and the last the previous. */
+  private final List<TransactionalProducer> producers = new ArrayList<>();
+
+  private final Set<TopicPartition> writtenPartitions = new HashSet<>();
+
+  /** The partitions of the transactions that have committed since the last idle period. */
+  private final Set<TopicPartition> predictedPartitions = new HashSet<>();
+
+  private Set<TopicPartition> committingPartitions = Set.of();
+  private int pendingWriteCount;
 
   /**
-   * Fences every earlier producer of the shard, and ends its transaction. {@code leaders} has every
+   * Fences every earlier writer of the shard, and ends its transactions. {@code leaders} has every
    * partition that any of them may write.
    */
   Transactions(
@@ -76,105 +78,178 @@ final class Transactions {
       throws IOException {
     this.client = client;
     this.progressLog = progressLog;
-    transactionalId = progressLog.getPartition().toString();
+    this.timeoutMillis = timeoutMillis;
     this.leaders = leaders;
-    coordinator =
-        client.findCoordinator(FindCoordinatorRequest.CoordinatorType.TRANSACTION, transactionalId);
-    markers = new TransactionMarkers(client, coordinator, transactionalId, leaders);
-    var request =
-        new InitProducerIdRequest.Builder(
-            new InitProducerIdRequestData()
-                .setTransactionalId(transactionalId)
-                .setTransactionTimeoutMs(timeoutMillis));
-    InitProducerIdResponse response =
-        repeatCall(() -> markers.repairMarkers() ? tryRequest(request) : null);
-    producerId = response.data().producerId();
-    producerEpoch = response.data().producerEpoch();
+    for (int index = 0; index < PRODUCER_COUNT; index++) {
+      String transactionalId = progressLog.getPartition() + (index == 0 ? "" : "." + index);
+      Node broker = client.findCoordinator(CoordinatorType.TRANSACTION, transactionalId);
+      Node coordinator = BrokerConnections.createAlias(broker, 2 + index);
+      producers.add(new TransactionalProducer(client, transactionalId, coordinator, leaders));
+    }
+    pollUntil(() -> producers.getFirst().tryInitialize(timeoutMillis));
+    pollUntil(
+        () -> {
+          boolean initialized = true;
+          for (TransactionalProducer producer : producers) {
+            initialized &= producer.tryInitialize(timeoutMillis);
+          }
+          return initialized;
+        });
   }
 
-  /** Waits until the markers of the last ended transaction are in all its partitions. */
-  void awaitMarkers() throws IOException {
-    repeatCall(() -> markers.hasMarkers(producerId, endedPartitions) ? Boolean.TRUE : null);
-    endedPartitions.clear();
+  /** Returns true if the next transaction may be written while the previous one commits. */
+  boolean permitsOverlap() {
+    return !predictedPartitions.isEmpty() && isAdmitted();
   }
 
-  /** Writes each partition's batches in order, in the open transaction or a new one. */
-  void writeBatches(Map<TopicPartition, ArrayDeque<ByteBuffer>> batches) throws IOException {
+  /** Waits until a transaction can begin with most of its timeout left. */
+  void awaitAdmission() throws IOException {
+    while (!isAdmitted()) {
+      abortPredictedTransactions();
+      client.pollResponses(client.getThrottleMillis());
+    }
+  }
+
+  /**
+   * Starts to write each partition's batches in order, in the open transaction or a new one.
+   *
+   * <p>A request holds one batch for each partition, and blocks its connection until it is
+   * replicated. So only a partition's first and last batch wait for the replicas. The first puts
+   * the producer's sequence on all of them. Any leader then refuses the last if one between was
+   * lost.
+   */
+  void startWrite(Map<TopicPartition, List<ByteBuffer>> batches) throws IOException {
     batches.keySet().forEach(this::getLeader);
-    awaitMarkers();
-    openPartitions.addAll(batches.keySet());
-    callCoordinator(
-        AddPartitionsToTxnRequest.Builder.forClient(
-            transactionalId, producerId, producerEpoch, List.copyOf(batches.keySet())));
-    // A request holds one batch for each partition.
-    while (batches.values().stream().anyMatch(queue -> !queue.isEmpty())) {
-      var requests = new HashMap<Node, Map<TopicPartition, ByteBuffer>>();
-      batches.forEach(
-          (partition, queue) -> {
-            if (!queue.isEmpty()) {
-              requests
-                  .computeIfAbsent(getLeader(partition), _ -> new HashMap<>())
-                  .put(partition, assignProducer(partition, queue.remove()));
+    TransactionalProducer producer = producers.getFirst();
+    pollUntil(() -> producer.tryRegisterPartitions(batches.keySet()));
+    var requests = new HashMap<Node, List<WriteRequest>>();
+    batches.forEach(
+        (partition, list) -> {
+          var queue = requests.computeIfAbsent(getLeader(partition), _ -> new ArrayList<>());
+          for (int index = 0; index < list.size(); index++) {
+            if (index == queue.size()) {
+              queue.add(new WriteRequest());
             }
-          });
-      for (Map.Entry<Node, Map<TopicPartition, ByteBuffer>> request : requests.entrySet()) {
-        client.<ProduceResponse>startRequest(
-            request.getKey(),
-            LogRequests.createProduce(transactionalId, request.getValue()),
-            this::checkWrites);
-      }
+            WriteRequest request = queue.get(index);
+            request.batches.put(partition, producer.assignBatch(partition, list.get(index)));
+            request.replicated |= writtenPartitions.add(partition) || index == list.size() - 1;
+          }
+        });
+    requests.forEach((leader, queue) -> queue.forEach(each -> startProduce(leader, each)));
+    client.pollResponses(0);
+  }
+
+  /**
+   * Waits until all batches are replicated.
+   *
+   * @throws BatchRefusedException after which the transaction is usable only if no other batch was
+   *     in flight
+   */
+  void awaitWrites() throws IOException {
+    pollUntil(() -> pendingWriteCount == 0);
+  }
+
+  /**
+   * Starts to commit the open transaction. {@link #awaitCommit} must precede the next commit, and
+   * the next write unless {@link #permitsOverlap} is true.
+   */
+  void startCommit() throws IOException {
+    awaitWrites();
+    Collections.rotate(producers, -1);
+    committingPartitions = Set.copyOf(writtenPartitions);
+    writtenPartitions.clear();
+    producers.getLast().tryEndTransaction(true);
+  }
+
+  /** Waits for the started commit and returns true, or returns false once {@code interrupted}. */
+  boolean awaitCommit(Condition interrupted) throws IOException {
+    TransactionalProducer producer = producers.getLast();
+    pollUntil(() -> producer.tryEndTransaction(true) || interrupted.isSatisfied());
+    boolean committed = producer.tryEndTransaction(true);
+    if (committed) {
+      predictedPartitions.addAll(committingPartitions);
     }
-    client.awaitResponses();
+    return committed;
   }
 
-  void endTransaction(boolean committed) throws IOException {
-    endedPartitions.addAll(openPartitions);
-    openPartitions.clear();
-    callCoordinator(
-        new EndTxnRequest.Builder(
-            new EndTxnRequestData()
-                .setTransactionalId(transactionalId)
-                .setProducerId(producerId)
-                .setProducerEpoch(producerEpoch)
-                .setCommitted(committed),
-            false));
+  void commitTransaction() throws IOException {
+    startCommit();
+    awaitCommit(() -> false);
   }
 
-  private ByteBuffer assignProducer(TopicPartition partition, ByteBuffer batch) {
-    int sequence = sequences.getOrDefault(partition, 0);
-    sequences.put(
-        partition,
-        DefaultRecordBatch.incrementSequence(sequence, batch.getInt(BatchFormat.RECORD_COUNT)));
-    return BatchFormat.assignProducer(batch, producerId, producerEpoch, sequence);
-  }
-
-  private void callCoordinator(AbstractRequest.Builder<?> request) throws IOException {
-    repeatCall(() -> tryRequest(request));
-  }
-
-  private <R> R repeatCall(CoordinatorCall<R> call) throws IOException {
-    for (long waitedMicros = 0; waitedMicros < MAX_COMPLETION_WAIT_MICROS; ) {
-      R result = call.tryCall();
-      if (result != null) {
-        return result;
-      }
-      long backoffMicros = MIN_BACKOFF_MICROS + waitedMicros / 4;
-      LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(backoffMicros));
-      waitedMicros += backoffMicros;
+  /**
+   * Waits until every ended transaction has its markers, and leaves none open that has no records.
+   */
+  void awaitCompletion() throws IOException {
+    abortPredictedTransactions();
+    for (TransactionalProducer producer : producers) {
+      pollUntil(producer::tryConfirmMarkers);
     }
-    throw new IOException(
-        "the previous transaction of transactional.id=" + transactionalId + " has not completed");
   }
 
-  @SuppressWarnings("TypeParameterUnusedInFormals")
-  private <R extends AbstractResponse> @Nullable R tryRequest(AbstractRequest.Builder<?> request)
+  void abortTransactions() throws IOException {
+    awaitWrites();
+    writtenPartitions.clear();
+    abortPredictedTransactions();
+  }
+
+  private boolean isAdmitted() {
+    return client.getThrottleMillis() == 0
+        && producers.getFirst().getAgeMillis() <= timeoutMillis / 4;
+  }
+
+  private void abortPredictedTransactions() throws IOException {
+    predictedPartitions.clear();
+    var unused = producers.subList(writtenPartitions.isEmpty() ? 0 : 1, producers.size());
+    unused.forEach(producer -> producer.tryEndTransaction(false));
+    for (TransactionalProducer producer : unused) {
+      pollUntil(() -> producer.tryEndTransaction(false));
+    }
+  }
+
+  /** Uses the wait to begin the next transaction, with the partitions that it will likely write. */
+  private void pollUntil(Condition condition) throws IOException {
+    while (!condition.isSatisfied()) {
+      if (predictedPartitions.size() > MAX_PREDICTED_PARTITIONS) {
+        producers.get(1).tryConfirmMarkers();
+      } else if (!predictedPartitions.isEmpty()) {
+        producers.get(1).tryRegisterPartitions(predictedPartitions);
+      }
+      client.pollResponses(POLL_MILLIS);
+    }
+  }
+
+  private void startProduce(Node leader, WriteRequest request) {
+    pendingWriteCount++;
+    client.<ProduceResponse>startRequest(
+        leader,
+        LogRequests.createProduce(
+            producers.getFirst().getTransactionalId(), request.batches, request.replicated),
+        response -> {
+          pendingWriteCount--;
+          checkWrites(response, request.batches);
+        });
+  }
+
+  private void checkWrites(ProduceResponse response, Map<TopicPartition, ByteBuffer> batches)
       throws IOException {
-    R response = client.sendRequest(coordinator, request);
-    if (response.errorCounts().containsKey(Errors.CONCURRENT_TRANSACTIONS)) {
-      return null;
+    for (var topic : response.data().responses()) {
+      for (var result : topic.partitionResponses()) {
+        var partition = new TopicPartition(topic.name(), result.index());
+        Errors error = Errors.forCode(result.errorCode());
+        boolean progress = partition.equals(progressLog.getPartition());
+        if (!progress && BatchRefusedException.isRefusal(error)) {
+          ByteBuffer batch = requireNonNull(batches.get(partition));
+          producers.getFirst().revokeBatch(partition, batch);
+          throw new BatchRefusedException(partition, batch, result);
+        }
+        TransactionalProducer.checkError(
+            error, () -> "write to topic=" + topic.name() + " partition=" + result.index());
+        if (progress) {
+          progressLog.checkAppend(result.baseOffset());
+        }
+      }
     }
-    checkErrors(response);
-    return response;
   }
 
   private Node getLeader(TopicPartition partition) {
@@ -185,34 +260,5 @@ final class Transactions {
               .formatted(partition.topic(), partition.partition()));
     }
     return leader;
-  }
-
-  private void checkWrites(ProduceResponse response) throws IOException {
-    for (var topic : response.data().responses()) {
-      for (var partition : topic.partitionResponses()) {
-        checkError(
-            Errors.forCode(partition.errorCode()),
-            () -> "write to topic=" + topic.name() + " partition=" + partition.index());
-        if (topic.name().equals(progressLog.getPartition().topic())) {
-          progressLog.checkAppend(partition.baseOffset());
-        }
-      }
-    }
-  }
-
-  private void checkErrors(AbstractResponse response) throws IOException {
-    for (Errors error : response.errorCounts().keySet()) {
-      checkError(
-          error, () -> "complete " + response.apiKey() + " of transactional.id=" + transactionalId);
-    }
-  }
-
-  private static void checkError(Errors error, Supplier<String> operation) throws IOException {
-    if (RECOVERABLE_ERRORS.contains(error)) {
-      throw new IOException("cannot " + operation.get() + ": " + error);
-    }
-    if (error != Errors.NONE && error != Errors.OPERATION_NOT_ATTEMPTED) {
-      BrokerClient.checkError(error.code(), operation.get());
-    }
   }
 }

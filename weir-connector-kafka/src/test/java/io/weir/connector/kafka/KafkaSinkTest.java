@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.TransactionDescription;
-import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -99,7 +98,7 @@ final class KafkaSinkTest {
 
   /** Arroyo 224 and FLINK-34554. */
   @Test
-  void reportsProgressToTheNextAttemptUnderOneTransactionalId() throws IOException {
+  void reportsProgressToTheNextAttemptUnderTheSameTransactionalIds() throws IOException {
     SinkWriter first = openWriter(1, 1);
     assertThat(first.getPublishedSequence()).isZero();
     for (int sequence = 1; sequence <= 30; sequence++) {
@@ -108,8 +107,11 @@ final class KafkaSinkTest {
     first.confirmPublication();
 
     assertThat(openWriter(1, 2).getPublishedSequence()).isEqualTo(30);
-    assertThat(listTransactionalIds()).hasSize(1);
-    assertThat(describeTransaction().producerEpoch()).as("commits use no epochs").isEqualTo(1);
+    assertThat(listTransactionalIds()).hasSize(5);
+    assertThat(kafka.describeTransactions(topic))
+        .as("commits use no epochs")
+        .extracting(TransactionDescription::producerEpoch)
+        .containsOnly(1);
   }
 
   @Test
@@ -155,7 +157,7 @@ final class KafkaSinkTest {
       orphan.flush();
 
       assertThat(openWriter(1, 2).getPublishedSequence()).isEqualTo(1);
-      assertThat(describeTransaction().state()).isNotEqualTo(TransactionState.ONGOING);
+      assertThat(listStates()).doesNotContain(TransactionState.ONGOING);
       assertThat(readValues()).containsExactly("a");
     }
   }
@@ -196,11 +198,12 @@ final class KafkaSinkTest {
   void abortsPreparedChunksWhenItCloses() throws IOException {
     SinkWriter writer = openWriter(1, 1);
     writer.prepareChunks(List.of(createChunk(sink, 1, List.of("a"))), 1);
-    assertThat(describeTransaction().state()).isEqualTo(TransactionState.ONGOING);
+    assertThat(listStates()).contains(TransactionState.ONGOING);
     writer.close();
 
-    assertThat(describeTransaction().state())
-        .isIn(TransactionState.PREPARE_ABORT, TransactionState.COMPLETE_ABORT);
+    assertThat(listStates())
+        .doesNotContain(TransactionState.ONGOING)
+        .containsAnyOf(TransactionState.PREPARE_ABORT, TransactionState.COMPLETE_ABORT);
     assertThat(readValues()).isEmpty();
   }
 
@@ -209,7 +212,7 @@ final class KafkaSinkTest {
   void survivesTheRolloverOfTheProducerEpoch() throws IOException {
     SinkWriter first = openWriter(1, 1);
     publishValues(first, 1, "1");
-    long producerId = describeTransaction().producerId();
+    long producerId = getFirstProducerId();
     raiseProducerEpoch(32_763);
 
     for (int attempt = 2; attempt <= 7; attempt++) {
@@ -221,7 +224,7 @@ final class KafkaSinkTest {
       publishValues(writer, attempt, Integer.toString(attempt));
     }
 
-    assertThat(describeTransaction().producerId()).isNotEqualTo(producerId);
+    assertThat(getFirstProducerId()).isNotEqualTo(producerId);
     assertThat(readValues()).containsExactly("1", "2", "3", "4", "5", "6", "7");
   }
 
@@ -260,14 +263,14 @@ final class KafkaSinkTest {
   }
 
   private List<String> listTransactionalIds() {
-    return TestKafka.getResult(kafka.admin.listTransactions().all()).stream()
-        .map(TransactionListing::transactionalId)
-        .filter(id -> id.contains(topic))
-        .toList();
+    return kafka.listTransactionalIds(topic);
   }
 
-  private TransactionDescription describeTransaction() {
-    String id = listTransactionalIds().getFirst();
-    return TestKafka.getResult(kafka.admin.describeTransactions(List.of(id)).description(id));
+  private List<TransactionState> listStates() {
+    return kafka.describeTransactions(topic).stream().map(TransactionDescription::state).toList();
+  }
+
+  private long getFirstProducerId() {
+    return kafka.describeTransactions(topic).getFirst().producerId();
   }
 }

@@ -9,6 +9,9 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,6 +56,37 @@ final class SilentBrokerTest {
     assertThatThrownBy(() -> BrokerClient.fetchPartitionCount(settings, "topic"))
         .isInstanceOf(IOException.class)
         .hasMessageContainingAll("no broker of bootstrap-servers responded", getSilentAddress());
+  }
+
+  /** The cluster's metadata lacks the silent server, as it lacks a broker that is fenced. */
+  @Test
+  void abandonsAFencedBrokerWithoutDelayingAnother() throws IOException {
+    TestKafka kafka = BROKER.getKafka();
+    String topic = kafka.createTopic(1);
+    var request = new MetadataRequest.Builder(List.of(), false);
+    try (var client =
+        new BrokerClient(createSettings("127.0.0.1:" + kafka.getPort(1), LONG_TIMEOUT_MILLIS))) {
+      client.startRequest(new Node(2, "127.0.0.1", silentServer.getLocalPort()), request, _ -> {});
+
+      assertThat(client.fetchLeaders(topic)).hasSize(1);
+      assertThatThrownBy(client::awaitResponses)
+          .isInstanceOf(IOException.class)
+          .hasMessageContainingAll("the cluster has fenced", getSilentAddress());
+    }
+  }
+
+  @Test
+  void waitsForASlowBrokerThatIsNotFenced() throws IOException {
+    TestKafka kafka = BROKER.getKafka();
+    String topic = kafka.createTopic(1);
+    try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
+      FetchResponse response =
+          client.sendRequest(
+              client.fetchLeaders(topic).getFirst(),
+              LogRequests.createFetch(topic, Map.of(0, 0L), 1500, 1024));
+
+      assertThat(LogRequests.getPartitions(response, topic)).hasSize(1);
+    }
   }
 
   private String getSilentAddress() {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -23,6 +24,8 @@ import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -159,6 +162,20 @@ final class TestKafka implements AutoCloseable {
             .deleteRecords(
                 Map.of(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(offset)))
             .all());
+  }
+
+  /** Returns the state of each transactional id of the sinks of {@code topic}, in name order. */
+  List<TransactionDescription> describeTransactions(String topic) {
+    var descriptions = admin.describeTransactions(listTransactionalIds(topic)).all();
+    return List.copyOf(new TreeMap<>(getResult(descriptions)).values());
+  }
+
+  List<String> listTransactionalIds(String topic) {
+    return getResult(admin.listTransactions().all()).stream()
+        .map(TransactionListing::transactionalId)
+        .filter(id -> id.contains(topic))
+        .sorted()
+        .toList();
   }
 
   KafkaProducer<String, String> createProducer(Map<String, ?> settings) {

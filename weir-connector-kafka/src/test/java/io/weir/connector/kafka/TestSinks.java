@@ -12,7 +12,9 @@ import io.weir.api.io.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 
 /** Builds sinks and chunks for text of the form {@code KEY VALUE}, or without a key. */
 public final class TestSinks {
@@ -53,6 +55,15 @@ public final class TestSinks {
         }
       }
     }
+  }
+
+  /** Returns a random key and {@code length} incompressible characters. */
+  static String createRandomValue(Random random, int length) {
+    var bytes = new byte[length];
+    random.nextBytes(bytes);
+    return random.nextInt(100)
+        + " "
+        + Base64.getUrlEncoder().encodeToString(bytes).substring(0, length);
   }
 
   public static byte[] createChunk(

@@ -1,19 +1,26 @@
 package io.weir.connector.kafka.benchmark;
 
 import com.sun.management.OperatingSystemMXBean;
+import gridcheck.kafka.Polling;
 import io.weir.connector.kafka.KafkaSettings;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -29,11 +36,18 @@ record KafkaBenchmark(String servers, Admin admin) {
     String servers = arguments[0];
     try (Admin admin = Admin.create(createConfig(servers, Map.of()))) {
       var benchmark = new KafkaBenchmark(servers, admin);
+      if (arguments[1].matches("kill|pause")) {
+        new FailoverBenchmark(benchmark)
+            .measureClients(
+                arguments[1].equals("kill") ? "KILL" : "STOP", Long.parseLong(arguments[2]));
+        return;
+      }
       for (int round = 0; round <= ROUND_COUNT; round++) {
         System.out.println(round == 0 ? "warm-up" : "round " + round);
         switch (arguments[1]) {
           case "source" -> new SourceBenchmark(benchmark).measureClients();
           case "sink" -> new SinkBenchmark(benchmark).measureClients();
+          case "burst" -> new BurstBenchmark(benchmark).measureClients();
           case "edge" -> new EdgeBenchmark(benchmark).measureClients();
           default -> throw new IllegalArgumentException("unknown part " + arguments[1]);
         }
@@ -50,8 +64,12 @@ record KafkaBenchmark(String servers, Admin admin) {
   }
 
   String createTopic(int partitionCount) throws Exception {
-    var topic = new NewTopic("benchmark-" + UUID.randomUUID(), partitionCount, (short) 1);
-    admin.createTopics(List.of(topic)).all().get();
+    var topic =
+        new NewTopic(
+            "benchmark-" + UUID.randomUUID(), Optional.of(partitionCount), Optional.empty());
+    retryRequest(() -> admin.createTopics(List.of(topic)).all());
+    var partition = new TopicPartition(topic.name(), partitionCount - 1);
+    retryRequest(() -> admin.listOffsets(Map.of(partition, OffsetSpec.latest())).all());
     return topic.name();
   }
 
@@ -108,6 +126,21 @@ record KafkaBenchmark(String servers, Admin admin) {
         nanos.getValueAtPercentile(50) / 1e6,
         nanos.getValueAtPercentile(99) / 1e6,
         nanos.getMaxValue() / 1e6);
+  }
+
+  /** Waits for brokers that are starting, and for the leaders of a new topic. */
+  private static void retryRequest(Supplier<KafkaFuture<?>> request) {
+    BooleanSupplier attempt =
+        () ->
+            request
+                .get()
+                .toCompletionStage()
+                .handle((_, failure) -> failure == null)
+                .toCompletableFuture()
+                .join();
+    if (!Polling.waitUntil(Duration.ofMinutes(1), attempt)) {
+      throw new IllegalStateException("the brokers are not ready after a minute");
+    }
   }
 
   private static Map<String, Object> createConfig(String servers, Map<String, ?> settings) {

@@ -1,33 +1,35 @@
 package io.weir.connector.kafka.benchmark;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.weir.api.connector.SinkWriter;
-import io.weir.connector.kafka.KafkaSink;
-import io.weir.connector.kafka.TestSinks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.List;
-import java.util.Map;
-import java.util.Random;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import org.HdrHistogram.Histogram;
-import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 
-/** Measures the time from the commit of a small output to its arrival at a consumer. */
+/**
+ * Measures the time from the commit notice of a small chunk to its arrival at a consumer. Chunks
+ * are staged at a fixed interval, however far the publisher is behind.
+ */
 final class SinkBenchmark {
-  private static final int PUBLICATION_COUNT = 300;
-  private static final int INTERVAL_MILLIS = 10;
-  private static final int LARGE_INTERVAL_MILLIS = 50;
-  private static final List<String> SMALL_VALUES = createValues(12);
+  private static final int CHUNK_COUNT = 400;
+  private static final int WARM_UP_COUNT = 20;
+  private static final int RECORDS_PER_CHUNK = 12;
 
-  private interface Step {
-    void runStep(long sequence) throws IOException;
+  /** The time from the staging of a chunk to its commit notice. */
+  private static final long CHECKPOINT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private record Schedule(long startNanos, long intervalNanos) {
+    long getStagingNanos(int index) {
+      return startNanos + index * intervalNanos;
+    }
+
+    int countStagedChunks(long nanos) {
+      return Math.clamp(1 + Math.floorDiv(nanos - startNanos, intervalNanos), 0, CHUNK_COUNT);
+    }
   }
 
   private final KafkaBenchmark benchmark;
@@ -37,99 +39,69 @@ final class SinkBenchmark {
   }
 
   void measureClients() throws Exception {
-    measureSink("KafkaSink", true);
-    measureSink("KafkaSink, unprepared", false);
-    measureProducer();
-    var stopped = new AtomicBoolean();
-    try (var thread = Executors.newSingleThreadExecutor()) {
-      Future<?> large = thread.submit(() -> publishLargeChunks(stopped));
-      measureSink("KafkaSink beside a large sink", true);
-      stopped.set(true);
-      large.get();
+    for (int intervalMillis : new int[] {10, 25}) {
+      for (Publisher.Client client : Publisher.Client.values()) {
+        String topic = benchmark.createTopic(1);
+        try (var publisher = client.openPublisher(benchmark, topic, 0);
+            var consumer = benchmark.createConsumer(topic, 1)) {
+          var schedule =
+              new Schedule(System.nanoTime(), TimeUnit.MILLISECONDS.toNanos(intervalMillis));
+          var delays = CompletableFuture.supplyAsync(() -> measureDelays(consumer, schedule));
+          publishChunks(publisher, schedule);
+          KafkaBenchmark.printLatency(client + ", every " + intervalMillis + " ms", delays.join());
+        }
+      }
     }
     benchmark.deleteTopics();
   }
 
-  private void measureSink(String name, boolean prepared) throws Exception {
-    String topic = benchmark.createTopic(1);
-    KafkaSink<String> sink = TestSinks.createSink(benchmark.createSettings(), topic);
-    List<byte[]> chunks = List.of(TestSinks.createChunk(sink, 1, SMALL_VALUES));
-    try (SinkWriter writer = TestSinks.openWriter(sink, TestSinks.createContext(1, 1))) {
-      measurePublisher(
-          name,
-          topic,
-          prepared ? sequence -> writer.prepareChunks(chunks, sequence) : _ -> {},
-          sequence -> writer.publishChunks(chunks, sequence));
+  private static <C> void publishChunks(Publisher<C> publisher, Schedule schedule)
+      throws IOException {
+    C chunk = publisher.createChunk(Publisher.createValues("key", RECORDS_PER_CHUNK));
+    startTimer(schedule, 0, sequence -> publisher.announceChunk(chunk, sequence));
+    startTimer(schedule, CHECKPOINT_NANOS, publisher::announceCommit);
+    for (int publishedCount = 0; publishedCount < CHUNK_COUNT; ) {
+      long noticeNanos = schedule.getStagingNanos(publishedCount) + CHECKPOINT_NANOS;
+      sleepUntil(schedule.getStagingNanos(publishedCount));
+      if (System.nanoTime() < noticeNanos) {
+        publisher.prepareChunks(Collections.nCopies(1, chunk), publishedCount + 1);
+        sleepUntil(noticeNanos);
+      }
+      int committedCount = schedule.countStagedChunks(System.nanoTime() - CHECKPOINT_NANOS);
+      publisher.publishChunks(
+          Collections.nCopies(committedCount - publishedCount, chunk), committedCount);
+      publishedCount = committedCount;
     }
   }
 
-  /** Writes a progress record too, as exactly-once delivery requires. */
-  private void measureProducer() throws Exception {
-    String topic = benchmark.createTopic(1);
-    String progressTopic = benchmark.createTopic(1);
-    try (var producer =
-        benchmark.createProducer(Map.of("transactional.id", topic, "linger.ms", 5))) {
-      producer.initTransactions();
-      measurePublisher(
-          "KafkaProducer",
-          topic,
-          _ -> {},
-          _ -> {
-            producer.beginTransaction();
-            for (String value : SMALL_VALUES) {
-              var _ = producer.send(new ProducerRecord<>(topic, value.getBytes(UTF_8)));
-            }
-            var _ = producer.send(new ProducerRecord<>(progressTopic, new byte[100]));
-            producer.commitTransaction();
-          });
-    }
+  /** Calls {@code action} with each chunk's sequence, {@code delayNanos} after its staging. */
+  private static void startTimer(Schedule schedule, long delayNanos, LongConsumer action) {
+    Thread.ofPlatform()
+        .start(
+            () -> {
+              for (int index = 0; index < CHUNK_COUNT; index++) {
+                sleepUntil(schedule.getStagingNanos(index) + delayNanos);
+                action.accept(index + 1);
+              }
+            });
   }
 
-  private void measurePublisher(String name, String topic, Step preparation, Step publication)
-      throws Exception {
-    var latencies = new Histogram(3);
-    try (var consumer = benchmark.createConsumer(topic, 1)) {
-      for (int index = -PUBLICATION_COUNT / 10; index < PUBLICATION_COUNT; index++) {
-        preparation.runStep(index + PUBLICATION_COUNT);
-        consumer.poll(Duration.ofMillis(INTERVAL_MILLIS));
-        long startNanos = System.nanoTime();
-        publication.runStep(index + PUBLICATION_COUNT);
-        for (int count = 0; count < SMALL_VALUES.size(); ) {
-          count += consumer.poll(Duration.ofSeconds(1)).count();
-        }
-        if (index >= 0) {
-          latencies.recordValue(System.nanoTime() - startNanos);
-        }
+  private static Histogram measureDelays(KafkaConsumer<?, ?> consumer, Schedule schedule) {
+    var delays = new Histogram(3);
+    for (int index = 0, recordCount = 0; index < CHUNK_COUNT; index++) {
+      while (recordCount < (index + 1) * RECORDS_PER_CHUNK) {
+        recordCount += consumer.poll(Duration.ofSeconds(1)).count();
+      }
+      if (index >= WARM_UP_COUNT) {
+        delays.recordValue(System.nanoTime() - schedule.getStagingNanos(index) - CHECKPOINT_NANOS);
       }
     }
-    KafkaBenchmark.printLatency(name, latencies);
+    return delays;
   }
 
-  /** Publishes 40,000 records, 8 MB before compression, at every interval. */
-  private Void publishLargeChunks(AtomicBoolean stopped) throws Exception {
-    KafkaSink<String> sink =
-        TestSinks.createSink(benchmark.createSettings(), benchmark.createTopic(1));
-    List<byte[]> chunks =
-        Collections.nCopies(16, TestSinks.createChunk(sink, 1, createValues(2500)));
-    var latencies = new Histogram(3);
-    try (SinkWriter writer = TestSinks.openWriter(sink, TestSinks.createContext(1, 1))) {
-      for (long sequence = 1; !stopped.get(); sequence++) {
-        long startNanos = System.nanoTime();
-        writer.publishChunks(chunks, sequence);
-        latencies.recordValue(System.nanoTime() - startNanos);
-        Thread.sleep(LARGE_INTERVAL_MILLIS);
-      }
+  private static void sleepUntil(long nanos) {
+    while (System.nanoTime() < nanos) {
+      LockSupport.parkNanos(nanos - System.nanoTime());
     }
-    KafkaBenchmark.printLatency("the large sink, until its commit", latencies);
-    return null;
-  }
-
-  private static List<String> createValues(int count) {
-    var random = new Random(1);
-    return Stream.generate(() -> "{\"field\":%d}".formatted(random.nextInt(1000, 9999)))
-        .gather(Gatherers.windowFixed(14))
-        .map(fields -> String.join("", fields))
-        .limit(count)
-        .toList();
   }
 }

@@ -3,6 +3,7 @@ package io.weir.runtime.operator.sink;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.connector.FencedException;
+import io.weir.api.connector.PipelinedWriter;
 import io.weir.api.connector.RecordRefusedException;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkWriter;
@@ -39,12 +40,15 @@ final class ShardPublisher {
   private final Mailbox mailbox;
   private volatile boolean closed;
   private volatile @Nullable String stallCause;
-  private @Nullable SinkWriter writer;
+  private volatile @Nullable SinkWriter writer;
   private ShardOwnership ownership;
   private volatile long publishedSequence;
 
   /** The last chunk that this attempt or an earlier one may have published. */
   private long attemptedSequence;
+
+  /** The last chunk that a {@link PipelinedWriter} may have published ahead of its publication. */
+  private volatile long announcedSequence;
 
   /** The last chunk of a publication that the destination has refused. */
   private long refusedSequence;
@@ -85,6 +89,19 @@ final class ShardPublisher {
    */
   void prepareChunks(ChunkRange chunks, long committedSequence) {
     mailbox.execute(() -> attemptPreparation(chunks, committedSequence));
+  }
+
+  void announceChunk(byte[] chunk, long sequence) {
+    if (writer instanceof PipelinedWriter pipelined) {
+      pipelined.announceChunk(chunk, sequence);
+    }
+  }
+
+  void announceCommit(long sequence) {
+    if (sequence > announcedSequence && writer instanceof PipelinedWriter pipelined) {
+      announcedSequence = sequence;
+      pipelined.announceCommit(sequence);
+    }
   }
 
   /** Returns the error, without secrets, of the last call unless that has succeeded. */
@@ -204,6 +221,7 @@ final class ShardPublisher {
   /** Returns the open writer, or a new one. */
   private SinkWriter openWriter() throws IOException {
     if (writer == null) {
+      attemptedSequence = Math.max(attemptedSequence, announcedSequence);
       ShardClaimer.Claim claim =
           claimer.claimShard(
               new ProgressCheck(shard, ownership, publishedSequence, attemptedSequence));

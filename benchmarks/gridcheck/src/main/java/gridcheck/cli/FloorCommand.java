@@ -21,7 +21,7 @@ final class FloorCommand implements Callable<Integer> {
   @Mixin private JobOptions jobOptions;
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws Exception {
     Part part = partOptions.createPart();
     WorkloadContext context = partOptions.createContext(loadOptions, jobOptions.createParameters());
     try (Cluster cluster = clusterOptions.connectCluster()) {

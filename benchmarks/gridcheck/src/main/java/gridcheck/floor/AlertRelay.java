@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gridcheck.job.FeederEvent;
 import gridcheck.job.Reading;
+import gridcheck.job.RecordKey;
 import gridcheck.job.Topic;
 import gridcheck.json.MalformedValueException;
 import gridcheck.kafka.Cluster;
@@ -17,6 +18,8 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -42,18 +45,21 @@ public final class AlertRelay {
   private final long[] feederLogTimes;
   private final PriorityQueue<HeldAlert> held =
       new PriorityQueue<>(Comparator.comparingLong(HeldAlert::logTime));
-  private final BlockingQueue<ProducerRecord<byte[], byte[]>> released =
-      new LinkedBlockingQueue<>();
+
+  /** By output partition: a transaction waits for one replicated write per broker that it adds. */
+  private final List<BlockingQueue<ProducerRecord<byte[], byte[]>>> released = new ArrayList<>();
 
   public AlertRelay(Cluster cluster) {
     this.cluster = cluster;
     feederLogTimes = new long[cluster.getPartitionCount(Topic.FEEDER_EVENTS)];
+    for (int count = cluster.getPartitionCount(Topic.ALERTS); count > 0; count--) {
+      released.add(new LinkedBlockingQueue<>());
+    }
   }
 
   /** Returns the number of alerts written. */
-  public long relayAlertsUntil(long exitMs) throws InterruptedException {
-    long alertCount = 0;
-    try (var writer = new TransactionWriter(cluster);
+  public long relayAlertsUntil(long exitMs) throws InterruptedException, ExecutionException {
+    try (var executor = Executors.newCachedThreadPool();
         var _ = TopicReader.followTopic(cluster, Topic.FEEDER_EVENTS, 1, this::applyEvents);
         var _ =
             TopicReader.followTopic(
@@ -61,11 +67,26 @@ public final class AlertRelay {
                 Topic.READINGS,
                 READER_THREAD_COUNT,
                 (_, records) -> records.forEach(this::checkReading))) {
+      long alertCount = 0;
+      for (var count :
+          released.stream()
+              .map(queue -> executor.submit(() -> writeAlertsUntil(queue, exitMs)))
+              .toList()) {
+        alertCount += count.get();
+      }
+      return alertCount;
+    }
+  }
+
+  private long writeAlertsUntil(BlockingQueue<ProducerRecord<byte[], byte[]>> queue, long exitMs)
+      throws InterruptedException {
+    long alertCount = 0;
+    try (var writer = new TransactionWriter(cluster)) {
       while (WallClock.getEpochMs() < exitMs) {
-        var first = released.poll(100, TimeUnit.MILLISECONDS);
+        var first = queue.poll(100, TimeUnit.MILLISECONDS);
         if (first != null) {
           var alerts = new ArrayList<>(List.of(first));
-          released.drainTo(alerts);
+          queue.drainTo(alerts);
           writer.commitRecords(alerts);
           alertCount += alerts.size();
         }
@@ -141,7 +162,8 @@ public final class AlertRelay {
   private void releaseAlerts() {
     long feederLogTime = Arrays.stream(feederLogTimes).min().orElseThrow();
     while (!held.isEmpty() && held.peek().logTime() < feederLogTime) {
-      released.add(held.remove().record());
+      var record = held.remove().record();
+      released.get(new RecordKey(record.key()).getPartition(released.size())).add(record);
     }
   }
 

@@ -118,7 +118,7 @@ public final class LoadWriter {
         "linger.ms", settings.paced() && topic == Topic.FEEDER_EVENTS ? 0 : settings.lingerMs());
     // A broker serves a connection's requests one at a time, so further ones would only queue.
     config.put("max.in.flight.requests.per.connection", settings.paced() ? 1 : 5);
-    config.put("batch.size", 256 << 10);
+    config.put("batch.size", settings.paced() ? 768 << 10 : 256 << 10);
     config.put("compression.type", "lz4");
     config.put("buffer.memory", 64 << 20);
     config.put("max.request.size", 8 << 20);

@@ -131,7 +131,7 @@ final class KnownFaultsTest {
     assertThat(commits.getCommittedId()).isGreaterThan(2000);
   }
 
-  /** RisingWave 17646. The records are about 3 s apart, and the source task drops them. */
+  /** RisingWave 17646. The records are about 3 s apart, and could become output. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void checkpointsRarelyWhileIdleAndPromptlyAfterARecord(long seed) {
@@ -140,7 +140,11 @@ final class KnownFaultsTest {
         seed,
         4,
         new Input(20, 60_000, 0),
-        items -> items.filter(_ -> processedCount.incrementAndGet() < 0));
+        items ->
+            items
+                .filter(_ -> processedCount.incrementAndGet() > 0)
+                .keyBy(Long.class, Item::key)
+                .process("drop", Item.class, (_, _) -> {}));
     long totalDelayMillis = 0;
     for (int index = 0; index < 15; index++) {
       long previousCount = processedCount.get();

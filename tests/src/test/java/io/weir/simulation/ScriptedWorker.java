@@ -157,7 +157,7 @@ final class ScriptedWorker implements JobHost {
             .toList();
     return List.of(
         new AttemptReport(
-            deployment.job().id(), deployment.attempt(), true, 0, 0, tasks, List.of()));
+            deployment.job().id(), deployment.attempt(), true, 0, 0, tasks, List.of(), false));
   }
 
   private List<Integer> listTaskIndexes() {

@@ -86,7 +86,8 @@ final class SampleJob {
                         index == 0
                             ? List.of(
                                 new CheckpointReport(checkpointId, 0, 1000, 2000, 3000, 4096, 0))
-                            : List.of()))
+                            : List.of(),
+                        false))
             .toList();
     return new JobView(
         new JobRecord(1, JobRecord.State.RUNNING, deployment, List.copyOf(errors)),

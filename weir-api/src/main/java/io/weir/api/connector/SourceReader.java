@@ -1,6 +1,7 @@
 package io.weir.api.connector;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -78,6 +79,9 @@ public interface SourceReader<T> extends AutoCloseable {
 
   /** Reports that a committed checkpoint covers everything before these offsets, by partition. */
   void acknowledgeOffsets(Map<Integer, Long> nextOffsets);
+
+  /** Advises that, without a backlog, more than one fetch per {@code interval} gains nothing. */
+  default void setFetchInterval(Duration interval) {}
 
   /**
    * Returns the number of offsets between the read position and the end of the log, or 0 if

@@ -7,6 +7,7 @@ import io.weir.api.connector.SourceReader;
 import io.weir.api.io.Decoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -104,6 +105,11 @@ final class KafkaReader<T> implements SourceReader<T> {
   @Override
   public void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {
     fetcher.acknowledgeOffsets(nextOffsets);
+  }
+
+  @Override
+  public void setFetchInterval(Duration interval) {
+    fetcher.setFetchInterval(interval);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.weir.api.connector.SourceReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -55,12 +56,6 @@ final class TopicFetcher {
   private static final long MIN_PACING_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Long.getLong("weir.fetch-interval-ms", 4));
 
-  private static final long MAX_PACING_NANOS =
-      Math.max(MIN_PACING_NANOS, TimeUnit.MILLISECONDS.toNanos(16));
-
-  /** Output waits for a commit, so further fetches between two would barely make it fresher. */
-  private static final int FETCHES_PER_COMMIT = 3;
-
   private final String topic;
   private final boolean bounded;
   private final OffsetCommitter committer;
@@ -81,7 +76,6 @@ final class TopicFetcher {
   private volatile @Nullable RuntimeException failure;
   private volatile String stallCause = "";
   private volatile long pacingNanos = MIN_PACING_NANOS;
-  private long acknowledgedNanos = System.nanoTime();
   private int rotation;
 
   /** A batch of the response that the task has read last. */
@@ -151,13 +145,10 @@ final class TopicFetcher {
 
   void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {
     committer.acknowledgeOffsets(nextOffsets);
-    long nowNanos = System.nanoTime();
-    pacingNanos =
-        Math.clamp(
-            (nowNanos - acknowledgedNanos) / FETCHES_PER_COMMIT,
-            MIN_PACING_NANOS,
-            MAX_PACING_NANOS);
-    acknowledgedNanos = nowNanos;
+  }
+
+  void setFetchInterval(Duration interval) {
+    pacingNanos = Math.max(MIN_PACING_NANOS, interval.toNanos());
   }
 
   /**

@@ -29,6 +29,11 @@ final class CommitProgress {
     lostStartCount = 0;
   }
 
+  /** A job with nothing to commit counts as having committed now. */
+  void recordUpToDate(long nowMillis) {
+    lastCommitMillis = nowMillis;
+  }
+
   void recordWorkerLoss(boolean attemptCommitted) {
     lostStartCount += attemptCommitted ? 0 : 1;
   }

@@ -134,6 +134,9 @@ final class JobSupervisor {
         recordFailure(status.failure());
         reconcileJob();
       } else if (status.proposal() != null) {
+        if (isUpToDate(sender)) {
+          progress.recordUpToDate(context.workers.getMillis());
+        }
         handleProposal(status.proposal());
       } else if (deployment.mode() == Deployment.Mode.PUBLISH && deployer.isRunningOnAllMembers()) {
         reconcileJob();
@@ -196,6 +199,17 @@ final class JobSupervisor {
         record.deployment(),
         listErrors(),
         new RepairLog(record).applyCheckpoint(getReportedCheckpointId()).listEntries());
+  }
+
+  private boolean isUpToDate(NodeAddress root) {
+    WorkerTable.Worker worker = context.workers.getWorker(root);
+    return worker != null
+        && worker.reports.stream()
+            .anyMatch(
+                report ->
+                    report.upToDate()
+                        && report.jobId().equals(jobId)
+                        && report.attempt() == record.deployment().attempt());
   }
 
   private JobObservation observeJob() {

@@ -117,7 +117,7 @@ final class SlowWorkerDetectorTest {
                   List.of(),
                   null));
         }
-        reports.add(new AttemptReport("job", 1, true, 0, 0, tasks, List.of()));
+        reports.add(new AttemptReport("job", 1, true, 0, 0, tasks, List.of(), false));
       }
       slowIndexes.addAll(detector.addWindow(reports, _ -> 2));
     }

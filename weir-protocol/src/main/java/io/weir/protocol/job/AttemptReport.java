@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param rolledBackTaskCount tasks that started from this worker's memory instead of the store
  * @param storeReadBytes what the tasks have read from the store, to restore or on demand
  * @param checkpoints recent checkpoints, on the root only
+ * @param upToDate true on a root whose checkpoints have all committed, while no task needs another
  */
 public record AttemptReport(
     String jobId,
@@ -17,7 +18,8 @@ public record AttemptReport(
     int rolledBackTaskCount,
     long storeReadBytes,
     List<TaskReport> tasks,
-    List<CheckpointReport> checkpoints) {
+    List<CheckpointReport> checkpoints,
+    boolean upToDate) {
   /**
    * One task. Time that is neither busy nor backpressured is idle.
    *

@@ -7,14 +7,17 @@ import io.weir.api.io.Bytes;
  *
  * @param alignmentNanos how long a task waits for its inputs to align before it records channel
  *     state
+ * @param minIntervalNanos the least time between the starts of this checkpoint and the previous one
  */
-public record Marker(long checkpointId, long alignmentNanos) {
+public record Marker(long checkpointId, long alignmentNanos, long minIntervalNanos) {
   /** The alignment time of a checkpoint that must have empty channels. */
   public static final long UNLIMITED_ALIGNMENT = Long.MAX_VALUE;
 
   public static Marker readFrom(byte[] frame) {
     return new Marker(
-        Bytes.getLong(frame, Frames.BODY), Bytes.getLong(frame, Frames.BODY + Long.BYTES));
+        Bytes.getLong(frame, Frames.BODY),
+        Bytes.getLong(frame, Frames.BODY + Long.BYTES),
+        Bytes.getLong(frame, Frames.BODY + 2 * Long.BYTES));
   }
 
   public boolean requiresEmptyChannels() {
@@ -22,9 +25,10 @@ public record Marker(long checkpointId, long alignmentNanos) {
   }
 
   byte[] toFrame(ChannelId channel) {
-    byte[] frame = Frames.createFrame(channel, Frames.MARKER, Frames.BODY + 2 * Long.BYTES);
+    byte[] frame = Frames.createFrame(channel, Frames.MARKER, Frames.BODY + 3 * Long.BYTES);
     Bytes.putLong(frame, Frames.BODY, checkpointId);
     Bytes.putLong(frame, Frames.BODY + Long.BYTES, alignmentNanos);
+    Bytes.putLong(frame, Frames.BODY + 2 * Long.BYTES, minIntervalNanos);
     return frame;
   }
 }

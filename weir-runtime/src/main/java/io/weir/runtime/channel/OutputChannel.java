@@ -62,8 +62,11 @@ public final class OutputChannel {
     frontier = newFrontier;
   }
 
-  /** Queues the batch and any new progress, if credit is available or {@code mode} forces it. */
-  public void flushProgress(long time, FlushMode mode) {
+  /**
+   * Queues the batch and any new progress, if credit is available or {@code mode} forces it.
+   * Returns true if the records and {@code time} have been sent.
+   */
+  public boolean flushProgress(long time, FlushMode mode) {
     boolean hasCredit =
         unsent.isEmpty()
             && creditLimit - sentCredit
@@ -76,6 +79,7 @@ public final class OutputChannel {
         : hasNewProgress && ((hasCredit && !blocked) || mode == FlushMode.FORCE_ALL)) {
       flushBatch(time);
     }
+    return unsent.isEmpty() && !hasRecords() && time <= sentTime;
   }
 
   public boolean hasRecords() {
@@ -113,6 +117,8 @@ public final class OutputChannel {
     if (nowBlocked != blocked) {
       blocked = nowBlocked;
       context.signals().addBlockedChannels(blocked ? 1 : -1);
+      // The marker that would flush the last frames may have overtaken them.
+      context.link().flushMessages();
     }
   }
 
@@ -201,7 +207,7 @@ public final class OutputChannel {
     sendFrames();
   }
 
-  /** A full batch may wait for further ones, since a marker flushes the link at the latest. */
+  /** A full batch may wait for further ones, since the edge flushes the link later. */
   private void sendFrame(byte[] frame) {
     if (frame.length >= batchLimit) {
       context.link().bufferMessage(frame);

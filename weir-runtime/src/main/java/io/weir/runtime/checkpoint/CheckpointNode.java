@@ -67,6 +67,7 @@ public final class CheckpointNode {
   private CheckpointSummary summary = CheckpointSummary.EMPTY;
   private int durableCount;
   private long triggerNanos;
+  private long confirmedId;
   private long requestedAfterId;
 
   public CheckpointNode(CheckpointContext context, LocalTasks tasks, Peers peers) {
@@ -104,11 +105,16 @@ public final class CheckpointNode {
     }
   }
 
-  /** Passes {@code request} to the root, unless an earlier one has ended the same deferral. */
-  public void forwardRequest(TreeMessage.Request request) {
-    if (request.checkpointId() > requestedAfterId) {
-      requestedAfterId = request.caughtUp() ? requestedAfterId : request.checkpointId();
-      sendUpward(request);
+  /**
+   * Requests the checkpoint after {@code checkpointId}, once for this subtree. While that one is in
+   * progress here, the request is part of its confirmation.
+   */
+  public void requestCheckpoint(long checkpointId) {
+    if (checkpointId > requestedAfterId) {
+      requestedAfterId = checkpointId;
+      if (checkpointId == confirmedId) {
+        sendUpward(new TreeMessage.Request(checkpointId));
+      }
     }
   }
 
@@ -126,7 +132,7 @@ public final class CheckpointNode {
         tasks.triggerCheckpoint(trigger.marker(), trigger.limits());
       }
       case TreeMessage.Durable durable -> countDurable(durable);
-      case TreeMessage.Request request -> forwardRequest(request);
+      case TreeMessage.Request request -> requestCheckpoint(request.checkpointId());
       case TreeMessage.Commit commit -> {
         sendMessage(children, message);
         Runnable listener =
@@ -150,16 +156,19 @@ public final class CheckpointNode {
                 new TreeMessage.Durable(
                     checkpointId,
                     CheckpointSummary.describeWrite(
-                        sizeBytes,
-                        snapshotNanos,
-                        context.scheduler().getNanoTime() - startNanos))));
+                        sizeBytes, snapshotNanos, context.scheduler().getNanoTime() - startNanos),
+                    false)));
   }
 
   /** Counts this worker's write or one child's subtree. */
   private void countDurable(TreeMessage.Durable durable) {
     summary = summary.mergeWith(durable.summary());
+    if (durable.requested()) {
+      requestCheckpoint(durable.checkpointId());
+    }
     if (++durableCount > children.size()) {
-      var merged = new TreeMessage.Durable(durable.checkpointId(), summary);
+      confirmedId = durable.checkpointId();
+      var merged = new TreeMessage.Durable(confirmedId, summary, requestedAfterId == confirmedId);
       summary = CheckpointSummary.EMPTY;
       durableCount = 0;
       triggerNanos = 0;

@@ -5,6 +5,7 @@ import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.runtime.channel.Marker;
+import io.weir.runtime.pacing.IntervalRule;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -17,6 +18,17 @@ import org.jspecify.annotations.Nullable;
 public final class CheckpointRoot {
   private static final int HISTORY_LENGTH = 64;
   private static final long SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private enum State {
+    /** The next checkpoint starts at the end of the longest interval. */
+    IDLE,
+    /** The next checkpoint starts at the end of the shortest interval. */
+    REQUESTED,
+    IN_PROGRESS,
+    /** An aligned checkpoint is durable, and has not been released. */
+    HALTED,
+    FINISHED
+  }
 
   /** A request for a last checkpoint with empty channels. */
   private static final class AlignedRequest {
@@ -32,20 +44,18 @@ public final class CheckpointRoot {
 
   private final CheckpointContext context;
   private final Consumer<TreeMessage> tree;
-  private final CheckpointPacing pacing;
-  private final CheckpointDeferral deferral = new CheckpointDeferral();
+  private final IntervalRule intervalRule;
   private final GarbageCollector collector;
   private final CheckpointHistory history = new CheckpointHistory(HISTORY_LENGTH);
   private long nextCheckpointId;
   private BacklogLimits limits = BacklogLimits.NONE;
-  private long durableId;
-  private long committedId;
+  private volatile long durableId;
+  private volatile long committedId;
   private long triggerNanos;
-  private long pacedIntervalNanos;
+  private long previousTriggerNanos;
   private long oldestProposalNanos;
-  private boolean inProgress;
-  private boolean finished;
-  private boolean suspended;
+  private volatile State state;
+  private long suspensionEndNanos;
   private long lastRequestId = Long.MIN_VALUE;
   private @Nullable AlignedRequest request;
   private CommitProposal.@Nullable Aligned alignedResult;
@@ -53,27 +63,32 @@ public final class CheckpointRoot {
   CheckpointRoot(CheckpointContext context, Consumer<TreeMessage> tree) {
     this.context = context;
     this.tree = tree;
-    pacing = new CheckpointPacing(context.deployment().plan());
+    intervalRule = new IntervalRule(context.deployment().plan());
     collector = new GarbageCollector(context);
     nextCheckpointId = CheckpointIds.getFirstId(context.deployment().attempt());
-    finished = context.deployment().mode() == Deployment.Mode.PUBLISH;
+    state =
+        context.deployment().mode() == Deployment.Mode.PUBLISH ? State.FINISHED : State.REQUESTED;
+    triggerNanos = context.scheduler().getNanoTime();
+    suspensionEndNanos = triggerNanos;
   }
 
   /** Starts the next checkpoint, unless one is in progress or the attempt has halted. */
   public void startCheckpoint() {
-    if (inProgress || finished || suspended || (request != null && request.checkpointId != 0)) {
+    if ((state != State.IDLE && state != State.REQUESTED) || isSuspended()) {
       return;
     }
-    inProgress = true;
-    deferral.recordStart();
+    state = State.IN_PROGRESS;
+    previousTriggerNanos = triggerNanos;
     triggerNanos = context.scheduler().getNanoTime();
     long checkpointId = nextCheckpointId++;
-    long alignmentNanos = pacing.getAlignmentNanos();
-    if (request != null && request.checkpointId == 0) {
+    long alignmentNanos = intervalRule.getAlignmentNanos();
+    if (request != null) {
       request.checkpointId = checkpointId;
       alignmentNanos = Marker.UNLIMITED_ALIGNMENT;
     }
-    tree.accept(new TreeMessage.Trigger(new Marker(checkpointId, alignmentNanos), limits));
+    tree.accept(
+        new TreeMessage.Trigger(
+            new Marker(checkpointId, alignmentNanos, intervalRule.getMinIntervalNanos()), limits));
   }
 
   public void handleCommit(long checkpointId) {
@@ -102,9 +117,7 @@ public final class CheckpointRoot {
   public void requestAlignedCheckpoint(long requestId) {
     if (requestId > lastRequestId) {
       lastRequestId = requestId;
-      request = new AlignedRequest(requestId);
-      alignedResult = null;
-      startCheckpoint();
+      replaceRequest(new AlignedRequest(requestId));
     }
   }
 
@@ -112,23 +125,21 @@ public final class CheckpointRoot {
   public void releaseAlignedCheckpoint(long requestId) {
     lastRequestId = Math.max(lastRequestId, requestId);
     if (request != null && request.requestId <= requestId) {
-      request = null;
-      alignedResult = null;
-      startCheckpoint();
+      replaceRequest(null);
     }
   }
 
   /** See {@link JobHost#suspendCheckpoints}. */
   public void suspendCheckpoints() {
-    if (!suspended) {
-      suspended = true;
-      context.scheduleAction(
-          SUSPENSION_NANOS,
-          () -> {
-            suspended = false;
-            startCheckpoint();
-          });
+    if (!isSuspended()) {
+      suspensionEndNanos = context.scheduler().getNanoTime() + SUSPENSION_NANOS;
+      context.scheduleAction(SUSPENSION_NANOS, this::startCheckpoint);
     }
+  }
+
+  /** Returns true if every checkpoint has committed, and no task needs another. Thread-safe. */
+  public boolean isUpToDate() {
+    return state == State.IDLE && committedId == durableId;
   }
 
   /** Thread-safe. */
@@ -138,14 +149,12 @@ public final class CheckpointRoot {
 
   void handleResult(TreeMessage message) {
     if (message instanceof TreeMessage.Durable durable) {
-      handleDurable(durable.checkpointId(), durable.summary());
+      handleDurable(durable.checkpointId(), durable.summary(), durable.requested());
     } else if (message instanceof TreeMessage.Request next
-        && next.checkpointId() == nextCheckpointId - 1) {
-      long previousNanos = getIntervalNanos();
-      deferral.recordRequest(next);
-      if (!inProgress && getIntervalNanos() < previousNanos) {
-        scheduleCheckpoint();
-      }
+        && next.checkpointId() == durableId
+        && state == State.IDLE) {
+      state = State.REQUESTED;
+      scheduleCheckpoint();
     } else if (message instanceof TreeMessage.Published published
         && request != null
         && request.checkpointId == published.checkpointId()) {
@@ -154,15 +163,38 @@ public final class CheckpointRoot {
     }
   }
 
-  private void handleDurable(long checkpointId, CheckpointSummary summary) {
+  private boolean isSuspended() {
+    return context.scheduler().getNanoTime() - suspensionEndNanos < 0;
+  }
+
+  private void replaceRequest(@Nullable AlignedRequest next) {
+    request = next;
+    alignedResult = null;
+    if (state == State.HALTED) {
+      state = State.REQUESTED;
+    }
+    startCheckpoint();
+  }
+
+  private void handleDurable(long checkpointId, CheckpointSummary summary, boolean requested) {
     long nowNanos = context.scheduler().getNanoTime();
     if (committedId == durableId) {
       oldestProposalNanos = nowNanos;
     }
-    inProgress = false;
     durableId = checkpointId;
     limits = summary.limits();
-    finished = summary.finished();
+    intervalRule.recordCheckpoint(
+        summary.load(),
+        triggerNanos - previousTriggerNanos,
+        summary.snapshotNanos(),
+        nowNanos - oldestProposalNanos);
+    if (summary.finished()) {
+      state = State.FINISHED;
+    } else if (request != null) {
+      state = request.checkpointId == 0 ? State.REQUESTED : State.HALTED;
+    } else {
+      state = requested || intervalRule.hasLongBacklog() ? State.REQUESTED : State.IDLE;
+    }
     proposeCommit();
     history.recordDurable(
         checkpointId,
@@ -170,17 +202,16 @@ public final class CheckpointRoot {
             - TimeUnit.NANOSECONDS.toMillis(nowNanos - triggerNanos),
         summary,
         nowNanos);
-    pacedIntervalNanos = pacing.updateInterval(summary, nowNanos - oldestProposalNanos);
-    deferral.recordDurable(summary.activity());
     scheduleCheckpoint();
   }
 
-  private long getIntervalNanos() {
-    return Math.max(pacedIntervalNanos, deferral.getIntervalNanos());
-  }
-
   private void scheduleCheckpoint() {
-    long delayNanos = triggerNanos + getIntervalNanos() - context.scheduler().getNanoTime();
+    long delayNanos =
+        triggerNanos
+            + (state == State.IDLE
+                ? intervalRule.getMaxIntervalNanos()
+                : intervalRule.getMinIntervalNanos())
+            - context.scheduler().getNanoTime();
     long expectedId = nextCheckpointId;
     context.scheduleAction(
         Math.max(0, delayNanos),
@@ -199,7 +230,7 @@ public final class CheckpointRoot {
                 context.deployment().job().id(),
                 context.deployment().attempt(),
                 durableId,
-                finished,
+                state == State.FINISHED,
                 alignedResult));
   }
 }

@@ -1,5 +1,7 @@
 package io.weir.runtime.checkpoint;
 
+import io.weir.runtime.pacing.SourceLoad;
+
 /**
  * What the root learns about a checkpoint, merged over tasks and workers.
  *
@@ -7,29 +9,29 @@ package io.weir.runtime.checkpoint;
  */
 public record CheckpointSummary(
     boolean finished,
-    Activity activity,
+    SourceLoad load,
     BacklogLimits limits,
     long channelStateBytes,
     long sizeBytes,
     long snapshotNanos,
     long writeNanos) {
   /** The identity of {@link #mergeWith}. */
-  static final CheckpointSummary EMPTY = describeTask(true, Activity.NONE, BacklogLimits.NONE, 0);
+  static final CheckpointSummary EMPTY = describeTask(true, SourceLoad.NONE, BacklogLimits.NONE, 0);
 
   public static CheckpointSummary describeTask(
-      boolean finished, Activity activity, BacklogLimits limits, long channelStateBytes) {
-    return new CheckpointSummary(finished, activity, limits, channelStateBytes, 0, 0, 0);
+      boolean finished, SourceLoad load, BacklogLimits limits, long channelStateBytes) {
+    return new CheckpointSummary(finished, load, limits, channelStateBytes, 0, 0, 0);
   }
 
   static CheckpointSummary describeWrite(long sizeBytes, long snapshotNanos, long writeNanos) {
     return new CheckpointSummary(
-        true, Activity.NONE, BacklogLimits.NONE, 0, sizeBytes, snapshotNanos, writeNanos);
+        true, SourceLoad.NONE, BacklogLimits.NONE, 0, sizeBytes, snapshotNanos, writeNanos);
   }
 
   CheckpointSummary mergeWith(CheckpointSummary other) {
     return new CheckpointSummary(
         finished && other.finished,
-        activity.mergeWith(other.activity),
+        load.mergeWith(other.load),
         limits.mergeWith(other.limits),
         channelStateBytes + other.channelStateBytes,
         sizeBytes + other.sizeBytes,

@@ -20,15 +20,14 @@ public sealed interface TreeMessage {
   /**
    * Up: each worker of the sender's subtree has written the checkpoint, or has sent its part to the
    * first worker of its write group.
-   */
-  record Durable(long checkpointId, CheckpointSummary summary) implements TreeMessage {}
-
-  /**
-   * Up: a task needs the checkpoint after {@code checkpointId} without deferral.
    *
-   * @param caughtUp true if its replay has ended, and it can wait for that of the other tasks
+   * @param requested true if this includes a {@link Request}
    */
-  record Request(long checkpointId, boolean caughtUp) implements TreeMessage {}
+  record Durable(long checkpointId, CheckpointSummary summary, boolean requested)
+      implements TreeMessage {}
+
+  /** Up: a task needs the checkpoint after {@code checkpointId}. */
+  record Request(long checkpointId) implements TreeMessage {}
 
   /**
    * Down: the checkpoint has committed.

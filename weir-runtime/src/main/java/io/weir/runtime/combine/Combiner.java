@@ -116,12 +116,17 @@ public final class Combiner {
     if (table.getEntryCount() > 0
         && table.getSizeBytes() <= maxBytes
         && 2 * intervalRecordCount >= table.getEntryCount()
-        && watermark < Times.addMillis(minPaneStart, paneMillis)) {
+        && !holdsClosedPane(watermark)) {
       var _ = repetition.finishSample();
     } else {
       flushAccumulators();
     }
     intervalRecordCount = 0;
+  }
+
+  public boolean holdsClosedPane(long watermark) {
+    mergeBatch();
+    return watermark >= Times.addMillis(minPaneStart, paneMillis);
   }
 
   /** Adds the entries that {@link #prepareSnapshot} has kept to {@code snapshot}. */

@@ -56,6 +56,11 @@ public interface Operator {
     return false;
   }
 
+  /** Returns true if output or input waits for the next checkpoint. Called after each slice. */
+  default boolean needsSnapshot() {
+    return false;
+  }
+
   /** Returns a lower bound on the log time of all further results, including one being emitted. */
   long getOutputTime();
 

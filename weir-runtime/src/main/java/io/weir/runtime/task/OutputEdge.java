@@ -27,7 +27,7 @@ abstract class OutputEdge implements Consumer<Object> {
   private static final int MAX_BATCH_BYTES = 16 * 1024;
   private static final int MAX_RECORD_BYTES = 64 * 1024 * 1024;
 
-  /** A wider edge sends only full batches between markers. */
+  /** A wider edge sends partial batches only at the rate of its {@code EdgeRule}. */
   private static final int MAX_CHANNELS_WITH_EAGER_FLUSH = 64;
 
   /** The progress of the records on an edge. */
@@ -118,6 +118,9 @@ abstract class OutputEdge implements Consumer<Object> {
     return false;
   }
 
+  /** Moves the held records into batches that keep {@link #getTime} behind the producer's time. */
+  void advanceTime() {}
+
   /** Stores the records that {@link #prepareSnapshot} has kept. */
   void writeSnapshot(SnapshotWriter snapshot) {}
 
@@ -132,6 +135,14 @@ abstract class OutputEdge implements Consumer<Object> {
    */
   boolean updatesFrontierBetweenMarkers() {
     return false;
+  }
+
+  final long getProducerTime() {
+    return progress.getTime();
+  }
+
+  final boolean flushesEagerly() {
+    return flushesEagerly;
   }
 
   final OutputChannel selectChannel(long keyHash) {
@@ -194,6 +205,30 @@ abstract class OutputEdge implements Consumer<Object> {
   final void flushBefore(Marker marker) {
     releaseHeldRecords(marker);
     flushChannels(marker.requiresEmptyChannels() ? FlushMode.FORCE_ALL : FlushMode.FORCE_RECORDS);
+  }
+
+  /**
+   * Sends partial batches and progress as far as the credit allows, and returns true if nothing is
+   * left. With {@code releaseAll}, that includes all held records.
+   */
+  final boolean flushWithoutMarker(boolean releaseAll) {
+    try {
+      if (releaseAll) {
+        prepareSnapshot(true);
+      } else {
+        advanceTime();
+      }
+    } catch (RuntimeException failure) {
+      throw OperatorException.attribute(consumerName, failure);
+    }
+    long time = getTime();
+    boolean complete = true;
+    links.values().forEach(BundlingLink::openBundle);
+    for (OutputChannel channel : channels) {
+      complete &= channel.flushProgress(time, FlushMode.WITHIN_CREDIT);
+    }
+    links.values().forEach(BundlingLink::closeBundle);
+    return complete;
   }
 
   /** Sends {@code marker} and what precedes it, and adds each channel's unsent frames. */

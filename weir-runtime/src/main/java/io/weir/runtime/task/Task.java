@@ -37,15 +37,15 @@ public final class Task {
   private final OperatorChain chain;
   private final TaskCheckpointer checkpointer;
   private final BackgroundPacing pacing;
-  private final ActivityTracker activity;
+  private final TaskPacer pacer;
   private Operator inputOperator;
   private final long startNanos;
   private long lastFlushNanos;
-  private long flushIntervalNanos;
-  private long lastTriggerNanos;
+  private final long flushIntervalNanos;
   private long sliceEndNanos;
   private boolean backpressured;
   private boolean inputWaited;
+  private boolean hasWorked;
   private long busyNanos;
   private long backpressuredNanos;
 
@@ -63,14 +63,15 @@ public final class Task {
         new BackgroundPacing(
             TimeUnit.MILLISECONDS.toNanos(setup.getPlan().checkpointIntervalMillis()),
             scheduler.getNanoTime());
-    activity = new ActivityTracker(setup, chain);
-    checkpointer = new TaskCheckpointer(setup, gate, chain, pacing, activity);
+    pacer = new TaskPacer(setup, chain);
+    checkpointer = new TaskCheckpointer(setup, gate, chain, pacing, pacer);
     flushIntervalNanos =
-        TimeUnit.MILLISECONDS.toNanos(setup.getPlan().checkpointIntervalMillis())
-            / FLUSHES_PER_CHECKPOINT_INTERVAL;
+        Math.min(
+            MAX_FLUSH_INTERVAL_NANOS,
+            TimeUnit.MILLISECONDS.toNanos(setup.getPlan().checkpointIntervalMillis())
+                / FLUSHES_PER_CHECKPOINT_INTERVAL);
     startNanos = scheduler.getNanoTime();
     lastFlushNanos = startNanos;
-    lastTriggerNanos = startNanos;
     sliceEndNanos = startNanos;
     attachOperator();
     gate.openChannels();
@@ -85,12 +86,6 @@ public final class Task {
     if (chain.source != null) {
       chain.source.applyBacklogLimits(limits);
     }
-    long nowNanos = scheduler.getNanoTime();
-    flushIntervalNanos =
-        Math.min(
-            MAX_FLUSH_INTERVAL_NANOS,
-            (nowNanos - lastTriggerNanos) / FLUSHES_PER_CHECKPOINT_INTERVAL);
-    lastTriggerNanos = nowNanos;
     if (gate.getChannels().isEmpty() || marker.requiresEmptyChannels()) {
       checkpointer.acceptMarker(marker);
     }
@@ -148,7 +143,8 @@ public final class Task {
     long backgroundStartNanos = scheduler.getNanoTime();
     worked |= runBackgroundStep(backgroundStartNanos);
     finishSlice(sliceStartNanos, backgroundStartNanos);
-    activity.finishSlice(worked);
+    pacer.finishSlice(hasWorked ? sliceEndNanos - sliceStartNanos : 0, sliceEndNanos);
+    hasWorked = false;
     return worked;
   }
 
@@ -169,6 +165,11 @@ public final class Task {
         chain.outputEdges.values().stream().map(OutputEdge::createReport).toList(),
         source == null ? List.of() : source.createPartitionReports(),
         (chain.sink == null ? chain.operators.getFirst() : chain.sink).getStallCause());
+  }
+
+  /** Thread-safe. */
+  void requestCheckpoint() {
+    pacer.sendRequest();
   }
 
   boolean isBackpressured() {
@@ -204,15 +205,15 @@ public final class Task {
   }
 
   private boolean isOverBudget() {
-    return ((store != null && store.isOverBudget())
-            || pausedSnapshotId == activity.getLastSnapshotId())
+    return ((store != null && store.isOverBudget()) || pausedSnapshotId == pacer.getSnapshotId())
         && !signals.isDraining();
   }
 
   private void recordWork() {
-    activity.recordWork();
+    hasWorked = true;
     if (setup.context().storage().isSpillBlocked()) {
-      pausedSnapshotId = activity.getLastSnapshotId();
+      pausedSnapshotId = pacer.getSnapshotId();
+      pacer.requestCheckpoint();
     }
   }
 

@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class TaskActor {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskActor.class);
   private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long STUCK_REQUEST_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   /** A report with the time at which it was made, and whether the task was then backpressured. */
   private record TimedReport(
@@ -107,7 +108,8 @@ public final class TaskActor {
 
   /**
    * Returns the latest counters, extended to now, or null before the first slice. A task that is
-   * stuck in a call counts as busy.
+   * stuck in a call counts as busy, and requests a checkpoint, so that the job is reported as
+   * stalled.
    */
   public AttemptReport.@Nullable TaskReport getReport() {
     TimedReport last = lastReport;
@@ -119,6 +121,10 @@ public final class TaskActor {
       return last.report();
     }
     boolean stuck = inSlice;
+    Task running = task;
+    if (stuck && running != null && ageNanos > STUCK_REQUEST_NANOS) {
+      running.requestCheckpoint();
+    }
     wakeUp();
     AttemptReport.TaskReport report = last.report();
     return new AttemptReport.TaskReport(

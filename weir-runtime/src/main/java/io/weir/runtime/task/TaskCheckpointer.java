@@ -7,7 +7,7 @@ import io.weir.runtime.channel.OutputChannel;
 import io.weir.runtime.checkpoint.BacklogLimits;
 import io.weir.runtime.checkpoint.CheckpointSummary;
 import io.weir.runtime.operator.order.OrderedOperator;
-import io.weir.runtime.record.Times;
+import io.weir.runtime.pacing.SourceLoad;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
@@ -38,13 +38,14 @@ final class TaskCheckpointer {
       @Nullable KeyedSnapshot keyedState,
       List<ChannelState> inputs,
       long outputBytes,
+      SourceLoad load,
       boolean finished) {}
 
   private final TaskSetup setup;
   private final InputGate gate;
   private final OperatorChain chain;
   private final BackgroundPacing pacing;
-  private final ActivityTracker activity;
+  private final TaskPacer pacer;
   private final List<OutputChannel> outputChannels;
   private final boolean hasLogOutput;
   private final int timeoutFactor;
@@ -61,8 +62,8 @@ final class TaskCheckpointer {
       InputGate gate,
       OperatorChain chain,
       BackgroundPacing pacing,
-      ActivityTracker activity) {
-    this.activity = activity;
+      TaskPacer pacer) {
+    this.pacer = pacer;
     this.pacing = pacing;
     this.setup = setup;
     this.gate = gate;
@@ -166,7 +167,7 @@ final class TaskCheckpointer {
 
   private OpenSnapshot takeSnapshot(Marker current) {
     aligningCheckpointId = 0;
-    pacing.recordSnapshot(setup.context().scheduler().getNanoTime(), activity.hasReportedIdle());
+    pacing.recordSnapshot(setup.context().scheduler().getNanoTime(), false);
     setup.context().signals().setDraining(false);
     // The markers go first, so that the next tasks do not wait for this task's snapshot.
     var outputs = new ArrayList<ChannelState>(outputChannels.size());
@@ -182,8 +183,6 @@ final class TaskCheckpointer {
         gate.getChannels().stream().map(InputChannel::captureState).toList();
     gate.writeSnapshot(writer, chain.getOutputWatermark());
     chain.writeSnapshot(writer);
-    boolean finished =
-        chain.operators.stream().allMatch(operator -> operator.getOutputTime() == Times.END);
     KeyedStore store = chain.store;
     if (store != null) {
       store.advanceTime(chain.getOutputWatermark());
@@ -195,7 +194,8 @@ final class TaskCheckpointer {
         store == null ? unchanged : store.takeSnapshot(current.checkpointId()),
         inputs,
         outputBytes,
-        finished);
+        pacer.recordSnapshot(current),
+        pacer.isFinished());
   }
 
   private void finishSnapshot(OpenSnapshot snapshot) {
@@ -206,10 +206,12 @@ final class TaskCheckpointer {
     long channelBytes =
         snapshot.outputBytes()
             + ChannelSnapshots.writeStates(writer, ChannelSnapshots.INPUTS, snapshot.inputs());
+    boolean finished = snapshot.finished() && channelBytes == 0;
+    pacer.recordFinished(finished);
     var summary =
         CheckpointSummary.describeTask(
-            snapshot.finished() && channelBytes == 0,
-            activity.finishInterval(writer.getCheckpointId(), channelBytes > 0),
+            finished,
+            snapshot.load(),
             chain.source == null ? BacklogLimits.NONE : chain.source.reportBacklogLimit(),
             channelBytes);
     setup

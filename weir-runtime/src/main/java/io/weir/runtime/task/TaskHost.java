@@ -5,7 +5,6 @@ import io.weir.protocol.job.JobError;
 import io.weir.protocol.net.Link;
 import io.weir.runtime.channel.ChannelId;
 import io.weir.runtime.checkpoint.CheckpointSummary;
-import io.weir.runtime.checkpoint.TreeMessage;
 import io.weir.state.TaskSnapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,8 @@ public interface TaskHost {
   /** Takes over a finished snapshot and the references to its blobs. */
   void acceptSnapshot(long checkpointId, TaskSnapshot snapshot, CheckpointSummary summary);
 
-  void requestCheckpoint(TreeMessage.Request request);
+  /** Requests the checkpoint after {@code snapshotId}, unless it has started. */
+  void requestCheckpoint(long snapshotId);
 
   void reportFailure(JobError error);
 }

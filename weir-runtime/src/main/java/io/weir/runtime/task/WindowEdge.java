@@ -41,9 +41,7 @@ final class WindowEdge extends OutputEdge {
   /** A time that closes no pane in the combiner. */
   private long heldTime = Times.UNKNOWN;
 
-  /**
-   * A lower bound on the log time of the records that the cache has taken since the last marker.
-   */
+  /** A lower bound on the log time of the records that the cache has taken since the last flush. */
   private long cacheTime;
 
   @SuppressWarnings("unchecked")
@@ -131,6 +129,17 @@ final class WindowEdge extends OutputEdge {
       heldTime = time;
     }
     cacheTime = caching ? super.getTime() : Times.END;
+  }
+
+  @Override
+  void advanceTime() {
+    boolean caching = cache != null && cache.flushEntries();
+    long time = super.getTime();
+    if (combiner != null && combiner.holdsClosedPane(Times.subtractMillis(time, latenessMillis))) {
+      combiner.flushAccumulators();
+    }
+    heldTime = time;
+    cacheTime = caching ? time : Times.END;
   }
 
   @Override

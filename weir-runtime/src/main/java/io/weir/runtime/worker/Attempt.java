@@ -18,7 +18,6 @@ import io.weir.runtime.checkpoint.CheckpointContext;
 import io.weir.runtime.checkpoint.CheckpointNode;
 import io.weir.runtime.checkpoint.CheckpointRoot;
 import io.weir.runtime.checkpoint.CheckpointSummary;
-import io.weir.runtime.checkpoint.TreeMessage;
 import io.weir.runtime.plan.StoreReadLimit;
 import io.weir.runtime.task.Failures;
 import io.weir.runtime.task.TaskActor;
@@ -159,11 +158,18 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
     }
     boolean bundled = type == Frames.BUNDLE;
     var receivers = new ArrayList<TaskActor>();
+    boolean forwarded = false;
+    boolean hasMarker = false;
     for (byte[] channelFrame : bundled ? BundlingLink.splitBundle(frame) : List.of(frame)) {
       TaskActor receiver = queueOrForward(channelFrame, bundled);
+      forwarded |= receiver == null;
+      hasMarker |= Frames.getType(channelFrame) == Frames.MARKER;
       if (receiver != null && (receivers.isEmpty() || !receiver.equals(receivers.getLast()))) {
         receivers.add(receiver);
       }
+    }
+    if (bundled && forwarded && !hasMarker) {
+      relay.flushRoutes();
     }
     receivers.forEach(TaskActor::wakeUp);
   }
@@ -204,7 +210,8 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
         countRolledBackTasks(),
         getStoreReadBytes(),
         tasks,
-        root == null ? List.of() : root.getHistory());
+        root == null ? List.of() : root.getHistory(),
+        root != null && root.isUpToDate());
   }
 
   @Override
@@ -218,8 +225,8 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   }
 
   @Override
-  public void requestCheckpoint(TreeMessage.Request request) {
-    executeInMailbox(() -> checkpointNode.forwardRequest(request));
+  public void requestCheckpoint(long snapshotId) {
+    executeInMailbox(() -> checkpointNode.requestCheckpoint(snapshotId));
   }
 
   @Override

@@ -56,6 +56,11 @@ final class FrameRelay {
     }
   }
 
+  /** Ends a bundle that has no marker, and so has none to wait for. */
+  synchronized void flushRoutes() {
+    routes.values().forEach(route -> route.link.closeBundle());
+  }
+
   private Route getRoute(int edgeIndex, int workerIndex) {
     long key = (long) workerIndex * deployment.plan().edges().size() + edgeIndex;
     Route route = routes.get(key);

@@ -9,7 +9,6 @@ import io.weir.protocol.net.NodeAddress;
 import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.channel.ChannelId;
 import io.weir.runtime.checkpoint.CheckpointSummary;
-import io.weir.runtime.checkpoint.TreeMessage;
 import io.weir.runtime.plan.Planner;
 import io.weir.runtime.task.TaskHost;
 import io.weir.state.JobStorage;
@@ -49,7 +48,7 @@ final class WarmUp {
     }
 
     @Override
-    public void requestCheckpoint(TreeMessage.Request request) {}
+    public void requestCheckpoint(long snapshotId) {}
 
     @Override
     public void reportFailure(JobError error) {

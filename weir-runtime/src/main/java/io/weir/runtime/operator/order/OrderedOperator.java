@@ -184,6 +184,15 @@ public final class OrderedOperator implements Operator {
     return released.hasNext() || canReleaseSpilledRecords() || canReleaseStampedRecords();
   }
 
+  /** The frontier that held records wait for may advance only with markers. */
+  @Override
+  public boolean needsSnapshot() {
+    return buffer.getHeldRecords().getPosition() > 0
+        || !spilled.isEmpty()
+        || stamped.getByteCount() > 0
+        || delegate.needsSnapshot();
+  }
+
   @Override
   public long getOutputTime() {
     return delegate.getOutputTime();

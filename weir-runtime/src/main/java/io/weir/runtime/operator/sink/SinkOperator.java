@@ -41,6 +41,7 @@ public final class SinkOperator implements Operator {
   /** The first checkpoint that stores a conflict. The task fails once that has committed. */
   private long conflictCheckpointId = Long.MAX_VALUE;
 
+  private @Nullable ShardState snapshotState;
   private long committedSequence;
   private long backlogBytes;
   private int builderBytes;
@@ -113,11 +114,23 @@ public final class SinkOperator implements Operator {
         : inputTime;
   }
 
+  /** A checkpoint also stores what has been published, so that a restore can check it. */
+  @Override
+  public boolean needsSnapshot() {
+    return builderBytes > 0
+        || snapshotState == null
+        || staged.getLastSequence() != snapshotState.getLastSequence()
+        || staged.getReleasedSequence() != snapshotState.releasedSequence()
+        || !ownership.equals(snapshotState.ownership());
+  }
+
   @Override
   public void writeSnapshot(SnapshotWriter snapshot) {
     finishChunk();
-    new ShardState(staged.getReleasedSequence(), staged.takeSnapshot(), ownership, divertSequence)
-        .writeTo(snapshot);
+    snapshotState =
+        new ShardState(
+            staged.getReleasedSequence(), staged.takeSnapshot(), ownership, divertSequence);
+    snapshotState.writeTo(snapshot);
     if (!ownership.conflict().isEmpty()) {
       conflictCheckpointId = Math.min(conflictCheckpointId, snapshot.getCheckpointId());
     }

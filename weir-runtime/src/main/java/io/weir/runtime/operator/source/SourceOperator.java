@@ -21,6 +21,7 @@ import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -156,6 +157,12 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
         index -> new PartitionStart(createFirstPosition(index), "", OffsetAdjustment.NONE));
   }
 
+  /** Checkpoints deliver the limits that end a pause. */
+  @Override
+  public boolean needsSnapshot() {
+    return alignment.isPaused();
+  }
+
   @Override
   public long getOutputTime() {
     return time;
@@ -223,6 +230,19 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
 
   public void applyBacklogLimits(BacklogLimits limits) {
     alignment.applyLimits(limits);
+  }
+
+  public void setFetchInterval(Duration interval) {
+    reader.setFetchInterval(interval);
+  }
+
+  /** Returns a number that changes whenever a partition's offset advances. */
+  public long sumOffsets() {
+    long sum = 0;
+    for (SourcePartition partition : partitions) {
+      sum += partition.nextOffset;
+    }
+    return sum;
   }
 
   public long getRecordCount() {

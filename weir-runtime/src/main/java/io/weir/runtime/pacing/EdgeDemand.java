@@ -1,0 +1,80 @@
+package io.weir.runtime.pacing;
+
+import io.weir.api.Windows;
+import io.weir.api.graph.Operation;
+import io.weir.runtime.plan.PhysicalGraph;
+import io.weir.runtime.record.Times;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When the consumers of an edge need what it carries.
+ *
+ * @param needsMarker true if a record can become output, or must be reordered, before it has passed
+ *     an aligned window
+ * @param closeSchedules those of the nearest aligned windows
+ */
+public record EdgeDemand(boolean needsMarker, Set<CloseSchedule> closeSchedules) {
+  /** Windows close at the log times {@code phaseMillis + n * periodMillis}. */
+  public record CloseSchedule(long periodMillis, long phaseMillis) {
+    private long findCloseAfter(long time) {
+      long sinceCloseMillis =
+          Math.floorMod(Math.floorMod(time, periodMillis) - phaseMillis, periodMillis);
+      return Times.addMillis(time, periodMillis - sinceCloseMillis);
+    }
+  }
+
+  /** Follows each path from the edge {@code edgeIndex} to its first aligned window or its sink. */
+  public static EdgeDemand analyzeEdge(PhysicalGraph graph, int edgeIndex) {
+    boolean needsMarker = false;
+    var schedules = new HashSet<CloseSchedule>();
+    var visitedVertices = new BitSet();
+    var edges = new ArrayDeque<>(List.of(graph.getEdges().get(edgeIndex)));
+    while (!edges.isEmpty()) {
+      PhysicalGraph.Edge edge = edges.remove();
+      Operation operation = edge.consumer().operation();
+      Windows.Aligned windows = findAlignedWindows(operation);
+      needsMarker |=
+          operation instanceof Operation.Write
+              || graph.carriesStamps(edge)
+              || graph.carriesFrontier(edge);
+      if (windows != null) {
+        long latenessMillis =
+            graph.getInputProperties(edge.consumer(), edge.input().port()).latenessMillis();
+        schedules.add(
+            new CloseSchedule(
+                windows.slideMillis(), Times.addMillis(windows.sizeMillis(), latenessMillis)));
+      } else if (!visitedVertices.get(edge.targetVertex())) {
+        visitedVertices.set(edge.targetVertex());
+        graph.getEdges().stream()
+            .filter(next -> next.sourceVertex() == edge.targetVertex())
+            .forEach(edges::add);
+      }
+    }
+    return new EdgeDemand(needsMarker, schedules);
+  }
+
+  /** Returns the first log time after {@code time} that closes a window, or {@link Times#END}. */
+  long findCloseAfter(long time) {
+    long closeTime = Times.END;
+    for (CloseSchedule schedule : closeSchedules) {
+      closeTime = Math.min(closeTime, schedule.findCloseAfter(time));
+    }
+    return closeTime;
+  }
+
+  private static Windows.@Nullable Aligned findAlignedWindows(Operation operation) {
+    return switch (operation) {
+      case Operation.AggregateWindows<?, ?, ?> aggregate
+          when aggregate.windows() instanceof Windows.Aligned aligned ->
+          aligned;
+      case Operation.GroupWindows<?, ?, ?, ?> group -> group.windows();
+      case Operation.JoinWindows<?, ?, ?> join -> join.windows();
+      default -> null;
+    };
+  }
+}

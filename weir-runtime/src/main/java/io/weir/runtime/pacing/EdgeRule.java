@@ -1,0 +1,125 @@
+package io.weir.runtime.pacing;
+
+import io.weir.runtime.record.Times;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when one task's outgoing edge needs a checkpoint, and when it sends its partial batches
+ * and its progress without a marker.
+ */
+public final class EdgeRule {
+  private static final long MIN_FLUSH_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long FLUSH_NANOS_PER_CHANNEL = TimeUnit.MICROSECONDS.toNanos(500);
+
+  /** Before the end of its input, a sink only reports its time. */
+  private static final long MIN_SINK_FLUSH_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Regular markers are less than this many minimum intervals apart, and replace all flushes. */
+  private static final int INTERVALS_PER_FLUSH = 2;
+
+  /** The log time before a close in which a large delta becomes durable. */
+  private static final long CLOSE_LEAD_MILLIS = 1500;
+
+  private static final long MIN_LARGE_DELTA_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** What consumes the edge. */
+  public enum Consumer {
+    SINK,
+    /** An operator whose records wait for this edge, such as a join for its versions. */
+    WAITING_OPERATOR,
+    OTHER_OPERATOR
+  }
+
+  private final EdgeDemand demand;
+  private final Consumer consumer;
+  private final long flushIntervalNanos;
+  private long recordCount;
+  private long time = Times.UNKNOWN;
+  private long nextCloseTime;
+  private long markerRecordCount;
+  private long markerTime = Times.UNKNOWN;
+  private long markerNanos;
+  private long flushedRecordCount;
+  private long flushedTime = Times.UNKNOWN;
+  private long unflushedCloseTime;
+  private long flushNanos;
+  private long minIntervalNanos;
+
+  public EdgeRule(
+      EdgeDemand demand,
+      Consumer consumer,
+      int channelCount,
+      long minIntervalNanos,
+      long nowNanos) {
+    this.minIntervalNanos = minIntervalNanos;
+    this.demand = demand;
+    this.consumer = consumer;
+    flushIntervalNanos =
+        (consumer == Consumer.SINK ? MIN_SINK_FLUSH_NANOS : MIN_FLUSH_NANOS)
+            + channelCount * FLUSH_NANOS_PER_CHANNEL;
+    nextCloseTime = demand.findCloseAfter(time);
+    unflushedCloseTime = nextCloseTime;
+    markerNanos = nowNanos;
+    flushNanos = nowNanos;
+  }
+
+  /** Takes the number of records written so far, and the producer's output time. */
+  public void recordProgress(long newRecordCount, long newTime) {
+    recordCount = newRecordCount;
+    time = newTime;
+    if (time >= nextCloseTime) {
+      nextCloseTime = demand.findCloseAfter(time);
+    }
+  }
+
+  /** A marker overtakes progress without credit, so one flush follows the last marker. */
+  public void recordMarker(long newMinIntervalNanos, long nowNanos) {
+    minIntervalNanos = newMinIntervalNanos;
+    markerRecordCount = recordCount;
+    markerTime = time;
+    markerNanos = nowNanos;
+    flushNanos = nowNanos;
+  }
+
+  /** {@code complete} is false if a channel lacked the credit. */
+  public void recordFlush(boolean complete, long nowNanos) {
+    flushNanos = nowNanos;
+    if (complete) {
+      flushedRecordCount = recordCount;
+      flushedTime = time;
+      unflushedCloseTime = nextCloseTime;
+    }
+  }
+
+  /** Returns true if a record since the last marker needs the next. */
+  public boolean awaitsMarker() {
+    return demand.needsMarker() && recordCount != markerRecordCount;
+  }
+
+  /** Returns true if the changes since the last marker would otherwise delay a close's output. */
+  public boolean needsCheckpointBeforeClose(long nowNanos) {
+    long leadTime = Times.subtractMillis(nextCloseTime, CLOSE_LEAD_MILLIS);
+    return recordCount != markerRecordCount
+        && markerTime < leadTime
+        && leadTime <= time
+        && nowNanos - markerNanos >= MIN_LARGE_DELTA_NANOS;
+  }
+
+  /** Returns the time until the next flush, or {@link RequestRule#NEVER}. */
+  public long getFlushDelayNanos(long nowNanos) {
+    if (recordCount == flushedRecordCount && time <= flushedTime) {
+      return RequestRule.NEVER;
+    }
+    long intervalNanos = flushIntervalNanos;
+    if (consumer != Consumer.WAITING_OPERATOR) {
+      if (awaitsMarker()) {
+        return RequestRule.NEVER;
+      }
+      intervalNanos =
+          Math.max(
+              INTERVALS_PER_FLUSH * minIntervalNanos,
+              time >= unflushedCloseTime ? 0 : intervalNanos);
+    }
+    return Math.max(0, flushNanos + intervalNanos - nowNanos);
+  }
+}

@@ -1,0 +1,95 @@
+package io.weir.runtime.pacing;
+
+import io.weir.protocol.job.JobPlan;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Chooses the time between the starts of two checkpoints: the minimum if a task has requested the
+ * second, and otherwise up to 30 s. The minimum rises when output cannot be recent anyway, or when
+ * markers would leave no CPU time for records.
+ */
+public final class IntervalRule {
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Limits an interval relative to the attempt's age, so that short attempts also advance. */
+  private static final int MAX_INTERVAL_PER_AGE = 4;
+
+  /** Keeps commits less than 1 s apart behind a slow task. */
+  private static final long MAX_BACKLOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+
+  /** A longer backlog needs no request: checkpoints align its sources, and detect its end. */
+  private static final long LONG_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The least number of checkpoints in a backlog of recent records. */
+  private static final int CHECKPOINTS_PER_BACKLOG = 4;
+
+  private static final long OUTAGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long OUTAGE_THRESHOLD_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long MIN_ALIGNMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+  private static final long MAX_MARKER_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  /** What a channel adds to a checkpoint when hundreds of workers share a few cores. */
+  private static final long MAX_NANOS_PER_CHANNEL = TimeUnit.MICROSECONDS.toNanos(10);
+
+  private final long configuredNanos;
+
+  /** Limits {@code markerNanos}, since snapshots also take long for other reasons. */
+  private final long maxMarkerNanos;
+
+  /** The smoothed time in which a checkpoint's markers pass through the graph. */
+  private long markerNanos;
+
+  private long minIntervalNanos;
+  private boolean longBacklog;
+  private long attemptAgeNanos;
+
+  public IntervalRule(JobPlan plan) {
+    configuredNanos = TimeUnit.MILLISECONDS.toNanos(plan.checkpointIntervalMillis());
+    maxMarkerNanos = Math.min(MAX_MARKER_NANOS, plan.countChannels() * MAX_NANOS_PER_CHANNEL);
+    markerNanos = maxMarkerNanos;
+    minIntervalNanos = configuredNanos;
+  }
+
+  /**
+   * Takes the measurements of a durable checkpoint.
+   *
+   * @param intervalNanos from the previous checkpoint's start to this one's
+   * @param snapshotNanos from its start to its last snapshot
+   * @param uncommittedNanos the age of the oldest unanswered proposal
+   */
+  public void recordCheckpoint(
+      SourceLoad load, long intervalNanos, long snapshotNanos, long uncommittedNanos) {
+    attemptAgeNanos += intervalNanos;
+    markerNanos += (Math.min(maxMarkerNanos, snapshotNanos) - markerNanos) / 4;
+    long backlogNanos = load.estimateBacklogNanos(Math.max(intervalNanos, configuredNanos));
+    long backlogIntervalNanos =
+        load.isReplay()
+            ? backlogNanos
+            : Math.min(backlogNanos / CHECKPOINTS_PER_BACKLOG, 2 * minIntervalNanos);
+    minIntervalNanos =
+        Math.max(
+            Math.max(configuredNanos, markerNanos * 3 / 2),
+            uncommittedNanos > OUTAGE_THRESHOLD_NANOS
+                ? OUTAGE_INTERVAL_NANOS
+                : Math.min(backlogIntervalNanos, MAX_BACKLOG_INTERVAL_NANOS));
+    longBacklog = load.isReplay() || backlogNanos > LONG_BACKLOG_NANOS;
+  }
+
+  /** Returns true if the next checkpoint needs no request. */
+  public boolean hasLongBacklog() {
+    return longBacklog;
+  }
+
+  public long getMaxIntervalNanos() {
+    return Math.max(
+        minIntervalNanos, Math.min(MAX_INTERVAL_NANOS, MAX_INTERVAL_PER_AGE * attemptAgeNanos));
+  }
+
+  public long getMinIntervalNanos() {
+    return minIntervalNanos;
+  }
+
+  public long getAlignmentNanos() {
+    return Math.max(Math.max(MIN_ALIGNMENT_NANOS, markerNanos), minIntervalNanos / 4);
+  }
+}

@@ -1,0 +1,43 @@
+package io.weir.runtime.pacing;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What source tasks have read between two snapshots.
+ *
+ * @param lag unread offsets at the second snapshot
+ * @param replayedRecordCount the part of {@code recordCount} from backlogs that are over a minute
+ *     old
+ */
+public record SourceLoad(long recordCount, long lag, long replayedRecordCount) {
+  /** The identity of {@link #mergeWith}. */
+  public static final SourceLoad NONE = new SourceLoad(0, 0, 0);
+
+  /** The longest interval of a backlog adds about 1% to the delay of records this old. */
+  private static final long MIN_REPLAY_AGE_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
+  /** Allows for the heartbeats and the versions of a join, whose sources catch up first. */
+  private static final double MIN_REPLAYED_FRACTION = 0.99;
+
+  public static SourceLoad describeTask(
+      long recordCount, long lag, long logTime, long epochMillis) {
+    boolean replaying = lag > 0 && logTime < epochMillis - MIN_REPLAY_AGE_MILLIS;
+    return new SourceLoad(recordCount, lag, replaying ? recordCount : 0);
+  }
+
+  public SourceLoad mergeWith(SourceLoad other) {
+    return new SourceLoad(
+        recordCount + other.recordCount,
+        lag + other.lag,
+        replayedRecordCount + other.replayedRecordCount);
+  }
+
+  /** Returns the time that {@code lag} takes at the rate of {@code recordCount} per interval. */
+  long estimateBacklogNanos(long intervalNanos) {
+    return (long) ((double) lag / Math.max(1, recordCount) * intervalNanos);
+  }
+
+  boolean isReplay() {
+    return replayedRecordCount > MIN_REPLAYED_FRACTION * recordCount;
+  }
+}

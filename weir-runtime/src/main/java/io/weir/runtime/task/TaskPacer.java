@@ -1,0 +1,178 @@
+package io.weir.runtime.task;
+
+import io.weir.api.graph.Operation;
+import io.weir.protocol.concurrent.Scheduler;
+import io.weir.runtime.channel.Marker;
+import io.weir.runtime.operator.Operator;
+import io.weir.runtime.operator.source.SourceOperator;
+import io.weir.runtime.pacing.EdgeDemand;
+import io.weir.runtime.pacing.EdgeRule;
+import io.weir.runtime.pacing.FetchRule;
+import io.weir.runtime.pacing.RequestRule;
+import io.weir.runtime.pacing.SourceLoad;
+import io.weir.runtime.record.Times;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Applies the pacing rules to one task: it requests checkpoints, and flushes between them. */
+final class TaskPacer {
+  private record PacedEdge(OutputEdge edge, EdgeDemand demand, EdgeRule rule) {
+    void updateRule() {
+      rule.recordProgress(edge.getRecordCount(), edge.getProducerTime());
+    }
+  }
+
+  private final TaskSetup setup;
+  private final Scheduler scheduler;
+  private final OperatorChain chain;
+  private final RequestRule requestRule;
+  private final List<PacedEdge> edges = new ArrayList<>();
+
+  /** The checkpoint of the latest snapshot. An attempt's first checkpoint needs no request. */
+  private volatile long snapshotId;
+
+  private long requestedAfterId;
+  private long sourceRecordCount;
+  private boolean reportedFinished;
+
+  /** The deadline of the latest timer, which has fired unless this is in the future. */
+  private long timerNanos;
+
+  TaskPacer(TaskSetup setup, OperatorChain chain) {
+    this.setup = setup;
+    this.chain = chain;
+    scheduler = setup.context().scheduler();
+    timerNanos = scheduler.getNanoTime();
+    requestRule = new RequestRule(timerNanos);
+    chain.outputEdges.forEach(this::addEdge);
+  }
+
+  long getSnapshotId() {
+    return snapshotId;
+  }
+
+  /** Starts the interval after {@code marker}, and returns the load of the one before it. */
+  SourceLoad recordSnapshot(Marker marker) {
+    long nowNanos = scheduler.getNanoTime();
+    snapshotId = marker.checkpointId();
+    requestRule.recordSnapshot(getInputPosition(), nowNanos);
+    for (PacedEdge paced : edges) {
+      paced.updateRule();
+      paced.rule().recordMarker(marker.minIntervalNanos(), nowNanos);
+    }
+    SourceOperator source = chain.source;
+    if (source == null) {
+      return SourceLoad.NONE;
+    }
+    source.setFetchInterval(
+        FetchRule.computeFetchInterval(
+            edges.stream().anyMatch(paced -> paced.demand().needsMarker()),
+            marker.minIntervalNanos()));
+    long recordCount = source.getRecordCount() - sourceRecordCount;
+    sourceRecordCount += recordCount;
+    return SourceLoad.describeTask(
+        recordCount, source.getLag(), source.getMaxLogTime(), scheduler.getEpochMillis());
+  }
+
+  boolean isFinished() {
+    for (Operator operator : chain.operators) {
+      if (operator.getOutputTime() != Times.END) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Takes whether the latest snapshot has reported the task as finished. */
+  void recordFinished(boolean finished) {
+    reportedFinished = finished;
+  }
+
+  /** Sends the request and the flushes that are due after a slice, and schedules the next. */
+  void finishSlice(long workNanos, long nowNanos) {
+    requestRule.recordSlice(workNanos, getInputPosition(), nowNanos);
+    long delayNanos = RequestRule.NEVER;
+    for (PacedEdge paced : edges) {
+      delayNanos = Math.min(delayNanos, paceEdge(paced, nowNanos));
+    }
+    if (!hasRequested()) {
+      long requestDelayNanos = needsSnapshot() ? 0 : requestRule.getRequestDelayNanos(nowNanos);
+      if (requestDelayNanos == 0) {
+        requestCheckpoint();
+      } else {
+        delayNanos = Math.min(delayNanos, requestDelayNanos);
+      }
+    }
+    long timerDelayNanos = timerNanos - nowNanos;
+    if (delayNanos != RequestRule.NEVER && (timerDelayNanos <= 0 || delayNanos < timerDelayNanos)) {
+      timerNanos = nowNanos + delayNanos;
+      scheduler.scheduleAction(delayNanos, setup.context().wakeUp());
+    }
+  }
+
+  /** Requests the checkpoint after the latest snapshot, once. */
+  void requestCheckpoint() {
+    if (!hasRequested()) {
+      requestedAfterId = snapshotId;
+      sendRequest();
+    }
+  }
+
+  /** Thread-safe. */
+  void sendRequest() {
+    setup.host().requestCheckpoint(snapshotId);
+  }
+
+  /** Returns the time until the edge's next flush. */
+  private long paceEdge(PacedEdge paced, long nowNanos) {
+    paced.updateRule();
+    EdgeRule rule = paced.rule();
+    if (rule.awaitsMarker()) {
+      requestCheckpoint();
+    }
+    boolean beforeClose = !hasRequested() && rule.needsCheckpointBeforeClose(nowNanos);
+    if (beforeClose || rule.getFlushDelayNanos(nowNanos) == 0) {
+      rule.recordFlush(paced.edge().flushWithoutMarker(beforeClose), nowNanos);
+    }
+    if (beforeClose) {
+      requestCheckpoint();
+    }
+    return rule.getFlushDelayNanos(nowNanos);
+  }
+
+  private boolean hasRequested() {
+    return requestedAfterId == snapshotId;
+  }
+
+  private boolean needsSnapshot() {
+    for (Operator operator : chain.operators) {
+      if (operator.needsSnapshot()) {
+        return true;
+      }
+    }
+    return (chain.store != null && chain.store.isOverBudget())
+        || (!reportedFinished && isFinished());
+  }
+
+  private long getInputPosition() {
+    return chain.source == null ? 0 : chain.source.sumOffsets();
+  }
+
+  private void addEdge(int edgeIndex, OutputEdge edge) {
+    var demand = EdgeDemand.analyzeEdge(setup.graph(), edgeIndex);
+    EdgeRule.Consumer consumer =
+        setup.graph().getEdges().get(edgeIndex).consumer().operation() instanceof Operation.Write
+            ? EdgeRule.Consumer.SINK
+            : edge.flushesEagerly()
+                ? EdgeRule.Consumer.WAITING_OPERATOR
+                : EdgeRule.Consumer.OTHER_OPERATOR;
+    long intervalNanos = TimeUnit.MILLISECONDS.toNanos(setup.getPlan().checkpointIntervalMillis());
+    edges.add(
+        new PacedEdge(
+            edge,
+            demand,
+            new EdgeRule(
+                demand, consumer, edge.channels.length, intervalNanos, scheduler.getNanoTime())));
+  }
+}

@@ -1,0 +1,88 @@
+package io.weir.runtime.pacing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.runtime.record.Times;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The windows close at the log times 5,000, 65,000 and so on. */
+final class EdgeRuleTest {
+  @ParameterizedTest
+  @CsvSource({
+    "32, 25, 64999, 116",
+    "2800, 25, 64999, 1500",
+    "2800, 25, 65000, 50",
+    "32, 700, 65000, 1400"
+  })
+  void delaysAFlushByItsChannelsUnlessAWindowCloses(
+      int channelCount, long intervalMillis, long time, long expectedMillis) {
+    EdgeRule rule = createRule(false, channelCount, intervalMillis);
+    rule.recordProgress(1, time);
+    assertThat(rule.awaitsMarker()).isFalse();
+    assertThat(rule.getFlushDelayNanos(0)).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
+  }
+
+  @Test
+  void repeatsAFlushUntilEveryChannelHadCredit() {
+    EdgeRule rule = createRule(false, 2800, 25);
+    rule.recordProgress(1, 65_000);
+    rule.recordFlush(false, 0);
+    assertThat(rule.getFlushDelayNanos(0)).isEqualTo(MILLISECONDS.toNanos(50));
+    rule.recordFlush(true, 0);
+    assertThat(rule.getFlushDelayNanos(0)).isEqualTo(RequestRule.NEVER);
+  }
+
+  @Test
+  void awaitsAMarkerForARecordButNotForProgress() {
+    EdgeRule rule = createRule(true, 32, 25);
+    rule.recordProgress(0, 20_000);
+    assertThat(rule.awaitsMarker()).isFalse();
+    assertThat(rule.getFlushDelayNanos(0)).isEqualTo(MILLISECONDS.toNanos(116));
+    rule.recordProgress(1, 20_000);
+    assertThat(rule.awaitsMarker()).isTrue();
+    assertThat(rule.getFlushDelayNanos(0)).isEqualTo(RequestRule.NEVER);
+  }
+
+  @Test
+  void requestsOneCheckpointBeforeAClose() {
+    EdgeRule rule = createRule(false, 32, 25);
+    long nowNanos = MILLISECONDS.toNanos(5000);
+    rule.recordProgress(1, 63_499);
+    assertThat(rule.needsCheckpointBeforeClose(nowNanos)).isFalse();
+    rule.recordProgress(2, 63_500);
+    assertThat(rule.needsCheckpointBeforeClose(nowNanos)).isTrue();
+    rule.recordMarker(1, nowNanos);
+    rule.recordProgress(3, 64_900);
+    assertThat(rule.needsCheckpointBeforeClose(2 * nowNanos)).isFalse();
+  }
+
+  @Test
+  void findsTheFirstCloseAfterAnyTime() {
+    var random = new Random(1);
+    for (int count = 0; count < 10_000; count++) {
+      long periodMillis = random.nextLong(1, 1000);
+      long phaseMillis = random.nextLong(100_000);
+      long time = random.nextLong(-100_000, 100_000);
+      var demand =
+          new EdgeDemand(false, Set.of(new EdgeDemand.CloseSchedule(periodMillis, phaseMillis)));
+      long closeTime = demand.findCloseAfter(time);
+      assertThat(closeTime).isBetween(time + 1, time + periodMillis);
+      assertThat((closeTime - phaseMillis) % periodMillis).isZero();
+      assertThat(demand.findCloseAfter(Times.END)).isEqualTo(Times.END);
+    }
+  }
+
+  private static EdgeRule createRule(boolean needsMarker, int channelCount, long intervalMillis) {
+    var demand = new EdgeDemand(needsMarker, Set.of(new EdgeDemand.CloseSchedule(60_000, 65_000)));
+    var rule = new EdgeRule(demand, EdgeRule.Consumer.OTHER_OPERATOR, channelCount, 1, 0);
+    rule.recordProgress(0, 10_000);
+    rule.recordMarker(MILLISECONDS.toNanos(intervalMillis), 0);
+    rule.recordFlush(true, 0);
+    return rule;
+  }
+}

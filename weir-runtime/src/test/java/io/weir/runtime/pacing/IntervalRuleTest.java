@@ -1,0 +1,83 @@
+package io.weir.runtime.pacing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.net.TransportScope;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class IntervalRuleTest {
+  private final IntervalRule rule = createRule(1, 25);
+
+  /** RisingWave 17646: a job spends at most two thirds of its time on markers. */
+  @ParameterizedTest
+  @CsvSource({"400, 300, 450", "400, 60, 90", "400, 5, 25", "8, 300, 25"})
+  void lengthensTheIntervalOfAWideJobWithSlowMarkers(
+      int parallelism, long markerMillis, long expectedMillis) {
+    IntervalRule wideRule = createRule(parallelism, 25);
+    for (int count = 0; count < 100; count++) {
+      wideRule.recordCheckpoint(
+          SourceLoad.NONE, wideRule.getMinIntervalNanos(), MILLISECONDS.toNanos(markerMillis), 0);
+    }
+    assertThat(Math.round(wideRule.getMinIntervalNanos() / 1e6)).isEqualTo(expectedMillis);
+  }
+
+  @Test
+  void reachesThirtySecondsWithoutRequests() {
+    var intervalsMillis = new ArrayList<Long>();
+    for (int count = 0; count < 7; count++) {
+      intervalsMillis.add(NANOSECONDS.toMillis(rule.getMaxIntervalNanos()));
+      rule.recordCheckpoint(SourceLoad.NONE, rule.getMaxIntervalNanos(), 0, 0);
+    }
+    assertThat(intervalsMillis).containsExactly(25L, 100L, 500L, 2500L, 12_500L, 30_000L, 30_000L);
+    assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(25));
+    assertThat(rule.hasLongBacklog()).isFalse();
+  }
+
+  @Test
+  void keepsAConfiguredIntervalAboveThirtySeconds() {
+    IntervalRule slowRule = createRule(1, 60_000);
+    slowRule.recordCheckpoint(SourceLoad.NONE, SECONDS.toNanos(60), 0, 0);
+    assertThat(slowRule.getMaxIntervalNanos()).isEqualTo(SECONDS.toNanos(60));
+  }
+
+  @Test
+  void doublesTheIntervalOfARecentBacklogUpToItsLimit() {
+    var intervalsMillis = new ArrayList<Long>();
+    for (int count = 0; count < 6; count++) {
+      rule.recordCheckpoint(new SourceLoad(10, 1_000_000, 0), rule.getMinIntervalNanos(), 0, 0);
+      intervalsMillis.add(NANOSECONDS.toMillis(rule.getMinIntervalNanos()));
+    }
+    assertThat(intervalsMillis).containsExactly(50L, 100L, 200L, 400L, 700L, 700L);
+    assertThat(rule.hasLongBacklog()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000000, 1000, 700", "3000, 1000, 300", "1000000, 980, 50"})
+  void endsTheIntervalOfAReplayWithItsBacklog(long lag, long replayedCount, long expectedMillis) {
+    rule.recordCheckpoint(
+        new SourceLoad(1000, lag, replayedCount), MILLISECONDS.toNanos(100), 0, 0);
+    assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
+  }
+
+  @Test
+  void waitsOneSecondWhileNoCoordinatorAnswers() {
+    rule.recordCheckpoint(SourceLoad.NONE, 1, 0, SECONDS.toNanos(4));
+    assertThat(rule.getMinIntervalNanos()).isEqualTo(SECONDS.toNanos(1));
+  }
+
+  private static IntervalRule createRule(int parallelism, long intervalMillis) {
+    var vertex =
+        new JobPlan.Vertex(
+            "vertex", JobPlan.VertexKind.KEYED, parallelism, 0, List.of(), List.of());
+    var edge = new JobPlan.Edge("edge", 0, 1, JobPlan.Routing.KEYED, "tcp", TransportScope.CLUSTER);
+    return new IntervalRule(new JobPlan(List.of(vertex, vertex), List.of(edge), intervalMillis));
+  }
+}

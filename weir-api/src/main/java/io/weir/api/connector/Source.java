@@ -9,6 +9,14 @@ public interface Source<T> {
   Class<T> getRecordType();
 
   /**
+   * Returns true if readers finish their partitions. A finished one is never read again, so an
+   * update to an unbounded source of the same id is refused.
+   */
+  default boolean isBounded() {
+    return false;
+  }
+
+  /**
    * Returns the decoder with which tombstones delete keys from temporal joins, or null to reject
    * them.
    */

@@ -52,6 +52,11 @@ public final class FileSource<T extends Record> implements Source<T> {
 
   /** Also checks the start of each file, so that a wrong header is refused at submission. */
   @Override
+  public boolean isBounded() {
+    return !following;
+  }
+
+  @Override
   public int fetchPartitionCount() throws IOException {
     List<Path> files = listFiles();
     for (Path file : files) {

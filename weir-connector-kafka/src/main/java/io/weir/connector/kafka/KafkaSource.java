@@ -73,6 +73,11 @@ public final class KafkaSource<T> implements Source<T> {
   }
 
   @Override
+  public boolean isBounded() {
+    return bounded;
+  }
+
+  @Override
   public int fetchPartitionCount() throws IOException {
     return BrokerClient.fetchPartitionCount(settings, topic);
   }

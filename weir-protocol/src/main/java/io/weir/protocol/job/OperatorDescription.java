@@ -25,7 +25,7 @@ public sealed interface OperatorDescription {
   }
 
   /** A source. */
-  record Source(String id, boolean logTimeFromValues, long latenessMillis)
+  record Source(String id, boolean logTimeFromValues, long latenessMillis, boolean bounded)
       implements OperatorDescription {}
 
   /** A source that an earlier update removed. */

@@ -43,7 +43,10 @@ public final class OperatorDescriptions {
     return switch (node.operation()) {
       case Operation.Read<?> read ->
           new OperatorDescription.Source(
-              node.name(), read.eventTime().logTimeFromValues(), read.eventTime().latenessMillis());
+              node.name(),
+              read.eventTime().logTimeFromValues(),
+              read.eventTime().latenessMillis(),
+              read.source().isBounded());
       case Operation.Write<?> write ->
           new OperatorDescription.Sink(
               node.name(), write.sink().getDestination(), write.sink().isKeyed());

@@ -39,7 +39,7 @@ final class InferredDescriptions {
         descriptions.add(
             successorById.get(vertex.id()) instanceof Source source
                 ? source
-                : new Source(vertex.id(), false, 0));
+                : new Source(vertex.id(), false, 0, false));
       }
       Set<String> upstreamIds = collectIds(plan, index, new HashSet<>());
       for (String id : listKeyedIds(vertex)) {

@@ -91,6 +91,12 @@ public final class OperatorRules {
   }
 
   private static void checkSource(Source old, Source source) {
+    if (old.bounded() && !source.bounded()) {
+      throw createRefusal(
+          source,
+          "it was bounded, and would skip the further records of each partition that has finished",
+          "keep it bounded, or " + RESTART_ADVICE);
+    }
     if (old.logTimeFromValues() != source.logTimeFromValues()) {
       throw createRefusal(
           source,

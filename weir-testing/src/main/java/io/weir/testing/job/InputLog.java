@@ -50,10 +50,10 @@ final class InputLog {
   }
 
   <T> Source<T> createSource(Class<T> type) {
-    return createSource(type, null);
+    return createSource(type, null, false);
   }
 
-  <T> Source<T> createSource(Class<T> type, @Nullable KeyDecoder<?> keyDecoder) {
+  <T> Source<T> createSource(Class<T> type, @Nullable KeyDecoder<?> keyDecoder, boolean bounded) {
     recordType = type;
     return new Source<>() {
       @Override
@@ -64,6 +64,11 @@ final class InputLog {
       @Override
       public @Nullable KeyDecoder<?> getKeyDecoder() {
         return keyDecoder;
+      }
+
+      @Override
+      public boolean isBounded() {
+        return bounded;
       }
 
       @Override

@@ -188,7 +188,10 @@ public final class JobTestDriver implements AutoCloseable {
     InputLog input =
         inputs.computeIfAbsent(id, _ -> new InputLog(partitionCounts.getOrDefault(id, 1)));
     return new Operation.Read<>(
-        input.createSource(read.source().getRecordType(), read.source().getKeyDecoder()),
+        input.createSource(
+            read.source().getRecordType(),
+            read.source().getKeyDecoder(),
+            read.source().isBounded()),
         read.eventTime());
   }
 

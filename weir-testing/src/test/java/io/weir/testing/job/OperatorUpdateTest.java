@@ -197,6 +197,17 @@ final class OperatorUpdateTest {
   }
 
   @Test
+  void boundsASourceAndRefusesTheReverse() {
+    try (var driver = startJob(graph -> readSources(graph, "a"))) {
+      driver.updateJob(
+          createJob(
+              graph -> graph.readFrom("a", new InputLog(1).createSource(String.class, null, true))),
+          Map.of());
+      assertRefusal(driver, createJob(graph -> readSources(graph, "a")), "it was bounded");
+    }
+  }
+
+  @Test
   void changesADestinationOnlyThroughASavepoint() throws IOException {
     Job job =
         (graph, parameters) ->

@@ -8,8 +8,10 @@ import io.weir.api.io.Bytes;
  * @param alignmentNanos how long a task waits for its inputs to align before it records channel
  *     state
  * @param minIntervalNanos the least time between the starts of this checkpoint and the previous one
+ * @param budgetBytes the output that the tasks of a vertex may fire before their next snapshots
  */
-public record Marker(long checkpointId, long alignmentNanos, long minIntervalNanos) {
+public record Marker(
+    long checkpointId, long alignmentNanos, long minIntervalNanos, long budgetBytes) {
   /** The alignment time of a checkpoint that must have empty channels. */
   public static final long UNLIMITED_ALIGNMENT = Long.MAX_VALUE;
 
@@ -17,7 +19,8 @@ public record Marker(long checkpointId, long alignmentNanos, long minIntervalNan
     return new Marker(
         Bytes.getLong(frame, Frames.BODY),
         Bytes.getLong(frame, Frames.BODY + Long.BYTES),
-        Bytes.getLong(frame, Frames.BODY + 2 * Long.BYTES));
+        Bytes.getLong(frame, Frames.BODY + 2 * Long.BYTES),
+        Bytes.getLong(frame, Frames.BODY + 3 * Long.BYTES));
   }
 
   public boolean requiresEmptyChannels() {
@@ -25,10 +28,11 @@ public record Marker(long checkpointId, long alignmentNanos, long minIntervalNan
   }
 
   byte[] toFrame(ChannelId channel) {
-    byte[] frame = Frames.createFrame(channel, Frames.MARKER, Frames.BODY + 3 * Long.BYTES);
+    byte[] frame = Frames.createFrame(channel, Frames.MARKER, Frames.BODY + 4 * Long.BYTES);
     Bytes.putLong(frame, Frames.BODY, checkpointId);
     Bytes.putLong(frame, Frames.BODY + Long.BYTES, alignmentNanos);
     Bytes.putLong(frame, Frames.BODY + 2 * Long.BYTES, minIntervalNanos);
+    Bytes.putLong(frame, Frames.BODY + 3 * Long.BYTES, budgetBytes);
     return frame;
   }
 }

@@ -5,7 +5,9 @@ import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.runtime.channel.Marker;
+import io.weir.runtime.pacing.ByteBudget;
 import io.weir.runtime.pacing.IntervalRule;
+import io.weir.runtime.pacing.Transfer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -45,6 +47,7 @@ public final class CheckpointRoot {
   private final CheckpointContext context;
   private final Consumer<TreeMessage> tree;
   private final IntervalRule intervalRule;
+  private final ByteBudget budget;
   private final GarbageCollector collector;
   private final CheckpointHistory history = new CheckpointHistory(HISTORY_LENGTH);
   private long nextCheckpointId;
@@ -64,6 +67,7 @@ public final class CheckpointRoot {
     this.context = context;
     this.tree = tree;
     intervalRule = new IntervalRule(context.deployment().plan());
+    budget = new ByteBudget(context.deployment().placement().countObjects());
     collector = new GarbageCollector(context);
     nextCheckpointId = CheckpointIds.getFirstId(context.deployment().attempt());
     state =
@@ -86,9 +90,11 @@ public final class CheckpointRoot {
       request.checkpointId = checkpointId;
       alignmentNanos = Marker.UNLIMITED_ALIGNMENT;
     }
-    tree.accept(
-        new TreeMessage.Trigger(
-            new Marker(checkpointId, alignmentNanos, intervalRule.getMinIntervalNanos()), limits));
+    long intervalNanos = intervalRule.getMinIntervalNanos();
+    var marker =
+        new Marker(
+            checkpointId, alignmentNanos, intervalNanos, budget.getBudgetBytes(intervalNanos));
+    tree.accept(new TreeMessage.Trigger(marker, limits));
   }
 
   public void handleCommit(long checkpointId) {
@@ -184,10 +190,14 @@ public final class CheckpointRoot {
     durableId = checkpointId;
     limits = summary.limits();
     intervalRule.recordCheckpoint(
-        summary.load(),
+        summary.load().sources(),
         triggerNanos - previousTriggerNanos,
         summary.snapshotNanos(),
         nowNanos - oldestProposalNanos);
+    budget.recordCheckpoint(
+        summary.load(),
+        new Transfer(summary.sizeBytes(), summary.writeNanos()),
+        nowNanos - triggerNanos);
     if (summary.finished()) {
       state = State.FINISHED;
     } else if (request != null) {

@@ -1,6 +1,6 @@
 package io.weir.runtime.checkpoint;
 
-import io.weir.runtime.pacing.SourceLoad;
+import io.weir.runtime.pacing.Workload;
 
 /**
  * What the root learns about a checkpoint, merged over tasks and workers.
@@ -9,23 +9,23 @@ import io.weir.runtime.pacing.SourceLoad;
  */
 public record CheckpointSummary(
     boolean finished,
-    SourceLoad load,
+    Workload load,
     BacklogLimits limits,
     long channelStateBytes,
     long sizeBytes,
     long snapshotNanos,
     long writeNanos) {
   /** The identity of {@link #mergeWith}. */
-  static final CheckpointSummary EMPTY = describeTask(true, SourceLoad.NONE, BacklogLimits.NONE, 0);
+  static final CheckpointSummary EMPTY = describeTask(true, Workload.NONE, BacklogLimits.NONE, 0);
 
   public static CheckpointSummary describeTask(
-      boolean finished, SourceLoad load, BacklogLimits limits, long channelStateBytes) {
+      boolean finished, Workload load, BacklogLimits limits, long channelStateBytes) {
     return new CheckpointSummary(finished, load, limits, channelStateBytes, 0, 0, 0);
   }
 
   static CheckpointSummary describeWrite(long sizeBytes, long snapshotNanos, long writeNanos) {
     return new CheckpointSummary(
-        true, SourceLoad.NONE, BacklogLimits.NONE, 0, sizeBytes, snapshotNanos, writeNanos);
+        true, Workload.NONE, BacklogLimits.NONE, 0, sizeBytes, snapshotNanos, writeNanos);
   }
 
   CheckpointSummary mergeWith(CheckpointSummary other) {

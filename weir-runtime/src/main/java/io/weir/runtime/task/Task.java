@@ -36,7 +36,6 @@ public final class Task {
   private final InputGate gate;
   private final OperatorChain chain;
   private final TaskCheckpointer checkpointer;
-  private final BackgroundPacing pacing;
   private final TaskPacer pacer;
   private Operator inputOperator;
   private final long startNanos;
@@ -59,12 +58,8 @@ public final class Task {
     signals = setup.context().signals();
     gate = new InputGate(setup);
     chain = new OperatorChain(setup, gate);
-    pacing =
-        new BackgroundPacing(
-            TimeUnit.MILLISECONDS.toNanos(setup.getPlan().checkpointIntervalMillis()),
-            scheduler.getNanoTime());
     pacer = new TaskPacer(setup, chain);
-    checkpointer = new TaskCheckpointer(setup, gate, chain, pacing, pacer);
+    checkpointer = new TaskCheckpointer(setup, gate, chain, pacer);
     flushIntervalNanos =
         Math.min(
             MAX_FLUSH_INTERVAL_NANOS,
@@ -141,7 +136,7 @@ public final class Task {
       worked = completesCheckpoint();
     }
     long backgroundStartNanos = scheduler.getNanoTime();
-    worked |= runBackgroundStep(backgroundStartNanos);
+    worked |= runBackgroundStep();
     finishSlice(sliceStartNanos, backgroundStartNanos);
     pacer.finishSlice(hasWorked ? sliceEndNanos - sliceStartNanos : 0, sliceEndNanos);
     hasWorked = false;
@@ -222,19 +217,17 @@ public final class Task {
   }
 
   /** Takes one step for each slice, after which every other ready task gets a whole slice. */
-  private boolean runBackgroundStep(long nowNanos) {
+  private boolean runBackgroundStep() {
     if (!inputOperator.hasOnlyBackgroundWork() || signals.isBlocked() || signals.isDraining()) {
       return false;
     }
-    if (!pacing.allowsWork(nowNanos)) {
-      return pacing.hasWorked()
-          && chain.outputEdges.values().stream().anyMatch(OutputEdge::packRecords);
+    if (pacer.isBudgetExhausted()) {
+      return chain.outputEdges.values().stream().anyMatch(OutputEdge::packRecords);
     }
     boolean worked = !isOverBudget() && !isReadingAhead() && inputOperator.runPendingWork();
     if (worked) {
       recordWork();
-      pacing.recordWork(scheduler.getNanoTime() - nowNanos);
-      pacing.yieldProcessor(scheduler);
+      pacer.finishFiringStep();
     }
     return worked;
   }

@@ -7,7 +7,7 @@ import io.weir.runtime.channel.OutputChannel;
 import io.weir.runtime.checkpoint.BacklogLimits;
 import io.weir.runtime.checkpoint.CheckpointSummary;
 import io.weir.runtime.operator.order.OrderedOperator;
-import io.weir.runtime.pacing.SourceLoad;
+import io.weir.runtime.pacing.Workload;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
@@ -38,13 +38,12 @@ final class TaskCheckpointer {
       @Nullable KeyedSnapshot keyedState,
       List<ChannelState> inputs,
       long outputBytes,
-      SourceLoad load,
+      Workload load,
       boolean finished) {}
 
   private final TaskSetup setup;
   private final InputGate gate;
   private final OperatorChain chain;
-  private final BackgroundPacing pacing;
   private final TaskPacer pacer;
   private final List<OutputChannel> outputChannels;
   private final boolean hasLogOutput;
@@ -57,14 +56,9 @@ final class TaskCheckpointer {
   /** The checkpoint being aligned, or 0. The timer thread reads it to skip needless wake-ups. */
   private volatile long aligningCheckpointId;
 
-  TaskCheckpointer(
-      TaskSetup setup,
-      InputGate gate,
-      OperatorChain chain,
-      BackgroundPacing pacing,
-      TaskPacer pacer) {
+  TaskCheckpointer(TaskSetup setup, InputGate gate, OperatorChain chain, TaskPacer pacer) {
+
     this.pacer = pacer;
-    this.pacing = pacing;
     this.setup = setup;
     this.gate = gate;
     this.chain = chain;
@@ -167,7 +161,6 @@ final class TaskCheckpointer {
 
   private OpenSnapshot takeSnapshot(Marker current) {
     aligningCheckpointId = 0;
-    pacing.recordSnapshot(setup.context().scheduler().getNanoTime(), false);
     setup.context().signals().setDraining(false);
     // The markers go first, so that the next tasks do not wait for this task's snapshot.
     var outputs = new ArrayList<ChannelState>(outputChannels.size());

@@ -3,6 +3,7 @@ package io.weir.runtime.task;
 import io.weir.api.graph.Operation;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.channel.Marker;
+import io.weir.runtime.channel.OutputChannel;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.source.SourceOperator;
 import io.weir.runtime.pacing.EdgeDemand;
@@ -10,12 +11,17 @@ import io.weir.runtime.pacing.EdgeRule;
 import io.weir.runtime.pacing.FetchRule;
 import io.weir.runtime.pacing.RequestRule;
 import io.weir.runtime.pacing.SourceLoad;
+import io.weir.runtime.pacing.Transfer;
+import io.weir.runtime.pacing.Workload;
 import io.weir.runtime.record.Times;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Applies the pacing rules to one task: it requests checkpoints, and flushes between them. */
+/**
+ * Applies the pacing rules to one task: it requests checkpoints, flushes edges between them, and
+ * limits the firing of windows.
+ */
 final class TaskPacer {
   private record PacedEdge(OutputEdge edge, EdgeDemand demand, EdgeRule rule) {
     void updateRule() {
@@ -35,6 +41,11 @@ final class TaskPacer {
   private long requestedAfterId;
   private long sourceRecordCount;
   private boolean reportedFinished;
+  private boolean hasFired;
+  private long nextYieldNanos;
+
+  /** The result of {@link #countOutputBytes} at which firing waits for the next snapshot. */
+  private long budgetEndBytes;
 
   /** The deadline of the latest timer, which has fired unless this is in the future. */
   private long timerNanos;
@@ -44,6 +55,7 @@ final class TaskPacer {
     this.chain = chain;
     scheduler = setup.context().scheduler();
     timerNanos = scheduler.getNanoTime();
+    nextYieldNanos = timerNanos;
     requestRule = new RequestRule(timerNanos);
     chain.outputEdges.forEach(this::addEdge);
   }
@@ -53,7 +65,7 @@ final class TaskPacer {
   }
 
   /** Starts the interval after {@code marker}, and returns the load of the one before it. */
-  SourceLoad recordSnapshot(Marker marker) {
+  Workload recordSnapshot(Marker marker) {
     long nowNanos = scheduler.getNanoTime();
     snapshotId = marker.checkpointId();
     requestRule.recordSnapshot(getInputPosition(), nowNanos);
@@ -61,18 +73,42 @@ final class TaskPacer {
       paced.updateRule();
       paced.rule().recordMarker(marker.minIntervalNanos(), nowNanos);
     }
+    budgetEndBytes =
+        countOutputBytes() + marker.budgetBytes() / setup.context().vertex().parallelism();
     SourceOperator source = chain.source;
-    if (source == null) {
-      return SourceLoad.NONE;
+    boolean hasDirectOutput =
+        source != null && edges.stream().anyMatch(paced -> paced.demand().needsMarker());
+    if (source != null) {
+      source.setFetchInterval(
+          FetchRule.computeFetchInterval(hasDirectOutput, marker.minIntervalNanos()));
     }
-    source.setFetchInterval(
-        FetchRule.computeFetchInterval(
-            edges.stream().anyMatch(paced -> paced.demand().needsMarker()),
-            marker.minIntervalNanos()));
-    long recordCount = source.getRecordCount() - sourceRecordCount;
-    sourceRecordCount += recordCount;
-    return SourceLoad.describeTask(
-        recordCount, source.getLag(), source.getMaxLogTime(), scheduler.getEpochMillis());
+    var workload =
+        new Workload(
+            source == null ? SourceLoad.NONE : measureLoad(source),
+            hasDirectOutput,
+            hasFired,
+            chain.sink == null ? Transfer.NONE : chain.sink.takePublished());
+    hasFired = false;
+    return workload;
+  }
+
+  /** Returns true if firing waits for the next snapshot, which its output has requested. */
+  boolean isBudgetExhausted() {
+    return hasFired && hasRequested() && countOutputBytes() > budgetEndBytes;
+  }
+
+  /**
+   * Firing occupies every core, so it lets the threads that fetch, write and publish run first.
+   * Yields take at most half of the time, so that other processes cannot starve the task.
+   */
+  @SuppressWarnings("ThreadPriorityCheck")
+  void finishFiringStep() {
+    hasFired = true;
+    long startNanos = scheduler.getNanoTime();
+    if (startNanos - nextYieldNanos >= 0) {
+      Thread.yield();
+      nextYieldNanos = startNanos + 2 * (scheduler.getNanoTime() - startNanos);
+    }
   }
 
   boolean isFinished() {
@@ -153,6 +189,25 @@ final class TaskPacer {
     }
     return (chain.store != null && chain.store.isOverBudget())
         || (!reportedFinished && isFinished());
+  }
+
+  private SourceLoad measureLoad(SourceOperator source) {
+    long recordCount = source.getRecordCount() - sourceRecordCount;
+    sourceRecordCount += recordCount;
+    return SourceLoad.describeTask(
+        recordCount, source.getLag(), source.getMaxLogTime(), scheduler.getEpochMillis());
+  }
+
+  private long countOutputBytes() {
+    long byteCount = 0;
+    for (PacedEdge paced : edges) {
+      if (paced.demand().needsMarker()) {
+        for (OutputChannel channel : paced.edge().channels) {
+          byteCount += channel.getBatchedBytes();
+        }
+      }
+    }
+    return byteCount;
   }
 
   private long getInputPosition() {

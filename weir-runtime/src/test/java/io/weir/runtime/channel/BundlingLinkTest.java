@@ -45,7 +45,7 @@ final class BundlingLinkTest {
   void sendsTheMarkersOfManyChannelsAsOneMessage() {
     List<byte[]> markers =
         IntStream.range(0, 200)
-            .mapToObj(task -> new Marker(7, 1, 1).toFrame(new ChannelId(1, 1, 0, 0, task)))
+            .mapToObj(task -> new Marker(7, 1, 1, 1).toFrame(new ChannelId(1, 1, 0, 0, task)))
             .toList();
     link.openBundle();
     markers.forEach(link::sendMessage);

@@ -7,6 +7,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.OperatorException;
+import io.weir.runtime.pacing.Transfer;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
@@ -47,6 +48,8 @@ public final class SinkOperator implements Operator {
   private int builderBytes;
   private long inputTime = Times.UNKNOWN;
   private boolean publishing;
+  private long publicationStartNanos;
+  private Transfer published = Transfer.NONE;
   private @Nullable Runnable backlogListener;
 
   /** Creates a shard whose records have headers only if they are {@code reordered} before it. */
@@ -172,6 +175,13 @@ public final class SinkOperator implements Operator {
     backlogListener.run();
   }
 
+  /** Returns the publications that have completed since the previous call. */
+  public Transfer takePublished() {
+    Transfer result = published;
+    published = Transfer.NONE;
+    return result;
+  }
+
   @Override
   public long getBufferedBytes() {
     return staged.getByteCount() + builderBytes;
@@ -225,6 +235,7 @@ public final class SinkOperator implements Operator {
 
   private void startPublication() {
     publishing = true;
+    publicationStartNanos = context.scheduler().getNanoTime();
     publisher.publishChunks(staged.retainRange(committedSequence, getMaxPublicationBytes()));
   }
 
@@ -236,7 +247,13 @@ public final class SinkOperator implements Operator {
       }
       return;
     }
+    long stagedBytes = staged.getByteCount();
     staged.releaseChunks(publishedSequence);
+    published =
+        published.appendTransfer(
+            new Transfer(
+                stagedBytes - staged.getByteCount(),
+                context.scheduler().getNanoTime() - publicationStartNanos));
     // An added shard continues after the destination's sequence.
     committedSequence = Math.max(committedSequence, publishedSequence);
     publishing = false;

@@ -138,9 +138,10 @@ final class SinkProgressSimulationTest {
   void takesAShardBackFromALaterJob(long seed) throws IOException {
     startJob(seed, true);
 
-    job.sink
-        .openWriter(new ConnectorContext("job", "later", Long.MAX_VALUE, 1, "sink", 0), 0)
-        .close();
+    var laterJob = new ConnectorContext("job", "later", Long.MAX_VALUE, 1, "sink", 0);
+    for (int shard = 0; shard < job.sink.getShardCount(); shard++) {
+      job.sink.openWriter(laterJob, shard).close();
+    }
 
     waitForError("weir job repair take-over-sink job --operator sink");
     repairSink(Repair.Action.TAKE_OVER_SINK);

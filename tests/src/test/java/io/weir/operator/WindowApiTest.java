@@ -243,8 +243,13 @@ final class WindowApiTest {
                                     context.getKey(), window.start(), window.end(), result))));
   }
 
-  /** The driver replaces both connectors, so nothing connects to the address. */
   private static Job createJob(Function<DataStream<Event>, DataStream<String>> operators) {
+    return createJob(Duration.ZERO, operators);
+  }
+
+  /** The driver replaces both connectors, so nothing connects to the address. */
+  static Job createJob(
+      Duration disorder, Function<DataStream<Event>, DataStream<String>> operators) {
     KafkaSettings kafka = KafkaSettings.fromParameters(Map.of("bootstrap-servers", "127.0.0.1:1"));
     var source =
         new KafkaSource<>(
@@ -253,7 +258,7 @@ final class WindowApiTest {
         operators
             .apply(
                 graph.readFrom(
-                    "events", source, EventTime.withBoundedDisorder(Event::time, Duration.ZERO)))
+                    "events", source, EventTime.withBoundedDisorder(Event::time, disorder)))
             .writeTo(
                 "lines", KafkaSink.<String>ofStringKey(kafka, "lines", _ -> null, (_, _) -> {}));
   }

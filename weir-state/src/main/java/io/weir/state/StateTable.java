@@ -61,6 +61,11 @@ public interface StateTable {
   /** Returns the smallest namespace at or above {@code minimum} that may have entries. */
   long findNamespace(long minimum);
 
+  int getNamespaceCount();
+
+  /** Returns true between the first poll of {@code namespace} and the one that returns false. */
+  boolean isPolled(long namespace);
+
   /**
    * Removes and returns the entry of {@code namespace} that is first in the order of hashes, at a
    * cost to the checkpoint that does not depend on the number of calls. Nothing may be written to a

@@ -1,5 +1,7 @@
 package io.weir.state.keyed;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.io.ByteWriter;
 import io.weir.state.StateKey;
 import io.weir.state.memory.Entry;
@@ -25,6 +27,9 @@ final class Namespace {
 
   /** True from the first change on. */
   private boolean established;
+
+  /** True once the manifest or the log names this namespace. */
+  private boolean stored;
 
   /** The before-images of the current interval; null if the store has no rollback point. */
   private RollbackPoint.@Nullable NamespaceUndo undo;
@@ -113,13 +118,22 @@ final class Namespace {
     markChanged();
     if (undo == null) {
       layers.releaseTables();
+    } else if (undo.created) {
+      requireNonNull(directory.history.getLatest()).changes.remove(undo);
+      undo.log.freePages();
+      layers.releaseTables();
     } else {
       undo.dropped = true;
+    }
+    if (stored) {
+      directory.log.startSection(new DeltaSection(id, true, null));
+      directory.log.finishSection();
     }
   }
 
   /** Marks a namespace that the store was opened with. */
   void markRestored() {
+    stored = true;
     established = true;
   }
 
@@ -139,6 +153,7 @@ final class Namespace {
   }
 
   private ByteWriter startSection() {
+    stored = true;
     return directory.log.startSection(new DeltaSection(id, false, layers.drain.copyPosition()));
   }
 

@@ -31,12 +31,7 @@ final class NamespaceDirectory implements AutoCloseable {
   }
 
   NamespaceTable openTable(String name, int maxListLength) {
-    return tables.computeIfAbsent(
-        name,
-        _ -> {
-          reads.registerTable();
-          return new NamespaceTable(name, maxListLength, this);
-        });
+    return tables.computeIfAbsent(name, _ -> new NamespaceTable(name, maxListLength, this));
   }
 
   NamespaceTable openTable(Manifest.NamespaceId id) {
@@ -94,8 +89,6 @@ final class NamespaceDirectory implements AutoCloseable {
   void registerDrop(Namespace namespace) {
     namespace.markDropped();
     forgetNamespace(namespace);
-    log.startSection(new DeltaSection(namespace.id, true, null));
-    log.finishSection();
   }
 
   /** Must follow the removal of {@code namespace} from its table. */

@@ -103,6 +103,17 @@ final class NamespaceTable implements StateTable {
   }
 
   @Override
+  public int getNamespaceCount() {
+    return namespaces.size();
+  }
+
+  @Override
+  public boolean isPolled(long namespace) {
+    Namespace found = lookUpNamespace(namespace);
+    return found != null && found.layers.drain.hasStarted();
+  }
+
+  @Override
   public boolean pollEntry(long namespace, StateKey key, ByteReader value) {
     Namespace found = lookUpNamespace(namespace);
     if (found == null) {
@@ -123,6 +134,7 @@ final class NamespaceTable implements StateTable {
     if (found == null) {
       found = new Namespace(new Manifest.NamespaceId(name, maxListLength, namespace), directory);
       namespaces.put(namespace, found);
+      directory.reads.registerTable(name);
     }
     return found;
   }
@@ -159,6 +171,6 @@ final class NamespaceTable implements StateTable {
   }
 
   private static int computeCacheIndex(long namespace) {
-    return (int) (namespace * 0x9E3779B97F4A7C15L >>> (Long.SIZE - CACHE_BITS));
+    return (int) ((namespace * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - CACHE_BITS));
   }
 }

@@ -4,8 +4,10 @@ import io.weir.api.io.ByteWriter;
 import io.weir.state.file.PendingReads;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.MemoryTable;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
 
 /** The buffers and downloads that the reads of one store's namespaces share. */
 final class ReadContext {
@@ -18,7 +20,7 @@ final class ReadContext {
   private final SequencedSet<Layers> reading = new LinkedHashSet<>();
   private final ByteWriter entryBytes = new ByteWriter();
   private final Entry entry = new Entry();
-  private int tableCount;
+  private final Set<String> usedTables = new HashSet<>();
 
   /** Returns a copy of a memory table's entry, valid until the next call. */
   Entry viewEntry(long address) {
@@ -28,13 +30,13 @@ final class ReadContext {
     return entry;
   }
 
-  void registerTable() {
-    tableCount++;
+  void registerTable(String name) {
+    usedTables.add(name);
   }
 
   void registerReader(Layers layers) {
     reading.addLast(layers);
-    if (reading.size() > READING_NAMESPACES_PER_TABLE * tableCount) {
+    if (reading.size() > READING_NAMESPACES_PER_TABLE * usedTables.size()) {
       reading.removeFirst().closeReaders();
     }
   }

@@ -3,6 +3,7 @@ package io.weir.state.keyed;
 import io.weir.state.KeyedSnapshot;
 import io.weir.state.memory.MemoryTable;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,11 +47,14 @@ final class RollbackHistory {
     return streamChanges().filter(undo -> undo.dropped).map(undo -> undo.namespace);
   }
 
-  /** Prepares the before-images of {@code namespace} for its move onto {@code base}. */
-  void rebaseChanges(Namespace namespace, MemoryTable base) {
-    streamChanges()
-        .filter(undo -> undo.namespace == namespace)
-        .forEach(undo -> undo.log = undo.log.rebaseOnto(base));
+  /** Prepares the before-images of each namespace for its move onto its table in {@code bases}. */
+  void rebaseChanges(Map<Namespace, MemoryTable> bases) {
+    for (RollbackPoint.NamespaceUndo undo : streamChanges().toList()) {
+      MemoryTable base = bases.get(undo.namespace);
+      if (base != null) {
+        undo.log = undo.log.rebaseOnto(base);
+      }
+    }
   }
 
   private Stream<RollbackPoint.NamespaceUndo> streamChanges() {

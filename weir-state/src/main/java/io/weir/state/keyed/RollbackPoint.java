@@ -3,8 +3,8 @@ package io.weir.state.keyed;
 import io.weir.state.KeyedSnapshot;
 import io.weir.state.file.StoredKey;
 import io.weir.state.memory.UndoLog;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,7 @@ final class RollbackPoint {
   final KeyedSnapshot snapshot;
 
   /** In the order of their first change. */
-  final List<NamespaceUndo> changes = new ArrayList<>();
+  final SequencedSet<NamespaceUndo> changes = new LinkedHashSet<>();
 
   /** True if the snapshot froze the tables for a flush. */
   final boolean frozeTables;

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.protocol.job.StoreLayout;
+import io.weir.state.memory.MemoryTable;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -107,15 +109,21 @@ final class RunMaintenance implements AutoCloseable {
   private void installFlush(FlushTask completed) {
     manifest.replaceManifest(completed.createManifest(), completed.getFiles());
     directory.log.removeOldestBlobs(flushedDeltaCount);
-    for (Namespace namespace : directory.listRetainedNamespaces()) {
-      if (namespace.layers.isFlushing()) {
-        FlushTask.Output output = requireNonNull(completed.getOutputs().remove(namespace.id));
-        if (output.base() != null) {
-          directory.history.rebaseChanges(namespace, output.base());
-        }
-        namespace.layers.installFlush(output);
-        compactionCandidates.add(namespace);
+    List<Namespace> flushed =
+        directory.listRetainedNamespaces().stream()
+            .filter(namespace -> namespace.layers.isFlushing())
+            .toList();
+    var bases = new HashMap<Namespace, MemoryTable>();
+    for (Namespace namespace : flushed) {
+      MemoryTable base = requireNonNull(completed.getOutputs().get(namespace.id)).base();
+      if (base != null) {
+        bases.put(namespace, base);
       }
+    }
+    directory.history.rebaseChanges(bases);
+    for (Namespace namespace : flushed) {
+      namespace.layers.installFlush(requireNonNull(completed.getOutputs().remove(namespace.id)));
+      compactionCandidates.add(namespace);
     }
     // What remains belongs to namespaces that were dropped during the flush.
     completed.abandonFlush();

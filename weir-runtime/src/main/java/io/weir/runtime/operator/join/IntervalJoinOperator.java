@@ -9,8 +9,9 @@ import io.weir.runtime.operator.Emitter;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.keyed.InputWatermarks;
 import io.weir.runtime.operator.keyed.KeyedSetup;
-import io.weir.runtime.operator.keyed.RecordLists;
 import io.weir.runtime.operator.window.PaneAssigner;
+import io.weir.runtime.operator.window.PaneTable;
+import io.weir.runtime.operator.window.RecordLists;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Times;
@@ -18,6 +19,7 @@ import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.StateKey;
 import io.weir.state.StateTable;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * A symmetric hash join: a record probes the other port's records and is then stored. Records lie
@@ -53,11 +55,15 @@ public final class IntervalJoinOperator implements Operator {
     function = join.function();
     output = new Emitter(current, setup.targets());
     watermarks = new InputWatermarks(setup);
+    paneMillis = Math.max(MIN_PANE_MILLIS, join.upperMillis() - join.lowerMillis() + 1);
+    Function<String, PaneTable> tableFactory =
+        name -> PaneTable.openPanes(setup, name, Integer.MAX_VALUE, paneMillis);
     sides =
         List.of(
-            new Side(new RecordLists(setup, 0), join.lowerMillis(), join.upperMillis()),
-            new Side(new RecordLists(setup, 1), -join.upperMillis(), -join.lowerMillis()));
-    paneMillis = Math.max(MIN_PANE_MILLIS, join.upperMillis() - join.lowerMillis() + 1);
+            new Side(
+                new RecordLists(setup, 0, tableFactory), join.lowerMillis(), join.upperMillis()),
+            new Side(
+                new RecordLists(setup, 1, tableFactory), -join.upperMillis(), -join.lowerMillis()));
     storeAssigner = new PaneAssigner(paneMillis);
     probeAssigner = new PaneAssigner(paneMillis);
   }
@@ -72,7 +78,7 @@ public final class IntervalJoinOperator implements Operator {
     Side side = sides.get(port);
     int count = cursor.peekKeyHashes(hashes);
     long firstPane = probeAssigner.findPane(shiftTime(cursor.peekTimestamp(), side.lowerMillis()));
-    StateTable candidates = sides.get(1 - port).records().table;
+    StateTable candidates = sides.get(1 - port).records().table.unpacked;
     if (!candidates.prefetchEntries(firstPane, hashes, count)
         || !candidates.prefetchEntries(Times.addMillis(firstPane, paneMillis), hashes, count)) {
       return;
@@ -98,11 +104,7 @@ public final class IntervalJoinOperator implements Operator {
     long watermark = watermarks.getWatermark(port);
     if (watermark != Times.UNKNOWN) {
       long minTimestamp = shiftTime(watermark, sides.get(port).lowerMillis());
-      sides
-          .get(1 - port)
-          .records()
-          .table
-          .removeNamespacesBelow(probeAssigner.findPane(minTimestamp));
+      sides.get(1 - port).records().table.removePanesBelow(probeAssigner.findPane(minTimestamp));
     }
   }
 

@@ -3,6 +3,7 @@ package io.weir.runtime.operator.window;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.Window;
+import io.weir.api.Windows;
 import io.weir.api.function.KeyedContext;
 import io.weir.api.function.WindowFunction;
 import io.weir.api.graph.Operation;
@@ -12,14 +13,14 @@ import io.weir.api.io.Codec;
 import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
-import io.weir.state.StateTable;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Panes with one accumulator for each key. */
 final class AccumulatorPanes implements Panes {
-  private final StateTable table;
+  private final PaneTable table;
   private final Codec<Object> codec;
   private final BinaryOperator<Object> mergeAccumulators;
   private final WindowFunction<Object, Object, Object> function;
@@ -27,22 +28,31 @@ final class AccumulatorPanes implements Panes {
   private final ByteReader reader = new ByteReader();
   private @Nullable Object accumulator;
 
-  AccumulatorPanes(KeyedSetup setup, Operation.AggregateWindows<Object, Object, Object> operation) {
-    table = setup.store().getTable("panes", KeyedStore.NO_LIST);
+  AccumulatorPanes(
+      KeyedSetup setup,
+      Windows.Aligned windows,
+      Operation.AggregateWindows<Object, Object, Object> operation) {
+    String name = windows instanceof Windows.Tumbling ? "windows" : "panes";
+    table = PaneTable.openWindows(setup, name, KeyedStore.NO_LIST, windows);
     codec = setup.createValueCodec(0);
     mergeAccumulators = operation.aggregation().mergeAccumulators();
     function = operation.function();
   }
 
   @Override
-  public List<StateTable> getTables() {
+  public List<PaneTable> getTables() {
     return List.of(table);
   }
 
   @Override
   public void storeRecord(int port, long pane, StateKey key, long timestamp, ByteReader value) {
+    storeEntry(port, pane, key, value);
+  }
+
+  @Override
+  public void storeEntry(int port, long pane, StateKey key, ByteReader value) {
     buffer.setPosition(0);
-    if (table.getValue(pane, key, buffer)) {
+    if (table.getPartialValue(pane, key, buffer)) {
       Object stored = codec.readValue(reader.wrapRange(buffer.getArray(), 0, buffer.getPosition()));
       buffer.setPosition(0);
       codec.writeValue(mergeAccumulators.apply(stored, codec.readValue(value)), buffer);
@@ -50,6 +60,16 @@ final class AccumulatorPanes implements Panes {
     } else {
       table.putValue(pane, key, value.getArray(), value.getPosition(), value.getRemaining());
     }
+  }
+
+  @Override
+  public OptionalLong getPrefetchNamespace(Window window) {
+    return function.getPrefetchNamespace(window);
+  }
+
+  /** Calls the function for a key that has only the entry {@code value} in {@code window}. */
+  void fireEntry(Window window, ByteReader value, KeyedContext<Object, Object> context) {
+    function.processWindow(window, codec.readValue(value), context);
   }
 
   @Override

@@ -17,14 +17,14 @@ public final class CombiningOperators {
       case Operation.AggregateWindows<?, ?, ?> aggregate ->
           createAggregator((Operation.AggregateWindows<Object, Object, Object>) aggregate, setup);
       case Operation.GroupWindows<?, ?, ?, ?> group ->
-          new PaneOperator(
+          new WindowOperator(
               setup,
               group.windows(),
               group.states(),
               new RecordPanes.Grouped(
                   setup, (Operation.GroupWindows<Object, Object, Object, Object>) group));
       case Operation.JoinWindows<?, ?, ?> join ->
-          new PaneOperator(
+          new WindowOperator(
               setup,
               join.windows(),
               List.of(),
@@ -37,16 +37,9 @@ public final class CombiningOperators {
   private static Operator createAggregator(
       Operation.AggregateWindows<Object, Object, Object> operation, KeyedSetup setup) {
     return switch (operation.windows()) {
-      case Windows.Tumbling _ ->
-          new TumblingWindowOperator(
-              setup.context(),
-              setup.node(),
-              setup.latenessMillis().getFirst(),
-              setup.store(),
-              setup.targets());
-      case Windows.Sliding sliding ->
-          new PaneOperator(
-              setup, sliding, operation.states(), new AccumulatorPanes(setup, operation));
+      case Windows.Aligned aligned ->
+          new WindowOperator(
+              setup, aligned, operation.states(), new AccumulatorPanes(setup, aligned, operation));
       case Windows.Session session -> new SessionWindowOperator(setup, session, operation);
     };
   }

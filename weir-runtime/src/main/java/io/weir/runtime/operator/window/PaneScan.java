@@ -41,9 +41,9 @@ final class PaneScan {
   /** Starts after {@code previousKey}, or at the first key. */
   PaneScan(Panes panes, Window window, @Nullable StateKey previousKey) {
     this.panes = panes;
-    List<StateTable> tables = panes.getTables();
+    List<PaneTable> tables = panes.getTables();
     for (int port = 0; port < tables.size(); port++) {
-      StateTable table = tables.get(port);
+      StateTable table = tables.get(port).unpacked;
       for (long pane = table.findNamespace(window.start());
           pane < window.end();
           pane = table.findNamespace(pane + 1)) {

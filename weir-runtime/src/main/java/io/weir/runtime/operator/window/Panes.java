@@ -4,15 +4,23 @@ import io.weir.api.Window;
 import io.weir.api.function.KeyedContext;
 import io.weir.api.io.ByteReader;
 import io.weir.state.StateKey;
-import io.weir.state.StateTable;
 import java.util.List;
+import java.util.OptionalLong;
 
-/** What a {@link PaneOperator} stores in its panes, and how one key's panes become results. */
+/** What a {@link WindowOperator} stores in its panes, and how one key's panes become results. */
 interface Panes {
-  /** Returns the table of each port. A pane is the namespace that equals its start. */
-  List<StateTable> getTables();
+  /** Returns the table of each port. */
+  List<PaneTable> getTables();
 
   void storeRecord(int port, long pane, StateKey key, long timestamp, ByteReader value);
+
+  /** Adds the whole value of an entry that has been unpacked. */
+  void storeEntry(int port, long pane, StateKey key, ByteReader value);
+
+  /** Returns the namespace of keyed state that the function will read for {@code window}. */
+  default OptionalLong getPrefetchNamespace(Window window) {
+    return OptionalLong.empty();
+  }
 
   /** Forgets the loaded entries. */
   void startKey();

@@ -1,15 +1,14 @@
 package io.weir.runtime.operator.window;
 
 import io.weir.api.Window;
+import io.weir.api.Windows;
 import io.weir.api.function.CoGroupFunction;
 import io.weir.api.function.JoinFunction;
 import io.weir.api.function.KeyedContext;
 import io.weir.api.graph.Operation;
 import io.weir.api.io.ByteReader;
 import io.weir.runtime.operator.keyed.KeyedSetup;
-import io.weir.runtime.operator.keyed.RecordLists;
 import io.weir.state.StateKey;
-import io.weir.state.StateTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -23,7 +22,7 @@ abstract sealed class RecordPanes implements Panes {
     private final CoGroupFunction<Object, Object, Object, Object> function;
 
     Grouped(KeyedSetup setup, Operation.GroupWindows<Object, Object, Object, Object> operation) {
-      super(setup);
+      super(setup, operation.windows());
       function = operation.function();
     }
 
@@ -45,7 +44,7 @@ abstract sealed class RecordPanes implements Panes {
     private List<Object> right = List.of();
 
     Joined(KeyedSetup setup, Operation.JoinWindows<Object, Object, Object> operation) {
-      super(setup);
+      super(setup, operation.windows());
       function = operation.function();
     }
 
@@ -79,15 +78,20 @@ abstract sealed class RecordPanes implements Panes {
   private final List<RecordLists> ports;
   private final List<List<Element>> loaded = List.of(new ArrayList<>(), new ArrayList<>());
 
-  RecordPanes(KeyedSetup setup) {
+  RecordPanes(KeyedSetup setup, Windows.Aligned windows) {
     ports =
         IntStream.range(0, setup.getPortCount())
-            .mapToObj(port -> new RecordLists(setup, port))
+            .mapToObj(
+                port ->
+                    new RecordLists(
+                        setup,
+                        port,
+                        name -> PaneTable.openWindows(setup, name, Integer.MAX_VALUE, windows)))
             .toList();
   }
 
   @Override
-  public final List<StateTable> getTables() {
+  public final List<PaneTable> getTables() {
     return ports.stream().map(lists -> lists.table).toList();
   }
 
@@ -95,6 +99,12 @@ abstract sealed class RecordPanes implements Panes {
   public final void storeRecord(
       int port, long pane, StateKey key, long timestamp, ByteReader value) {
     ports.get(port).appendRecord(pane, key, timestamp, value);
+  }
+
+  @Override
+  public final void storeEntry(int port, long pane, StateKey key, ByteReader list) {
+    RecordLists lists = ports.get(port);
+    lists.visitRecords(list, (timestamp, value) -> lists.appendRecord(pane, key, timestamp, value));
   }
 
   @Override

@@ -15,7 +15,6 @@ import io.weir.runtime.operator.keyed.TimerOperator;
 import io.weir.runtime.record.Times;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
-import io.weir.state.StateTable;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,7 @@ final class SessionWindowOperator extends TimerOperator {
   private final BinaryOperator<Object> mergeAccumulators;
   private final WindowFunction<Object, Object, Object> function;
   private final Codec<Object> codec;
-  private final StateTable table;
+  private final PaneTable table;
   private final KeyedEmitter functionContext;
   private final ByteWriter buffer = new ByteWriter();
   private final ByteReader reader = new ByteReader();
@@ -48,13 +47,13 @@ final class SessionWindowOperator extends TimerOperator {
     mergeAccumulators = operation.aggregation().mergeAccumulators();
     function = operation.function();
     codec = setup.createValueCodec(0);
-    table = setup.store().getTable("sessions", KeyedStore.NO_LIST);
+    table = PaneTable.openPanes(setup, "sessions", KeyedStore.NO_LIST, gapMillis);
     functionContext = setup.createEmitter(operation.states());
   }
 
   @Override
   protected boolean prefetchRecordState(long timestamp, long[] keyHashes, int count) {
-    return table.prefetchEntries(assigner.findPane(timestamp), keyHashes, count);
+    return table.unpacked.prefetchEntries(assigner.findPane(timestamp), keyHashes, count);
   }
 
   @Override
@@ -72,8 +71,8 @@ final class SessionWindowOperator extends TimerOperator {
   @Override
   public void prefetchTimerState(long timestamp, long[] keyHashes, int count) {
     long pane = findTimerPane(timestamp);
-    table.prefetchMemory(pane, keyHashes, count);
-    table.prefetchMemory(pane + gapMillis, keyHashes, count);
+    table.unpacked.prefetchMemory(pane, keyHashes, count);
+    table.unpacked.prefetchMemory(pane + gapMillis, keyHashes, count);
   }
 
   /** A timer is at the last millisecond of the gap that follows one of its entry's records. */
@@ -101,8 +100,7 @@ final class SessionWindowOperator extends TimerOperator {
   @Override
   protected void updateOutputTime() {
     outputTime = timers.getMinDueTime();
-    table.removeNamespacesBelow(
-        Times.subtractMillis(outputTime, Times.addMillis(gapMillis, gapMillis)));
+    table.removePanesBelow(Times.subtractMillis(outputTime, Times.addMillis(gapMillis, gapMillis)));
   }
 
   /** A record that combines several has the first timestamp, and the last after its accumulator. */

@@ -1,7 +1,6 @@
 package io.weir.runtime.operator.window;
 
 import io.weir.api.Window;
-import io.weir.api.function.WindowFunction;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.keyed.KeyedEmitter;
 import io.weir.runtime.record.Times;
@@ -14,7 +13,7 @@ import io.weir.state.StateTable;
 final class StatePrefetcher {
   private static final long MAX_LEAD_MILLIS = 120_000;
 
-  private final WindowFunction<?, ?, ?> function;
+  private final Panes panes;
   private final KeyedEmitter functionContext;
 
   /** The event time between the start of this task's download and the end of the window. */
@@ -23,13 +22,10 @@ final class StatePrefetcher {
   private long prefetchedStart = StateTable.NO_NAMESPACE;
 
   StatePrefetcher(
-      OperatorContext context,
-      long sizeMillis,
-      WindowFunction<?, ?, ?> function,
-      KeyedEmitter functionContext) {
-    this.function = function;
+      OperatorContext context, long slideMillis, Panes panes, KeyedEmitter functionContext) {
+    this.panes = panes;
     this.functionContext = functionContext;
-    long maxLeadMillis = Math.min(MAX_LEAD_MILLIS, sizeMillis / 2);
+    long maxLeadMillis = Math.min(MAX_LEAD_MILLIS, slideMillis / 2);
     this.leadMillis =
         maxLeadMillis
             - maxLeadMillis * 7 / 8 * context.getTaskIndex() / context.vertex().parallelism();
@@ -43,7 +39,7 @@ final class StatePrefetcher {
         && start != StateTable.NO_NAMESPACE
         && watermark >= Times.subtractMillis(end, leadMillis)) {
       prefetchedStart = start;
-      function
+      panes
           .getPrefetchNamespace(new Window(start, end))
           .ifPresent(functionContext::prefetchNamespace);
     }

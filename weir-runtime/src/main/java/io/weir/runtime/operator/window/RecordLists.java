@@ -1,10 +1,11 @@
-package io.weir.runtime.operator.keyed;
+package io.weir.runtime.operator.window;
 
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
+import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.state.StateKey;
-import io.weir.state.StateTable;
+import java.util.function.Function;
 
 /** The records of one port in keyed state, as lists whose elements are a timestamp and a value. */
 public final class RecordLists {
@@ -14,13 +15,13 @@ public final class RecordLists {
     void visitRecord(long timestamp, ByteReader value);
   }
 
-  public final StateTable table;
+  public final PaneTable table;
   public final Codec<Object> codec;
   private final ByteWriter element = new ByteWriter();
   private final ByteReader valueReader = new ByteReader();
 
-  public RecordLists(KeyedSetup setup, int port) {
-    table = setup.store().getTable("records-" + port, Integer.MAX_VALUE);
+  public RecordLists(KeyedSetup setup, int port, Function<String, PaneTable> tableFactory) {
+    table = tableFactory.apply("records-" + port);
     codec = setup.createValueCodec(port);
   }
 

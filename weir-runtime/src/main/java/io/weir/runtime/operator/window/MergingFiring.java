@@ -2,33 +2,24 @@ package io.weir.runtime.operator.window;
 
 import io.weir.api.Window;
 import io.weir.api.Windows;
-import io.weir.api.state.StateSpec;
 import io.weir.protocol.job.KeyGroupRange;
-import io.weir.runtime.channel.TaskSignals;
-import io.weir.runtime.operator.Operator;
-import io.weir.runtime.operator.keyed.InputWatermarks;
 import io.weir.runtime.operator.keyed.KeyedEmitter;
 import io.weir.runtime.operator.keyed.KeyedSetup;
-import io.weir.runtime.record.CurrentRecord;
-import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.StateKey;
-import io.weir.state.StateTable;
 import io.weir.state.file.StoredKey;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores each record once, in its pane, and fires a closed window by merging its panes in key
- * order. Firing runs in slices and writes no state: a checkpoint holds only its position. A pane is
- * removed whole after its last window.
+ * Fires a window by merging its panes in key order, without writing state. A pane is removed whole
+ * after its last window.
  */
-final class PaneOperator implements Operator {
+final class MergingFiring implements WindowFiring {
   private static final String SECTION = "panes";
-  private static final int RECORDS_PER_CALL = 64;
 
   /**
    * The stored form.
@@ -37,25 +28,15 @@ final class PaneOperator implements Operator {
    */
   record State(FiringPosition position, List<FiringPosition> inherited) {}
 
-  private final CurrentRecord current;
-  private final TaskSignals signals;
   private final KeyGroupRange range;
   private final long sizeMillis;
   private final long slideMillis;
-  private final PaneAssigner assigner;
   private final Panes panes;
-  private final List<StateTable> tables;
-  private final InputWatermarks watermarks;
   private final KeyedEmitter functionContext;
   private final List<FiringPosition> inherited = new ArrayList<>();
-  private final long[] hashes = new long[RECORDS_PER_CALL];
-  private long firstPane;
 
   /** Every window with a lower start has fired. */
   private long unfiredStart = Times.UNKNOWN;
-
-  /** The earliest unfired window with records. Its bounds are infinite if there is none. */
-  private Window nextWindow;
 
   private @Nullable PaneScan scan;
 
@@ -65,87 +46,37 @@ final class PaneOperator implements Operator {
   private long callIndex;
   private long callCount;
 
-  PaneOperator(KeyedSetup setup, Windows.Aligned windows, List<StateSpec> states, Panes panes) {
-    this.current = setup.context().record();
-    this.signals = setup.context().signals();
+  MergingFiring(
+      KeyedSetup setup, Windows.Aligned windows, Panes panes, KeyedEmitter functionContext) {
     this.range = setup.context().getKeyGroups();
     this.sizeMillis = windows.sizeMillis();
     this.slideMillis = windows.slideMillis();
-    this.assigner = new PaneAssigner(windows.paneMillis());
     this.panes = panes;
-    this.tables = panes.getTables();
-    this.watermarks = new InputWatermarks(setup);
-    this.functionContext = setup.createEmitter(states);
+    this.functionContext = functionContext;
     restorePositions(setup.context().restored().readSections(SECTION, State.class));
     reopenWindows(setup.findTimeResets().limitWatermark(Times.END));
-    firstPane = findFirstPane();
-    nextWindow = findNextWindow();
-  }
-
-  /** Storing emits nothing, so a blocked output pauses the input only once firing is behind. */
-  @Override
-  public boolean acceptsInput(int port) {
-    return !signals.isBlocked() || hasOnlyBackgroundWork();
   }
 
   @Override
-  public void processRecords(int port, RecordCursor cursor) {
-    int count = cursor.peekKeyHashes(hashes);
-    if (!tables
-        .get(port)
-        .prefetchEntries(assigner.findPane(cursor.peekTimestamp()), hashes, count)) {
-      return;
-    }
-    for (int index = 0; index < count && cursor.advance(); index++) {
-      long pane = assigner.findPane(current.timestamp);
-      panes.storeRecord(
-          port, pane, cursor.getKey(hashes[index]), current.timestamp, cursor.getValue());
-      if (pane < firstPane) {
-        firstPane = pane;
-        nextWindow = findNextWindow();
-      }
-      if (signals.isUrgent()) {
-        return;
-      }
-    }
+  public long findWindowStart(long pane) {
+    return Math.max(unfiredStart, findFirstStartAfter(Times.subtractMillis(pane, sizeMillis)));
   }
 
   @Override
-  public void advanceTime(int port, long time) {
-    watermarks.advanceTime(port, time);
-  }
-
-  @Override
-  public boolean runPendingWork() {
-    if (firstPane == StateTable.NO_NAMESPACE || watermarks.getMinimum() < nextWindow.end()) {
+  public boolean fireNext(Window window) {
+    if (callIndex >= callCount && !loadNextKey(window)) {
+      finishWindow(window);
       return false;
     }
-    Window window = nextWindow;
-    int stepCount = 0;
-    do {
-      if (callIndex >= callCount && !loadNextKey(window)) {
-        finishWindow(window);
-        break;
-      }
-      if (callIndex < callCount) {
-        current.setDerived(window.end() - 1, window.end() - 1);
-        panes.callFunction(window, callIndex++, functionContext);
-      }
-    } while (++stepCount < RECORDS_PER_CALL && !signals.mustYield());
+    if (callIndex < callCount) {
+      panes.callFunction(window, callIndex++, functionContext);
+    }
     return true;
   }
 
-  /** Firing yields to records, unless the following window has closed too. */
   @Override
-  public boolean hasOnlyBackgroundWork() {
-    return watermarks.getMinimum() < Times.addMillis(nextWindow.end(), slideMillis);
-  }
-
-  @Override
-  public long getOutputTime() {
-    return firstPane == StateTable.NO_NAMESPACE
-        ? watermarks.getMinimum()
-        : Math.min(watermarks.getMinimum(), nextWindow.end() - 1);
+  public boolean throttlesInput() {
+    return true;
   }
 
   @Override
@@ -183,9 +114,7 @@ final class PaneOperator implements Operator {
     panes.startKey();
     unfiredStart = Times.addMillis(window.start(), slideMillis);
     inherited.removeIf(position -> position.windowStart() < unfiredStart);
-    tables.forEach(table -> table.removeNamespacesBelow(unfiredStart));
-    firstPane = findFirstPane();
-    nextWindow = findNextWindow();
+    panes.getTables().forEach(table -> table.unpacked.removeNamespacesBelow(unfiredStart));
   }
 
   /**
@@ -224,21 +153,5 @@ final class PaneOperator implements Operator {
 
   private long findFirstStartAfter(long time) {
     return time + (slideMillis - Math.floorMod(time, slideMillis));
-  }
-
-  private long findFirstPane() {
-    return tables.stream()
-        .mapToLong(table -> table.findNamespace(Long.MIN_VALUE))
-        .min()
-        .orElseThrow();
-  }
-
-  private Window findNextWindow() {
-    if (firstPane == StateTable.NO_NAMESPACE) {
-      return new Window(Times.END, Times.END);
-    }
-    long firstStart = findFirstStartAfter(Times.subtractMillis(firstPane, sizeMillis));
-    long start = Math.max(unfiredStart, firstStart);
-    return new Window(start, Times.addMillis(start, sizeMillis));
   }
 }

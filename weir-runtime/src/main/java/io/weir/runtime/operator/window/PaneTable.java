@@ -1,0 +1,211 @@
+package io.weir.runtime.operator.window;
+
+import io.weir.api.Windows;
+import io.weir.api.io.ByteReader;
+import io.weir.api.io.ByteWriter;
+import io.weir.api.io.Bytes;
+import io.weir.runtime.operator.keyed.DerivedKey;
+import io.weir.runtime.operator.keyed.KeyedSetup;
+import io.weir.runtime.record.KeyHash;
+import io.weir.state.KeyedStore;
+import io.weir.state.StateKey;
+import io.weir.state.StateTable;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Entries by pane and key, in a bounded number of namespaces, since each of those takes heap.
+ *
+ * <p>On level 0 a pane is a namespace. Once a level is full, further panes are <i>packed</i> into
+ * the next, whose namespaces span 64 times as many panes and whose keys end with the pane. An entry
+ * is written to the lowest level that has a namespace for its pane. The spans and table names are
+ * part of the stored format.
+ */
+public final class PaneTable {
+  private static final int MIN_NAMESPACES_PER_LEVEL = 16;
+  private static final int MAX_NAMESPACES_PER_LEVEL = 1024;
+  private static final int NAMESPACE_HEAP_BYTES = 1024;
+  private static final int SPAN_RATIO = 64;
+
+  /** Receives an entry that has left its namespace, and must write it to this table again. */
+  interface EntryHandler {
+    void handleEntry(long pane, StateKey key, ByteReader value);
+  }
+
+  private record Level(StateTable table, PaneAssigner assigner, int maxNamespaceCount) {
+    boolean isFull() {
+      return table.getNamespaceCount() >= maxNamespaceCount;
+    }
+  }
+
+  /** Level 0. */
+  public final StateTable unpacked;
+
+  private final int maxUnpackedCount;
+  private final boolean holdsLists;
+  private final List<Level> levels = new ArrayList<>();
+  private final DerivedKey packedKey = new DerivedKey();
+  private final StateKey polledKey = new StateKey();
+  private final ByteReader polledValue = new ByteReader();
+  private long firstPackedStart;
+
+  /** The highest level with a namespace at {@code firstPackedStart}. */
+  private int firstPackedLevel;
+
+  private PaneTable(
+      KeyedSetup setup, String name, int maxListLength, long paneMillis, int scannedPaneCount) {
+    KeyedStore store = setup.store();
+    int maxCount =
+        Math.clamp(
+            setup.context().memoryBytes() / NAMESPACE_HEAP_BYTES,
+            MIN_NAMESPACES_PER_LEVEL,
+            MAX_NAMESPACES_PER_LEVEL);
+    unpacked = store.getTable(name, maxListLength);
+    maxUnpackedCount = maxCount + scannedPaneCount;
+    holdsLists = maxListLength != KeyedStore.NO_LIST;
+    levels.add(new Level(unpacked, new PaneAssigner(paneMillis), maxUnpackedCount));
+    for (long spanMillis = paneMillis; spanMillis < Long.MAX_VALUE / MAX_NAMESPACES_PER_LEVEL; ) {
+      spanMillis *= SPAN_RATIO;
+      StateTable table = store.getTable(name + "-packed-" + levels.size(), maxListLength);
+      levels.add(new Level(table, new PaneAssigner(spanMillis), maxCount));
+    }
+    findFirstPacked();
+  }
+
+  /** Opens a table that is only read by key, and so is never unpacked. */
+  public static PaneTable openPanes(
+      KeyedSetup setup, String name, int maxListLength, long paneMillis) {
+    return new PaneTable(setup, name, maxListLength, paneMillis, 0);
+  }
+
+  /** Opens a table whose level 0 also has room for all panes of one window. */
+  static PaneTable openWindows(
+      KeyedSetup setup, String name, int maxListLength, Windows.Aligned windows) {
+    int paneCount = Math.toIntExact(windows.sizeMillis() / windows.paneMillis());
+    return new PaneTable(setup, name, maxListLength, windows.paneMillis(), paneCount);
+  }
+
+  /** Like {@link StateTable#getValue}. After a rescaling, the key may be on any level. */
+  public boolean getValue(long pane, StateKey key, ByteWriter value) {
+    boolean found = unpacked.getValue(pane, key, value);
+    if (pane >= firstPackedStart) {
+      for (int level = 1; level < levels.size() && (holdsLists || !found); level++) {
+        found |= getValue(level, pane, key, value);
+      }
+    }
+    return found;
+  }
+
+  private boolean getValue(int level, long pane, StateKey key, ByteWriter value) {
+    return getTable(level).getValue(getNamespace(level, pane), getKey(level, pane, key), value);
+  }
+
+  /** Reads the value that {@link #putValue} would replace. Unpacking yields the key's others. */
+  boolean getPartialValue(long pane, StateKey key, ByteWriter value) {
+    return getValue(selectLevel(pane), pane, key, value);
+  }
+
+  void putValue(long pane, StateKey key, byte[] array, int offset, int length) {
+    int level = selectLevel(pane);
+    getTable(level)
+        .putValue(getNamespace(level, pane), getKey(level, pane, key), array, offset, length);
+    recordWrite(level, pane);
+  }
+
+  public void appendElement(long pane, StateKey key, byte[] array, int offset, int length) {
+    int level = selectLevel(pane);
+    getTable(level)
+        .appendElement(getNamespace(level, pane), getKey(level, pane, key), array, offset, length);
+    recordWrite(level, pane);
+  }
+
+  /** Removes the panes below {@code limit}, except those packed together with later ones. */
+  public void removePanesBelow(long limit) {
+    unpacked.removeNamespacesBelow(limit);
+    if (limit > firstPackedStart) {
+      for (int level = 1; level < levels.size(); level++) {
+        getTable(level).removeNamespacesBelow(getNamespace(level, limit));
+      }
+      findFirstPacked();
+    }
+  }
+
+  /** Returns a lower bound on the packed panes, or {@link StateTable#NO_NAMESPACE}. */
+  long getFirstPackedStart() {
+    return firstPackedStart;
+  }
+
+  /** Returns a lower bound on all panes, which is exact if it is below the packed ones. */
+  long findFirstPane() {
+    return Math.min(firstPackedStart, unpacked.findNamespace(Long.MIN_VALUE));
+  }
+
+  /** Moves one entry of the first packed namespace towards level 0. Returns false at its end. */
+  boolean unpackEntry(EntryHandler handler) {
+    if (!getTable(firstPackedLevel).pollEntry(firstPackedStart, polledKey, polledValue)) {
+      findFirstPacked();
+      return false;
+    }
+    polledKey.length -= Long.BYTES;
+    polledKey.hash = KeyHash.computeHash(polledKey.array, polledKey.offset, polledKey.length);
+    long pane = Bytes.getLong(polledKey.array, polledKey.offset + polledKey.length);
+    handler.handleEntry(pane, polledKey, polledValue);
+    return true;
+  }
+
+  private int selectLevel(long pane) {
+    return pane < firstPackedStart && unpacked.getNamespaceCount() < maxUnpackedCount
+        ? 0
+        : searchLevels(pane);
+  }
+
+  private int searchLevels(long pane) {
+    int freeLevel = levels.size() - 1;
+    for (int level = 0; level < levels.size(); level++) {
+      long namespace = getNamespace(level, pane);
+      if (getTable(level).findNamespace(namespace) == namespace) {
+        return level > 0 && getTable(level).isPolled(namespace) ? level - 1 : level;
+      }
+      if (!levels.get(level).isFull()) {
+        freeLevel = Math.min(freeLevel, level);
+      }
+    }
+    return freeLevel;
+  }
+
+  private void recordWrite(int level, long pane) {
+    if (level > 0) {
+      offerFirstPacked(level, getNamespace(level, pane));
+    }
+  }
+
+  private void findFirstPacked() {
+    firstPackedStart = StateTable.NO_NAMESPACE;
+    for (int level = 1; level < levels.size(); level++) {
+      offerFirstPacked(level, getTable(level).findNamespace(Long.MIN_VALUE));
+    }
+  }
+
+  private void offerFirstPacked(int level, long start) {
+    if (start < firstPackedStart || (start == firstPackedStart && level > firstPackedLevel)) {
+      firstPackedStart = start;
+      firstPackedLevel = level;
+    }
+  }
+
+  private StateTable getTable(int level) {
+    return level == 0 ? unpacked : levels.get(level).table();
+  }
+
+  private long getNamespace(int level, long pane) {
+    return level == 0 ? pane : levels.get(level).assigner().findPane(pane);
+  }
+
+  private StateKey getKey(int level, long pane, StateKey key) {
+    if (level == 0) {
+      return key;
+    }
+    packedKey.startKey(key).writeLong(pane);
+    return packedKey.finishKey();
+  }
+}

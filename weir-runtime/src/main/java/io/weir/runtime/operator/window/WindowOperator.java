@@ -1,0 +1,170 @@
+package io.weir.runtime.operator.window;
+
+import io.weir.api.Window;
+import io.weir.api.Windows;
+import io.weir.api.state.StateSpec;
+import io.weir.runtime.channel.TaskSignals;
+import io.weir.runtime.operator.Operator;
+import io.weir.runtime.operator.keyed.InputWatermarks;
+import io.weir.runtime.operator.keyed.KeyedEmitter;
+import io.weir.runtime.operator.keyed.KeyedSetup;
+import io.weir.runtime.record.CurrentRecord;
+import io.weir.runtime.record.RecordCursor;
+import io.weir.runtime.record.Times;
+import io.weir.runtime.snapshot.SnapshotWriter;
+import io.weir.state.StateTable;
+import java.util.List;
+
+/**
+ * Tumbling and sliding windows. It stores each record once, in its pane, and fires a closed window
+ * in key order, in slices between which records and markers pass. It has no timer per key, and a
+ * checkpoint holds only the position of the firing.
+ */
+final class WindowOperator implements Operator {
+  private static final int RECORDS_PER_CALL = 64;
+
+  /** A window of one record takes two steps, so firing keeps up with such windows. */
+  private static final int STEPS_PER_CALL = 2 * RECORDS_PER_CALL;
+
+  private static final Window NO_WINDOW = new Window(StateTable.NO_NAMESPACE, Times.END);
+
+  private final CurrentRecord current;
+  private final TaskSignals signals;
+  private final long sizeMillis;
+  private final long slideMillis;
+  private final PaneAssigner assigner;
+  private final Panes panes;
+  private final PaneTable[] tables;
+  private final InputWatermarks watermarks;
+  private final WindowFiring firing;
+  private final StatePrefetcher prefetcher;
+  private final long[] hashes = new long[RECORDS_PER_CALL];
+
+  /** A lower bound on the panes with records. */
+  private long firstPane;
+
+  /** The earliest unfired window that may have records. */
+  private Window nextWindow = NO_WINDOW;
+
+  /** Packing can move {@code nextWindow} before the watermark, which must not lower this. */
+  private long outputTime = Times.UNKNOWN;
+
+  WindowOperator(KeyedSetup setup, Windows.Aligned windows, List<StateSpec> states, Panes panes) {
+    this.current = setup.context().record();
+    this.signals = setup.context().signals();
+    this.sizeMillis = windows.sizeMillis();
+    this.slideMillis = windows.slideMillis();
+    this.assigner = new PaneAssigner(windows.paneMillis());
+    this.panes = panes;
+    this.tables = panes.getTables().toArray(PaneTable[]::new);
+    this.watermarks = new InputWatermarks(setup);
+    KeyedEmitter functionContext = setup.createEmitter(states);
+    this.firing =
+        windows instanceof Windows.Tumbling && panes instanceof AccumulatorPanes accumulators
+            ? new DrainingFiring(accumulators, functionContext)
+            : new MergingFiring(setup, windows, panes, functionContext);
+    this.prefetcher = new StatePrefetcher(setup.context(), slideMillis, panes, functionContext);
+    findNextWindow();
+  }
+
+  /** Storing emits nothing, so it can continue while the output is blocked. */
+  @Override
+  public boolean acceptsInput(int port) {
+    return !signals.isBlocked() || !firing.throttlesInput() || hasOnlyBackgroundWork();
+  }
+
+  @Override
+  public void processRecords(int port, RecordCursor cursor) {
+    int count = cursor.peekKeyHashes(hashes);
+    long expectedPane = assigner.findPane(cursor.peekTimestamp());
+    if (!tables[port].unpacked.prefetchEntries(expectedPane, hashes, count)) {
+      return;
+    }
+    for (int index = 0; index < count && cursor.advance(); index++) {
+      long pane = assigner.findPane(current.timestamp);
+      panes.storeRecord(
+          port, pane, cursor.getKey(hashes[index]), current.timestamp, cursor.getValue());
+      if (pane < firstPane) {
+        findNextWindow();
+      }
+      if (signals.isUrgent()) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void advanceTime(int port, long time) {
+    watermarks.advanceTime(port, time);
+    prefetcher.advanceWatermark(watermarks.getMinimum(), nextWindow.start(), nextWindow.end());
+  }
+
+  @Override
+  public boolean runPendingWork() {
+    if (!isWindowClosed()) {
+      return false;
+    }
+    fireWindows();
+    return true;
+  }
+
+  /** Firing yields to records, unless the following window has closed too. */
+  @Override
+  public boolean hasOnlyBackgroundWork() {
+    return watermarks.getMinimum() < Times.addMillis(nextWindow.end(), slideMillis);
+  }
+
+  @Override
+  public long getOutputTime() {
+    long limit = firstPane == StateTable.NO_NAMESPACE ? Times.END : nextWindow.end() - 1;
+    outputTime = Math.max(outputTime, Math.min(watermarks.getMinimum(), limit));
+    return outputTime;
+  }
+
+  @Override
+  public void writeSnapshot(SnapshotWriter snapshot) {
+    firing.writeSnapshot(snapshot);
+  }
+
+  private boolean isWindowClosed() {
+    return firstPane != StateTable.NO_NAMESPACE && watermarks.getMinimum() >= nextWindow.end();
+  }
+
+  /** A method of its own, so that the JIT compiler's profile has none of the idle calls. */
+  private void fireWindows() {
+    int stepCount = 0;
+    do {
+      current.setDerived(nextWindow.end() - 1, nextWindow.end() - 1);
+      int packedPort = findPackedPort();
+      if (!(packedPort < 0 ? firing.fireNext(nextWindow) : unpackEntry(packedPort))) {
+        findNextWindow();
+      }
+    } while (++stepCount < STEPS_PER_CALL && isWindowClosed() && !signals.mustYield());
+  }
+
+  /** Returns a port on which panes of the next window may be packed, or -1. */
+  private int findPackedPort() {
+    int port = tables.length - 1;
+    while (port >= 0 && tables[port].getFirstPackedStart() >= nextWindow.end()) {
+      port--;
+    }
+    return port;
+  }
+
+  private boolean unpackEntry(int port) {
+    return tables[port].unpackEntry((pane, key, value) -> panes.storeEntry(port, pane, key, value));
+  }
+
+  private void findNextWindow() {
+    firstPane = StateTable.NO_NAMESPACE;
+    for (PaneTable table : tables) {
+      firstPane = Math.min(firstPane, table.findFirstPane());
+    }
+    if (firstPane == StateTable.NO_NAMESPACE) {
+      nextWindow = NO_WINDOW;
+    } else {
+      long start = firing.findWindowStart(firstPane);
+      nextWindow = new Window(start, Times.addMillis(start, sizeMillis));
+    }
+  }
+}

@@ -18,22 +18,54 @@ replace_topics() {
   "$gridcheck" topics "${kafka[@]}" --replication-factor 3
 }
 
+# Prints the ids of this machine's workers.
+list_workers() {
+  local index
+  ! index=$(find_index workers) || seq -f 'worker-%g' $((index * ${option[worker-count]} + 1)) $(((index + 1) * ${option[worker-count]}))
+}
+
+list_coordinators() {
+  local index
+  ! index=$(find_index coordinators) || echo "coordinator-$((index + 1))"
+}
+
+start_node() {
+  local store=${option[store]:-s3://weir/RUN?endpoint=$gateway} role_options=()
+  [[ $1 != worker-* ]] || role_options=(--listen "$host:$((7411 + (${1#worker-} - 1) % ${option[worker-count]}))" ${option[worker]})
+  start_process "$1" "$weir" "${1%-*}" run "${cluster[@]}" --allow-plaintext --store "${store/RUN/$run_name}" --id "$1" \
+    --data-directory "$directory/engine/$1" "${role_options[@]}"
+}
+
+restart_node() {
+  mv "$logs/$1.log" "$logs/$1.killed-$EPOCHSECONDS.log"
+  start_node "$1"
+}
+
 start_weir() {
-  local index worker store=${option[store]:-s3://weir/RUN?endpoint=$gateway}
-  local node=("${cluster[@]}" --allow-plaintext --store "${store/RUN/$run_name}")
+  local id
   # Not a secret: the deployment is for a private network, like its Kafka and its store.
   (umask 077 && printf '%032d' "${option[start-time]}" >"$directory/secret")
   export WEIR_LOG_LEVEL=${WEIR_LOG_LEVEL:-debug} WEIR_JAVA_OPTIONS="${WEIR_JAVA_OPTIONS:-} -Xlog:async -Xlog:safepoint:file=$logs/pauses-%p.log:timemillis"
-  if index=$(find_index coordinators); then
-    start_process coordinator "$weir" coordinator run "${node[@]}" --id "coordinator-$((index + 1))" --data-directory "$directory/engine/coordinator"
+  for id in $(list_coordinators) $(list_workers); do start_node "$id"; done
+}
+
+# Prints the id of the node that fault target $1 names, if it runs on this machine.
+find_local_target() {
+  if [[ $1 != leader ]]; then
+    has_role workers && list_workers | grep -x "$(find_region_worker "$run_name" "$1")"
+  else
+    has_role coordinators && [[ $(curl -s --noproxy '*' "http://$host:7401/ready") == *'"leader":true'* ]] && list_coordinators
   fi
-  if index=$(find_index workers); then
-    for ((worker = 1; worker <= ${option[worker-count]}; worker++)); do
-      local id=worker-$((index * ${option[worker-count]} + worker))
-      start_process "$id" "$weir" worker run "${node[@]}" --id "$id" --listen "$host:$((7410 + worker))" \
-        --data-directory "$directory/engine/$id" ${option[worker]}
-    done
-  fi
+}
+
+# Takes KIND:TARGET@SECONDS.
+inject_fault() {
+  local name=${1%@*} id
+  sleep_until_offset $((${1#*@} - 8))
+  id=$(find_local_target "${name#*:}") || return 0
+  sleep_until_offset "${1#*@}"
+  echo "$name($id) $(date +%s%3N)" >>"$logs/faults.txt"
+  apply_fault "${name%:*}" "$id" $(cd "$directory/pids" && cat "$id" $(list_coordinators) $(list_workers))
 }
 
 # Two jobs, with the settings of its lowest delay on one machine and Weir's output compression.
@@ -58,8 +90,8 @@ submit_job() {
 
 # Prints each second: the time, the machine's busy and stolen CPU ticks, its bytes received and sent, and the engine's CPU ticks.
 sample_machine() {
-  local stat_files=$(cat "$directory"/pids/{worker,coordinator,floor,jet}* 2>/dev/null | sed 's|.*|/proc/&/stat|')
   while sleep 1; do
+    local stat_files=$(cat "$directory"/pids/{worker,coordinator,floor,jet}* 2>/dev/null | sed 's|.*|/proc/&/stat|')
     { cat /proc/stat /proc/net/dev $stat_files 2>/dev/null || true; } | awk -v time="$EPOCHREALTIME" '
       $1 == "cpu" { busy = $2 + $3 + $4 + $7 + $8; steal = $9 }
       $1 ~ /:$/ && $1 != "lo:" { if ($2 > received) received = $2; if ($10 > sent) sent = $10 }
@@ -84,12 +116,12 @@ verify_output() {
 
 stop_run() {
   local name
-  for name in worker coordinator floor jet launcher writer reader machine submit; do kill_processes "$name"; done
+  for name in fault worker coordinator floor jet launcher writer reader machine submit; do kill_processes "$name"; done
   rm -rf "$directory/engine"
 }
 
 run_measurement() {
-  local role
+  local role fault
   trap stop_run EXIT
   logs=$logs/$run_name
   mkdir -p "$logs"
@@ -106,6 +138,7 @@ run_measurement() {
     start_process floor "$gridcheck" floor "${load_options[@]}" --part "$(find_index workers)" --parts "$(count_hosts workers)"
   fi
   start_process machine sample_machine
+  for fault in ${option[faults]}; do start_process "fault-$fault" inject_fault "$fault"; done
   if has_role writers; then start_load_part writer --timeline "$logs/timeline.csv"; fi
   if has_role readers; then start_load_part reader --windows; fi
   sleep_until_offset $((option[duration] + option[timeout]))

@@ -57,6 +57,11 @@ final class Placer {
    */
   static Placement placeTasks(
       JobPlan plan, List<NodeAddress> workers, @Nullable Placement previous) {
+    return placeTasks(plan, new WorkerPool(workers, List.of()), previous);
+  }
+
+  static Placement placeTasks(JobPlan plan, WorkerPool pool, @Nullable Placement previous) {
+    List<NodeAddress> workers = pool.listWorkers();
     var positions = new HashMap<NodeAddress, Integer>();
     workers.forEach(worker -> positions.put(worker, positions.size()));
     var totalCounts = new int[workers.size()];
@@ -77,7 +82,7 @@ final class Placer {
     }
     Arrays.stream(assignments)
         .sorted(Comparator.comparingInt(tasks -> -tasks.length))
-        .forEach(tasks -> assignTasks(tasks, totalCounts, workers));
+        .forEach(tasks -> assignTasks(tasks, totalCounts, pool));
     List<Integer> used =
         IntStream.range(0, workers.size())
             .filter(position -> totalCounts[position] > 0)
@@ -100,7 +105,12 @@ final class Placer {
    */
   static Placement rebalanceTasks(
       JobPlan plan, List<NodeAddress> workers, JobPlan previousPlan, Placement previous) {
-    Placement even = placeTasks(plan, workers, null);
+    return rebalanceTasks(plan, new WorkerPool(workers, List.of()), previousPlan, previous);
+  }
+
+  static Placement rebalanceTasks(
+      JobPlan plan, WorkerPool pool, JobPlan previousPlan, Placement previous) {
+    Placement even = placeTasks(plan, pool, null);
     List<String> previousIds = previousPlan.vertices().stream().map(JobPlan.Vertex::id).toList();
     int[] evenIndexes = previous.workers().stream().mapToInt(even.workers()::indexOf).toArray();
     var workerIndexes = new ArrayList<List<Integer>>();
@@ -143,12 +153,15 @@ final class Placer {
    * Gives each unplaced task of one vertex to the worker with the fewest of them, preferring idle
    * workers and hosts with few.
    */
-  private static void assignTasks(int[] tasks, int[] totalCounts, List<NodeAddress> workers) {
+  private static void assignTasks(int[] tasks, int[] totalCounts, WorkerPool pool) {
+    List<NodeAddress> workers = pool.listWorkers();
     var counts = new int[workers.size()];
     var hostCounts = new HashMap<String, Integer>();
     Arrays.stream(tasks).filter(position -> position >= 0).forEach(position -> counts[position]++);
     Comparator<Integer> byLoad =
-        Comparator.<Integer>comparingInt(position -> counts[position])
+        Comparator.<Integer, Boolean>comparing(
+                position -> position >= pool.unrestricted().size() && totalCounts[position] > 0)
+            .thenComparingInt(position -> counts[position])
             .thenComparingInt(position -> totalCounts[position])
             .thenComparingInt(
                 position -> hostCounts.getOrDefault(workers.get(position).hostLabel(), 0));

@@ -33,4 +33,11 @@ public interface Scheduler {
 
   /** Runs a short, non-blocking action after {@code delayNanos}. */
   void scheduleAction(long delayNanos, Runnable action);
+
+  /**
+   * Returns a scheduler with the same clock, whose actions do not queue behind those of this one.
+   */
+  default Scheduler getPriorityScheduler() {
+    return this;
+  }
 }

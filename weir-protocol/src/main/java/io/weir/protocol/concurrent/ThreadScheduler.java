@@ -23,6 +23,10 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private static final long IDLE_TIMEOUT_SECONDS = 10;
 
   private final int threadCount;
+
+  /** Null in the priority scheduler itself. Its threads start with its first actions. */
+  private final @Nullable ThreadScheduler priorityScheduler;
+
   private final Set<LoopThread> loopThreads = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean overrunCheckScheduled = new AtomicBoolean();
   private final ThreadPoolExecutor loopPool;
@@ -32,6 +36,12 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private boolean skippedCheck;
 
   public ThreadScheduler(String name, int threadCount) {
+    this(name, threadCount, new ThreadScheduler(name + "-priority", threadCount, null));
+  }
+
+  private ThreadScheduler(
+      String name, int threadCount, @Nullable ThreadScheduler priorityScheduler) {
+    this.priorityScheduler = priorityScheduler;
     this.threadCount = threadCount;
     var discardAfterClose = new ThreadPoolExecutor.DiscardPolicy();
     var loopIndex = new AtomicInteger();
@@ -106,7 +116,15 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
+  public Scheduler getPriorityScheduler() {
+    return priorityScheduler == null ? this : priorityScheduler;
+  }
+
+  @Override
   public void close() {
+    if (priorityScheduler != null) {
+      priorityScheduler.close();
+    }
     timer.shutdownNow();
     loopPool.shutdownNow();
     blockingPool.shutdownNow();

@@ -37,6 +37,16 @@ class ThreadSchedulerLivenessTest {
   }
 
   @Test
+  void runsPriorityActionsOnThreadsOfTheirOwn() throws Exception {
+    var threadName = new CompletableFuture<String>();
+    scheduler
+        .getPriorityScheduler()
+        .executeAction(() -> threadName.complete(Thread.currentThread().getName()));
+
+    assertThat(threadName.get()).startsWith("test-priority-loop-");
+  }
+
+  @Test
   void runsATimerNoEarlierThanItsDelayWhileTheLoopIsBlocked() throws Exception {
     scheduler.executeAction(unblockPermits::acquireUninterruptibly);
     long delayNanos = TimeUnit.MILLISECONDS.toNanos(30);

@@ -3,6 +3,7 @@ package io.weir.simulation;
 import io.weir.api.io.Bytes;
 import io.weir.protocol.net.Network;
 import io.weir.runtime.channel.BundlingLink;
+import io.weir.runtime.channel.FrameCompressor;
 import io.weir.runtime.channel.Frames;
 import java.util.HashMap;
 import java.util.Map;
@@ -34,6 +35,7 @@ final class CreditLedger {
     switch (Frames.getType(message)) {
       case Frames.BUNDLE ->
           BundlingLink.splitBundle(message).forEach(frame -> recordMessage(senderId, frame));
+      case Frames.COMPRESSED -> recordMessage(senderId, FrameCompressor.decompressFrame(message));
       case Frames.GRANT -> {
         Account account = getAccount(message);
         account.grantedBytes = Math.max(account.grantedBytes, Bytes.getLong(message, Frames.BODY));

@@ -8,17 +8,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a channel needs from its task.
  *
+ * @param usesNetwork false if the frames stay in the memory of one host
  * @param log the edge's log, if its transport has one
  * @param wakeUp thread-safe; schedules the task
  */
 public record ChannelContext(
     ChannelId id,
     Link link,
+    boolean usesNetwork,
     @Nullable EdgeLog log,
     JobStorage storage,
     TaskSignals signals,
     Runnable wakeUp) {
   public ChannelContext withLink(Link replacement) {
-    return new ChannelContext(id, replacement, log, storage, signals, wakeUp);
+    return new ChannelContext(id, replacement, usesNetwork, log, storage, signals, wakeUp);
   }
 }

@@ -18,6 +18,7 @@ import java.util.List;
  * GRANT:     long cumulative credit limit, int windowBytes
  * CONTROL:   a message of the checkpoint tree
  * BUNDLE:    frames of one edge, each after its int length
+ * COMPRESSED: a DATA frame on a network link, at the same credit; see {@link FrameCompressor}
  * </pre>
  *
  * The progress in a DATA frame applies after its records.
@@ -30,6 +31,7 @@ public final class Frames {
   public static final byte GRANT = 4;
   public static final byte CONTROL = 5;
   public static final byte BUNDLE = 6;
+  public static final byte COMPRESSED = 7;
 
   public static final int BODY = 24;
   static final int TIME = BODY;
@@ -88,6 +90,10 @@ public final class Frames {
     Bytes.putLong(frame, JOB_SEQUENCE, channel.jobSequence());
     Bytes.putInt(frame, SOURCE_TASK, channel.sourceTask());
     Bytes.putInt(frame, TARGET_TASK, channel.targetTask());
+  }
+
+  static void setType(byte[] frame, byte type) {
+    frame[TYPE] = type;
   }
 
   static byte[] copyHeader(byte[] frame, byte type) {

@@ -46,8 +46,8 @@ public final class InputChannel {
   }
 
   public void acceptFrame(byte[] bytes) {
-    var frame = new QueuedFrame(bytes);
-    frame.creditBytes = Frames.getCost(bytes.length);
+    var frame = new QueuedFrame(FrameCompressor.decompressFrame(bytes));
+    frame.creditBytes = Frames.getCost(frame.length);
     credit.chargeCredit(frame.creditBytes);
     if (window.reserveFrame(frame.creditBytes)) {
       returnCredit(frame.creditBytes);

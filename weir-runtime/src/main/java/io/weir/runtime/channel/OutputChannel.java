@@ -32,7 +32,8 @@ public final class OutputChannel {
   private long sentCredit;
   private long creditLimit;
   private int windowBytes;
-  private long batchedBytes;
+  private long sentBytes;
+  private int unflushedSavedBytes;
   private long sentTime = Times.UNKNOWN;
   private byte[] frontier = NO_FRONTIER;
   private boolean frontierChanged;
@@ -155,8 +156,9 @@ public final class OutputChannel {
     return blocked;
   }
 
+  /** Returns the bytes that have been passed to the link or the log, after compression. */
   public long getBatchedBytes() {
-    return batchedBytes;
+    return sentBytes;
   }
 
   public int getWindowBytes() {
@@ -194,7 +196,6 @@ public final class OutputChannel {
     }
     batch.setPosition(Frames.RECORDS);
     sentTime = time;
-    batchedBytes += frame.length;
     queueFrame(frame);
   }
 
@@ -202,6 +203,7 @@ public final class OutputChannel {
     if (appender == null) {
       unsent.addSpillable(new QueuedFrame(frame));
     } else {
+      sentBytes += frame.length;
       appender.addFrame(frame);
     }
     sendFrames();
@@ -209,10 +211,15 @@ public final class OutputChannel {
 
   /** A full batch may wait for further ones, since the edge flushes the link later. */
   private void sendFrame(byte[] frame) {
-    if (frame.length >= batchLimit) {
-      context.link().bufferMessage(frame);
+    byte[] message = context.usesNetwork() ? FrameCompressor.compressFrame(frame) : frame;
+    sentBytes += appender == null ? message.length : 0;
+    // The link counts compressed bytes, so by itself it could hold back the whole window.
+    unflushedSavedBytes += frame.length - message.length;
+    if (frame.length >= batchLimit && unflushedSavedBytes < windowBytes / 4) {
+      context.link().bufferMessage(message);
     } else {
-      context.link().sendMessage(frame);
+      unflushedSavedBytes = 0;
+      context.link().sendMessage(message);
     }
   }
 

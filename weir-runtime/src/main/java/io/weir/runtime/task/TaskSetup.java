@@ -3,6 +3,9 @@ package io.weir.runtime.task;
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.Sink;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.Placement;
+import io.weir.protocol.net.Network;
+import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.channel.ChannelContext;
 import io.weir.runtime.channel.ChannelId;
 import io.weir.runtime.operator.OperatorContext;
@@ -65,9 +68,23 @@ public record TaskSetup(
     return new ChannelContext(
         id,
         host.getLink(id),
+        usesNetwork(id),
         host.getEdgeLog(edgeIndex),
         context.storage(),
         context.signals(),
         context.wakeUp());
+  }
+
+  private boolean usesNetwork(ChannelId channel) {
+    JobPlan.Edge edge = getPlan().edges().get(channel.edgeIndex());
+    return edge.transport().equals(Network.AUTO_TRANSPORT)
+        ? !getHostLabel(edge.sourceVertex(), channel.sourceTask())
+            .equals(getHostLabel(edge.targetVertex(), channel.targetTask()))
+        : edge.scope() == TransportScope.CLUSTER;
+  }
+
+  private String getHostLabel(int vertex, int taskIndex) {
+    Placement placement = context.deployment().placement();
+    return placement.workers().get(placement.getWorkerIndex(vertex, taskIndex)).hostLabel();
   }
 }

@@ -146,7 +146,9 @@ final class SimulatedSource<T> implements Source<T> {
       for (Map.Entry<Integer, Integer> position : offsets.entrySet()) {
         List<Entry<T>> entries = partitions.get(position.getKey());
         while (position.getValue() < entries.size()
-            && entries.get(position.getValue()).logTime() <= queue.getMillis()) {
+            && entries.get(position.getValue()).logTime() <= queue.getMillis()
+            && !output.shouldDeferRecord(
+                position.getKey(), entries.get(position.getValue()).logTime())) {
           Entry<T> entry = entries.get(position.setValue(position.getValue() + 1));
           getReadOffsets(attempt)[entry.partition()] = position.getValue();
           var record = new SourceRecord();

@@ -32,6 +32,15 @@ public interface SourceOutput<T> {
   }
 
   /**
+   * Returns true if the next record of {@code partition}, which has the log's own {@code
+   * timestamp}, would only wait in the job's checkpoints. The reader may then keep it and ask again
+   * in the next poll, which the runtime schedules.
+   */
+  default boolean shouldDeferRecord(int partition, long timestamp) {
+    return false;
+  }
+
+  /**
    * Sets a partition's position without a record: its resolved start, or past aborted and control
    * records.
    */

@@ -97,7 +97,54 @@ record FetchedBatches(
             .filter(batch -> batch.getLong(BatchFormat.BASE_OFFSET) <= offset)
             .findFirst()
             .orElseThrow();
-    return BatchSignature.ofBatch(
-        (DefaultRecordBatch) MemoryRecords.readableRecords(bytes).firstBatch());
+    return BatchSignature.ofBatch(parseBatch(bytes));
+  }
+
+  /** Returns the timestamp of the first record in the batch at {@code index}. */
+  long getFirstTimestamp(int index) {
+    ByteBuffer batch = batches.get(index);
+    boolean logAppendTime =
+        (batch.getShort(BatchFormat.ATTRIBUTES) & BatchFormat.LOG_APPEND_TIME_FLAG) != 0;
+    return batch.getLong(logAppendTime ? BatchFormat.MAX_TIMESTAMP : BatchFormat.BASE_TIMESTAMP);
+  }
+
+  /** Returns the first {@code count} batches, at least one. */
+  FetchedBatches takePrefix(int count) {
+    List<ByteBuffer> prefix = batches.subList(0, count);
+    DefaultRecordBatch last = parseBatch(prefix.getLast());
+    return new FetchedBatches(
+        partition,
+        startOffset,
+        last.nextOffset(),
+        false,
+        sumBytes(prefix),
+        prefix,
+        BatchSignature.ofBatch(last));
+  }
+
+  /** Returns what follows the first {@code count} batches. */
+  FetchedBatches dropPrefix(int count) {
+    List<ByteBuffer> rest = batches.subList(count, batches.size());
+    long offset = count == 0 ? startOffset : parseBatch(batches.get(count - 1)).nextOffset();
+    return new FetchedBatches(
+        partition, offset, nextOffset, finished, sumBytes(rest), rest, lastBatch);
+  }
+
+  /** Returns a copy that stays valid when the response's buffer is reused. */
+  FetchedBatches copyBytes() {
+    List<ByteBuffer> copies =
+        batches.stream()
+            .map(batch -> ByteBuffer.allocate(batch.limit()).put(0, batch, 0, batch.limit()))
+            .toList();
+    return new FetchedBatches(
+        partition, startOffset, nextOffset, finished, sizeBytes, copies, lastBatch);
+  }
+
+  private static int sumBytes(List<ByteBuffer> buffers) {
+    return buffers.stream().mapToInt(ByteBuffer::limit).sum();
+  }
+
+  private static DefaultRecordBatch parseBatch(ByteBuffer bytes) {
+    return (DefaultRecordBatch) MemoryRecords.readableRecords(bytes).firstBatch();
   }
 }

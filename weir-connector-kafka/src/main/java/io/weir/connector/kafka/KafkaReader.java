@@ -24,12 +24,14 @@ final class KafkaReader<T> implements SourceReader<T> {
   private final Map<Integer, BatchSignature> lastBatches = new HashMap<>();
 
   private final RecordDecoder records = new RecordDecoder();
+  private final DeferredBatches deferred;
   private @Nullable FetchedBatches current;
   private int partitionCount;
   private boolean started;
 
   KafkaReader(TopicFetcher fetcher, TopicMonitor monitor, Decoder<T> decoder) {
     this.fetcher = fetcher;
+    this.deferred = new DeferredBatches(fetcher.getFetchBytes());
     this.monitor = monitor;
     this.decoder = decoder;
   }
@@ -83,7 +85,7 @@ final class KafkaReader<T> implements SourceReader<T> {
     }
     FetchedBatches fetched = current;
     if (fetched == null) {
-      fetched = fetcher.pollBatches();
+      fetched = pollReadyBatches(output);
       if (fetched == null) {
         return false;
       }
@@ -136,6 +138,18 @@ final class KafkaReader<T> implements SourceReader<T> {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  private @Nullable FetchedBatches pollReadyBatches(SourceOutput<T> output) throws IOException {
+    FetchedBatches ready = deferred.pollBatches(output::shouldDeferRecord);
+    while (ready == null) {
+      FetchedBatches fetched = fetcher.pollBatches();
+      if (fetched == null) {
+        return null;
+      }
+      ready = deferred.admitBatches(fetched, output::shouldDeferRecord);
+    }
+    return ready;
   }
 
   private void setLastBatch(int partition, @Nullable BatchSignature batch) {

@@ -127,6 +127,10 @@ final class TopicFetcher {
     return stallCause;
   }
 
+  int getFetchBytes() {
+    return fetchBytes;
+  }
+
   int getPartitionCount() {
     return partitionCount;
   }

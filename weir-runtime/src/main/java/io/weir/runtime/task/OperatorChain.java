@@ -77,8 +77,8 @@ final class OperatorChain {
     headTargets = stamper == null ? targets : stamper.wrapTargets(targets);
     boolean loading = store == null && setup.context().vertex().kind() == JobPlan.VertexKind.KEYED;
     operators.addFirst(loading ? new LoadingOperator() : createHeadOperator());
-    if (source != null && operators.size() > 1) {
-      source.setFusedOperator(operators.getLast());
+    if (source != null && operators.getLast() instanceof TemporalJoinOperator join) {
+      source.setFusedOperator(join);
     }
   }
 

@@ -52,6 +52,7 @@ abstract class OutputEdge implements Consumer<Object> {
    */
   private final boolean flushesEagerly;
 
+  private final boolean carriesVersions;
   private final ProgressSource progress;
   private long recordCount;
 
@@ -65,6 +66,8 @@ abstract class OutputEdge implements Consumer<Object> {
     this.hasLog = setup.host().getEdgeLog(edgeIndex) != null;
     this.progress = progress;
     channels = new OutputChannel[setup.getPlan().vertices().get(edge.targetVertex()).parallelism()];
+    carriesVersions =
+        edge.input().port() == 1 && edge.consumer().operation() instanceof Operation.TemporalJoin;
     flushesEagerly =
         (edge.input().port() == 1 || carriesStamps)
             && channels.length <= MAX_CHANNELS_WITH_EAGER_FLUSH;
@@ -182,6 +185,13 @@ abstract class OutputEdge implements Consumer<Object> {
    */
   final void flushChannels(boolean beforeMarker) {
     flushChannels(beforeMarker ? FlushMode.FORCE_RECORDS : FlushMode.WITHIN_CREDIT);
+  }
+
+  /** Sends the versions and progress that the records in a temporal join wait for. */
+  final void flushVersions() {
+    if (carriesVersions) {
+      flushChannels(FlushMode.WITHIN_CREDIT);
+    }
   }
 
   private void flushChannels(FlushMode mode) {

@@ -193,6 +193,11 @@ public final class TemporalJoinOperator implements Operator {
     return passTime != releasedTime;
   }
 
+  /** Returns the log time below which a record is joined without waiting. */
+  public long getReleasedTime() {
+    return releasedTime;
+  }
+
   @Override
   public long getOutputTime() {
     return Math.min(recordTime, outputTimeLimit.limitTime(releasedTime));

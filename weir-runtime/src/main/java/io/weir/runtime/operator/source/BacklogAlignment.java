@@ -10,14 +10,13 @@ import java.util.concurrent.TimeUnit;
 /**
  * Pauses a source task while it is far ahead of another task's backlog in log time.
  *
- * <p>Each task compares the limit with the time that it had at the same snapshot, so the task that
- * sets the limit never pauses. If that task stops reading, its limit lapses. So no cycle of waits
- * lasts. See journal/input-alignment.md.
+ * <p>The task that sets the limit never pauses. If that task stops reading, its limit lapses. So no
+ * cycle of waits lasts. See journal/input-alignment.md.
  */
 final class BacklogAlignment {
   private static final long MIN_LEAD_MILLIS = TimeUnit.SECONDS.toMillis(30);
 
-  /** A pause ends two checkpoint intervals after the snapshot that caused it, at the earliest. */
+  /** A limit holds until two checkpoint intervals after its snapshot. */
   private static final int LEAD_INTERVAL_COUNT = 4;
 
   /** Shorter backlogs are normal in a live partition, whose log time can be permanently behind. */
@@ -36,7 +35,9 @@ final class BacklogAlignment {
   private long previousRecordCount;
   private long caughtUpNanos;
   private long progressNanos;
-  private long pauseStartNanos;
+  private long reportedLimit = Times.END;
+  private long limit = Times.END;
+  private long limitNanos;
   private boolean paused;
 
   BacklogAlignment(int group, Scheduler scheduler, Runnable wakeUp) {
@@ -56,7 +57,7 @@ final class BacklogAlignment {
    */
   BacklogLimits reportLimit(long backlogTime, long outputTime, long recordCount) {
     long nowNanos = scheduler.getNanoTime();
-    if (paused || recordCount != previousRecordCount) {
+    if (mustPause(outputTime) || recordCount != previousRecordCount) {
       progressNanos = nowNanos;
     }
     if (backlogTime == Times.END && recordCount > 0) {
@@ -66,6 +67,7 @@ final class BacklogAlignment {
     previousRecordCount = recordCount;
     previousBacklogTime = backlogTime;
     snapshotTime = backlogTime == Times.END ? outputTime : backlogTime;
+    reportedLimit = Times.END;
     if (group == SourceGroups.NONE
         || backlogTime == Times.END
         || nowNanos - caughtUpNanos < MIN_BACKLOG_NANOS
@@ -74,19 +76,27 @@ final class BacklogAlignment {
     }
     long leadMillis =
         Math.max(MIN_LEAD_MILLIS, (long) ((double) LEAD_INTERVAL_COUNT * progressMillis));
-    return new BacklogLimits(Map.of(group, Times.addMillis(backlogTime, leadMillis)));
+    reportedLimit = Times.addMillis(backlogTime, leadMillis);
+    return new BacklogLimits(Map.of(group, reportedLimit));
   }
 
   /** Takes the merged result of the latest {@link #reportLimit} of all tasks. */
   void applyLimits(BacklogLimits limits) {
-    paused = snapshotTime != Times.END && snapshotTime > limits.getLimit(group);
-    if (paused) {
-      pauseStartNanos = scheduler.getNanoTime();
-      scheduler.scheduleAction(PAUSE_TIMEOUT_NANOS, wakeUp);
-    }
+    limit = limits.getLimit(group) == reportedLimit ? Times.END : limits.getLimit(group);
+    limitNanos = scheduler.getNanoTime();
+    paused = false;
   }
 
-  boolean isPaused() {
-    return paused && scheduler.getNanoTime() - pauseStartNanos < PAUSE_TIMEOUT_NANOS;
+  /** Returns true if a task whose partitions have reached {@code outputTime} must not read. */
+  boolean mustPause(long outputTime) {
+    boolean wasPaused = paused;
+    paused =
+        outputTime != Times.END
+            && Math.max(snapshotTime, outputTime) > limit
+            && scheduler.getNanoTime() - limitNanos < PAUSE_TIMEOUT_NANOS;
+    if (paused && !wasPaused) {
+      scheduler.scheduleAction(PAUSE_TIMEOUT_NANOS, wakeUp);
+    }
+    return paused;
   }
 }

@@ -14,6 +14,7 @@ import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.operator.TimestampFloor;
+import io.weir.runtime.operator.join.TemporalJoinOperator;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Origins;
@@ -55,12 +56,13 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final StoredTimeJumps storedJumps;
   private final TimestampFloor floor;
   private final BacklogAlignment alignment;
+  private final RecordDeferral deferral;
   private final int parallelism;
   private final List<SourcePartition> partitions = new ArrayList<>();
   private final NavigableMap<Long, List<SourcePartition.Position>> positionsByCheckpoint =
       new TreeMap<>();
   private SourcePartition lastPartition;
-  private @Nullable Operator fusedOperator;
+  private @Nullable TemporalJoinOperator fusedOperator;
   private long time = Times.UNKNOWN;
 
   public SourceOperator(SourceSetup setup) {
@@ -80,6 +82,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
             read.source().getRecordType(), context.restored(), context::ownsPartition);
     this.alignment =
         new BacklogAlignment(setup.rules().alignmentGroup(), context.scheduler(), context.wakeUp());
+    this.deferral = new RecordDeferral(context.scheduler(), context.wakeUp());
     this.parallelism = context.vertex().parallelism();
     this.reader = read.source().createReader(context.createConnectorContext(), context.wakeUp());
     this.idleness =
@@ -93,17 +96,20 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   }
 
   /** Connects the broadcast join in this task, whose first input this source is. */
-  public void setFusedOperator(Operator fusedOperator) {
+  public void setFusedOperator(TemporalJoinOperator fusedOperator) {
     this.fusedOperator = fusedOperator;
   }
 
   @Override
   public boolean runPendingWork() {
-    if (alignment.isPaused() || (fusedOperator != null && !fusedOperator.acceptsInput(0))) {
+    if (alignment.mustPause(time) || (fusedOperator != null && !fusedOperator.acceptsInput(0))) {
       return false;
     }
     if (storedJumps.hasRestoredRuns()) {
       storedJumps.replayRuns(this::getPartition);
+    }
+    if (fusedOperator != null && !eventTime.logTimeFromValues()) {
+      deferral.startPoll(fusedOperator.getReleasedTime());
     }
     emitter.startPoll();
     boolean hasMore;
@@ -116,8 +122,22 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     if (!hasMore && eventTime.idleTimeoutMillis() > 0) {
       idleness.advanceIdlePartitions(partitions);
     }
+    deferral.finishPoll(hasMore);
     updateTime();
     return hasMore;
+  }
+
+  @Override
+  public boolean shouldDeferRecord(int partition, long timestamp) {
+    return deferral.shouldDefer(Math.max(timestamp, getPartition(partition).logTime));
+  }
+
+  @Override
+  public boolean prepareSnapshot() {
+    return fusedOperator != null
+        && !context.signals().isDraining()
+        && !alignment.mustPause(time)
+        && deferral.isReleasing(fusedOperator.getReleasedTime());
   }
 
   @Override
@@ -160,7 +180,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   /** Checkpoints deliver the limits that end a pause. */
   @Override
   public boolean needsSnapshot() {
-    return alignment.isPaused();
+    return alignment.mustPause(time);
   }
 
   @Override
@@ -181,6 +201,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   public void writeSnapshot(SnapshotWriter snapshot) {
     List<SourcePartition.Position> positions = getPositions();
     snapshot.putSection(SECTION, State.class, new State(time, positions));
+    deferral.handleSnapshot();
     storedJumps.writeRuns(partitions, snapshot);
     floor.writeSnapshot(snapshot);
     OffsetAdjustment.writeAdjustments(partitions, snapshot);

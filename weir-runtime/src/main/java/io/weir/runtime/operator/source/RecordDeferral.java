@@ -1,0 +1,86 @@
+package io.weir.runtime.operator.source;
+
+import io.weir.protocol.concurrent.Scheduler;
+import io.weir.runtime.record.Times;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides which records a reader leaves unread because the task's broadcast join cannot release
+ * them yet. Checkpoints store no unread record. See journal/join-wait.md.
+ */
+final class RecordDeferral {
+  /** A record further ahead of the versions is read, so that it delays no later reject. */
+  private static final long MAX_LEAD_MILLIS = 1_000;
+
+  /** Without progress of the versions for this long, all records are read. */
+  private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private enum State {
+    /** The last poll has deferred nothing, or has left other records. */
+    READING,
+    /** The reader has only deferred records. */
+    WAITING,
+    /** The versions have advanced since, and the reader has not run out of records again. */
+    RELEASING
+  }
+
+  private final Scheduler scheduler;
+  private final Runnable wakeUp;
+  private State state = State.READING;
+  private long releasedTime = Times.UNKNOWN;
+  private long maxDeferredTime = Times.UNKNOWN;
+  private long deadlineNanos;
+  private long wakeUpNanos;
+  private int deferredCount;
+
+  RecordDeferral(Scheduler scheduler, Runnable wakeUp) {
+    this.scheduler = scheduler;
+    this.wakeUp = wakeUp;
+    deadlineNanos = scheduler.getNanoTime();
+    wakeUpNanos = deadlineNanos;
+  }
+
+  /** Precedes a poll in which the join releases the records below {@code joinTime} at once. */
+  void startPoll(long joinTime) {
+    long nowNanos = scheduler.getNanoTime();
+    if (joinTime > releasedTime) {
+      releasedTime = joinTime;
+      deadlineNanos = nowNanos + TIMEOUT_NANOS;
+      state = state == State.WAITING ? State.RELEASING : state;
+    }
+    maxDeferredTime =
+        deadlineNanos - nowNanos > 0
+            ? Times.addMillis(releasedTime, MAX_LEAD_MILLIS)
+            : Times.UNKNOWN;
+    deferredCount = 0;
+  }
+
+  boolean shouldDefer(long logTime) {
+    boolean deferred = logTime >= releasedTime && logTime < maxDeferredTime;
+    deferredCount += deferred ? 1 : 0;
+    return deferred;
+  }
+
+  void finishPoll(boolean hasMore) {
+    if (hasMore) {
+      state = state == State.WAITING ? State.READING : state;
+      return;
+    }
+    state = deferredCount > 0 ? State.WAITING : State.READING;
+    long nowNanos = scheduler.getNanoTime();
+    if (state == State.WAITING && wakeUpNanos - nowNanos <= 0) {
+      wakeUpNanos = deadlineNanos;
+      scheduler.scheduleAction(Math.max(0, deadlineNanos - nowNanos), wakeUp);
+    }
+  }
+
+  /** Returns true if deferred records have become readable, so that a snapshot should wait. */
+  boolean isReleasing(long joinTime) {
+    return state == State.RELEASING || (state == State.WAITING && joinTime > releasedTime);
+  }
+
+  /** A backlog that follows a release delays only one snapshot. */
+  void handleSnapshot() {
+    state = state == State.RELEASING ? State.READING : state;
+  }
+}

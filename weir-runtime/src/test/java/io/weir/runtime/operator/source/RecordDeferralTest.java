@@ -1,0 +1,68 @@
+package io.weir.runtime.operator.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.protocol.concurrent.Scheduler;
+import io.weir.runtime.TestTasks;
+import io.weir.runtime.record.Times;
+import java.lang.reflect.InvocationHandler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class RecordDeferralTest {
+  private final List<Long> wakeUpNanos = new ArrayList<>();
+  private long nowNanos = -5;
+  private final InvocationHandler clock = (_, _, _) -> nowNanos;
+  private final InvocationHandler timer =
+      (_, _, arguments) -> wakeUpNanos.add(nowNanos + (long) arguments[0]);
+  private final RecordDeferral deferral =
+      new RecordDeferral(
+          TestTasks.createStub(
+              Scheduler.class, Map.of("getNanoTime", clock, "scheduleAction", timer)),
+          () -> {});
+
+  @Test
+  void defersOnlyRecordsShortlyAfterTheVersions() {
+    deferral.startPoll(Times.UNKNOWN);
+    assertThat(deferral.shouldDefer(0)).isFalse();
+    deferral.startPoll(100);
+    assertThat(List.of(99L, 100L, 1099L, 1100L))
+        .filteredOn(deferral::shouldDefer)
+        .containsExactly(100L, 1099L);
+  }
+
+  @Test
+  void schedulesAPollThatReadsEverythingOnceTheVersionsStop() {
+    assertThat(pollRecord(100, false)).isTrue();
+    nowNanos += 1000;
+    assertThat(pollRecord(101, false)).isTrue();
+    assertThat(wakeUpNanos).hasSize(1);
+    nowNanos = wakeUpNanos.removeFirst();
+    assertThat(pollRecord(101, false)).isTrue();
+    nowNanos = wakeUpNanos.removeFirst();
+    assertThat(pollRecord(101, false)).isFalse();
+    assertThat(wakeUpNanos).isEmpty();
+  }
+
+  @Test
+  void delaysOneSnapshotForReleasedRecords() {
+    pollRecord(100, false);
+    assertThat(deferral.isReleasing(100)).isFalse();
+    assertThat(deferral.isReleasing(101)).isTrue();
+    pollRecord(101, true);
+    assertThat(deferral.isReleasing(101)).isTrue();
+    deferral.handleSnapshot();
+    pollRecord(102, true);
+    assertThat(deferral.isReleasing(103)).isFalse();
+  }
+
+  /** Returns true if a poll defers a record at time 500. */
+  private boolean pollRecord(long joinTime, boolean hasMore) {
+    deferral.startPoll(joinTime);
+    boolean deferred = deferral.shouldDefer(500);
+    deferral.finishPoll(hasMore);
+    return deferred;
+  }
+}

@@ -177,7 +177,7 @@ final class TopicFetcher {
   }
 
   /** The partitions of one response are adjacent in the queue. */
-  @SuppressWarnings("ByteBufferBackingArray")
+  @SuppressWarnings({"ByteBufferBackingArray", "ReferenceEquality"})
   private void releasePreviousResponse(ByteBuffer nextBatch) {
     if (lastBatch != null && lastBatch.array() != nextBatch.array()) {
       thread.responseBuffers.release(lastBatch);

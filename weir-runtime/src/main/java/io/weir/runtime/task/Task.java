@@ -134,6 +134,7 @@ public final class Task {
     if (!worked) {
       // Consuming a fragment can complete the alignment without counting as work.
       worked = completesCheckpoint();
+      chain.outputEdges.values().forEach(OutputEdge::flushVersions);
     }
     long backgroundStartNanos = scheduler.getNanoTime();
     worked |= runBackgroundStep();

@@ -6,6 +6,7 @@ import io.weir.runtime.channel.Marker;
 import io.weir.runtime.channel.OutputChannel;
 import io.weir.runtime.checkpoint.BacklogLimits;
 import io.weir.runtime.checkpoint.CheckpointSummary;
+import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.order.OrderedOperator;
 import io.weir.runtime.pacing.Workload;
 import io.weir.runtime.snapshot.RestoredState;
@@ -123,7 +124,7 @@ final class TaskCheckpointer {
       return true;
     }
     if (openSnapshot == null && (timedOut || gate.isAligned())) {
-      if (chain.operators.getLast().prepareSnapshot() && !timedOut) {
+      if (chain.operators.stream().anyMatch(Operator::prepareSnapshot) && !timedOut) {
         return true;
       }
       if (current.requiresEmptyChannels()) {

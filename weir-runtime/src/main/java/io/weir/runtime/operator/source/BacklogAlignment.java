@@ -38,7 +38,9 @@ final class BacklogAlignment {
   private long reportedLimit = Times.END;
   private long limit = Times.END;
   private long limitNanos;
+  private long progressMillis;
   private boolean paused;
+  private boolean pausedSinceReport;
 
   BacklogAlignment(int group, Scheduler scheduler, Runnable wakeUp) {
     this.group = group;
@@ -63,7 +65,12 @@ final class BacklogAlignment {
     if (backlogTime == Times.END && recordCount > 0) {
       caughtUpNanos = nowNanos;
     }
-    long progressMillis = Math.max(0, backlogTime - previousBacklogTime);
+    // A rate that a pause has lowered would let two equally fast tasks pause each other in turn.
+    progressMillis =
+        Math.max(
+            pausedSinceReport ? progressMillis : 0,
+            backlogTime == Times.END ? 0 : backlogTime - previousBacklogTime);
+    pausedSinceReport = paused;
     previousRecordCount = recordCount;
     previousBacklogTime = backlogTime;
     snapshotTime = backlogTime == Times.END ? outputTime : backlogTime;
@@ -95,6 +102,7 @@ final class BacklogAlignment {
             && Math.max(snapshotTime, outputTime) > limit
             && scheduler.getNanoTime() - limitNanos < PAUSE_TIMEOUT_NANOS;
     if (paused && !wasPaused) {
+      pausedSinceReport = true;
       scheduler.scheduleAction(PAUSE_TIMEOUT_NANOS, wakeUp);
     }
     return paused;

@@ -17,6 +17,8 @@ public final class EdgeRule {
   /** Regular markers are less than this many minimum intervals apart, and replace all flushes. */
   private static final int INTERVALS_PER_FLUSH = 2;
 
+  private static final long MAX_MARKER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1400);
+
   /** The log time before a close in which a large delta becomes durable. */
   private static final long CLOSE_LEAD_MILLIS = 1500;
 
@@ -43,7 +45,11 @@ public final class EdgeRule {
   private long flushedTime = Times.UNKNOWN;
   private long unflushedCloseTime;
   private long flushNanos;
-  private long minIntervalNanos;
+
+  /** The time of the last marker, or of the last flush for a close. */
+  private long closeFlushNanos;
+
+  private long markerTimeoutNanos;
 
   public EdgeRule(
       EdgeDemand demand,
@@ -51,7 +57,7 @@ public final class EdgeRule {
       int channelCount,
       long minIntervalNanos,
       long nowNanos) {
-    this.minIntervalNanos = minIntervalNanos;
+
     this.demand = demand;
     this.consumer = consumer;
     flushIntervalNanos =
@@ -59,8 +65,7 @@ public final class EdgeRule {
             + channelCount * FLUSH_NANOS_PER_CHANNEL;
     nextCloseTime = demand.findCloseAfter(time);
     unflushedCloseTime = nextCloseTime;
-    markerNanos = nowNanos;
-    flushNanos = nowNanos;
+    recordMarker(minIntervalNanos, nowNanos);
   }
 
   /** Takes the number of records written so far, and the producer's output time. */
@@ -73,8 +78,9 @@ public final class EdgeRule {
   }
 
   /** A marker overtakes progress without credit, so one flush follows the last marker. */
-  public void recordMarker(long newMinIntervalNanos, long nowNanos) {
-    minIntervalNanos = newMinIntervalNanos;
+  public void recordMarker(long minIntervalNanos, long nowNanos) {
+    markerTimeoutNanos = Math.min(MAX_MARKER_TIMEOUT_NANOS, INTERVALS_PER_FLUSH * minIntervalNanos);
+    closeFlushNanos = nowNanos;
     markerRecordCount = recordCount;
     markerTime = time;
     markerNanos = nowNanos;
@@ -84,6 +90,9 @@ public final class EdgeRule {
   /** {@code complete} is false if a channel lacked the credit. */
   public void recordFlush(boolean complete, long nowNanos) {
     flushNanos = nowNanos;
+    if (time >= unflushedCloseTime) {
+      closeFlushNanos = nowNanos;
+    }
     if (complete) {
       flushedRecordCount = recordCount;
       flushedTime = time;
@@ -110,16 +119,16 @@ public final class EdgeRule {
     if (recordCount == flushedRecordCount && time <= flushedTime) {
       return RequestRule.NEVER;
     }
-    long intervalNanos = flushIntervalNanos;
+    long delayNanos = flushNanos + flushIntervalNanos - nowNanos;
     if (consumer != Consumer.WAITING_OPERATOR) {
       if (awaitsMarker()) {
         return RequestRule.NEVER;
       }
-      intervalNanos =
-          Math.max(
-              INTERVALS_PER_FLUSH * minIntervalNanos,
-              time >= unflushedCloseTime ? 0 : intervalNanos);
+      delayNanos = Math.max(delayNanos, markerNanos + markerTimeoutNanos - nowNanos);
     }
-    return Math.max(0, flushNanos + intervalNanos - nowNanos);
+    if (time >= unflushedCloseTime) {
+      delayNanos = Math.min(delayNanos, closeFlushNanos + markerTimeoutNanos - nowNanos);
+    }
+    return Math.max(0, delayNanos);
   }
 }

@@ -26,6 +26,7 @@ public final class IntervalRule {
   private static final long OUTAGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long OUTAGE_THRESHOLD_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long MIN_ALIGNMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+  private static final long LONG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_MARKER_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   /** What a channel adds to a checkpoint when hundreds of workers share a few cores. */
@@ -60,7 +61,9 @@ public final class IntervalRule {
   public void recordCheckpoint(
       SourceLoad load, long intervalNanos, long snapshotNanos, long uncommittedNanos) {
     attemptAgeNanos += intervalNanos;
-    markerNanos += (Math.min(maxMarkerNanos, snapshotNanos) - markerNanos) / 4;
+    // After a long interval, the snapshots mostly encode large deltas.
+    long limitNanos = intervalNanos > LONG_INTERVAL_NANOS ? markerNanos : maxMarkerNanos;
+    markerNanos += (Math.min(limitNanos, snapshotNanos) - markerNanos) / 4;
     long backlogNanos = load.estimateBacklogNanos(Math.max(intervalNanos, configuredNanos));
     long backlogIntervalNanos =
         load.isReplay()

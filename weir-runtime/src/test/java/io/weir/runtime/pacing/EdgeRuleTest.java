@@ -28,6 +28,16 @@ final class EdgeRuleTest {
   }
 
   @Test
+  void flushesACloseAtOnceAfterAPeriodicFlush() {
+    EdgeRule rule = createRule(false, 2800, 300);
+    long nowNanos = MILLISECONDS.toNanos(1500);
+    rule.recordProgress(1, 64_999);
+    rule.recordFlush(true, nowNanos);
+    rule.recordProgress(1, 65_000);
+    assertThat(rule.getFlushDelayNanos(nowNanos)).isZero();
+  }
+
+  @Test
   void repeatsAFlushUntilEveryChannelHadCredit() {
     EdgeRule rule = createRule(false, 2800, 25);
     rule.recordProgress(1, 65_000);

@@ -55,7 +55,7 @@ final class PacingSimulationTest {
       assertThat(readView().stallCause()).isNull();
 
       for (long key = 0; key < 8; key++) {
-        expected.addLine(Long.toString(end + key), Long.toString(end + key), 0);
+        expected.addLine(end + key + "/", Long.toString(end + key), 0);
       }
       waitUntil(expected::isComplete);
       assertThat(queue.getMillis() - end).isLessThan(1000);
@@ -151,7 +151,7 @@ final class PacingSimulationTest {
                       EventTime.withinLogTime(time -> time, Duration.ZERO, Duration.ZERO);
                   operators
                       .apply(graph.readFrom("source0", source, eventTime))
-                      .map(String.class, String::valueOf)
+                      .map(String.class, value -> value + "/")
                       .writeTo("sink", sink);
                 }
               };

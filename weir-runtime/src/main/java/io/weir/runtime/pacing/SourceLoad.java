@@ -6,10 +6,10 @@ import java.util.concurrent.TimeUnit;
  * What source tasks have read between two snapshots.
  *
  * @param lag unread offsets at the second snapshot
- * @param replayedRecordCount the part of {@code recordCount} from backlogs that are over a minute
+ * @param replayedOffsetCount the part of {@code offsetCount} from backlogs that are over a minute
  *     old
  */
-public record SourceLoad(long recordCount, long lag, long replayedRecordCount) {
+public record SourceLoad(long offsetCount, long lag, long replayedOffsetCount) {
   /** The identity of {@link #mergeWith}. */
   public static final SourceLoad NONE = new SourceLoad(0, 0, 0);
 
@@ -20,24 +20,24 @@ public record SourceLoad(long recordCount, long lag, long replayedRecordCount) {
   private static final double MIN_REPLAYED_FRACTION = 0.99;
 
   public static SourceLoad describeTask(
-      long recordCount, long lag, long logTime, long epochMillis) {
+      long offsetCount, long lag, long logTime, long epochMillis) {
     boolean replaying = lag > 0 && logTime < epochMillis - MIN_REPLAY_AGE_MILLIS;
-    return new SourceLoad(recordCount, lag, replaying ? recordCount : 0);
+    return new SourceLoad(offsetCount, lag, replaying ? offsetCount : 0);
   }
 
   public SourceLoad mergeWith(SourceLoad other) {
     return new SourceLoad(
-        recordCount + other.recordCount,
+        offsetCount + other.offsetCount,
         lag + other.lag,
-        replayedRecordCount + other.replayedRecordCount);
+        replayedOffsetCount + other.replayedOffsetCount);
   }
 
-  /** Returns the time that {@code lag} takes at the rate of {@code recordCount} per interval. */
+  /** Returns the time that {@code lag} takes at the rate of {@code offsetCount} per interval. */
   long estimateBacklogNanos(long intervalNanos) {
-    return (long) ((double) lag / Math.max(1, recordCount) * intervalNanos);
+    return (long) ((double) lag / Math.max(1, offsetCount) * intervalNanos);
   }
 
   boolean isReplay() {
-    return replayedRecordCount > MIN_REPLAYED_FRACTION * recordCount;
+    return replayedOffsetCount > MIN_REPLAYED_FRACTION * offsetCount;
   }
 }

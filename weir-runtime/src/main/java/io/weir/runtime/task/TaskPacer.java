@@ -39,7 +39,7 @@ final class TaskPacer {
   private volatile long snapshotId;
 
   private long requestedAfterId;
-  private long sourceRecordCount;
+  private long snapshotInputPosition;
   private boolean reportedFinished;
   private boolean hasFired;
   private long nextYieldNanos;
@@ -56,6 +56,7 @@ final class TaskPacer {
     scheduler = setup.context().scheduler();
     timerNanos = scheduler.getNanoTime();
     nextYieldNanos = timerNanos;
+    snapshotInputPosition = getInputPosition();
     requestRule = new RequestRule(timerNanos);
     chain.outputEdges.forEach(this::addEdge);
   }
@@ -192,10 +193,10 @@ final class TaskPacer {
   }
 
   private SourceLoad measureLoad(SourceOperator source) {
-    long recordCount = source.getRecordCount() - sourceRecordCount;
-    sourceRecordCount += recordCount;
+    long offsetCount = source.sumOffsets() - snapshotInputPosition;
+    snapshotInputPosition += offsetCount;
     return SourceLoad.describeTask(
-        recordCount, source.getLag(), source.getMaxLogTime(), scheduler.getEpochMillis());
+        offsetCount, source.getLag(), source.getMaxLogTime(), scheduler.getEpochMillis());
   }
 
   private long countOutputBytes() {

@@ -42,6 +42,7 @@ public final class IntervalRule {
 
   private long minIntervalNanos;
   private boolean longBacklog;
+  private long previousLag;
   private long attemptAgeNanos;
 
   public IntervalRule(JobPlan plan) {
@@ -64,7 +65,10 @@ public final class IntervalRule {
     // After a long interval, the snapshots mostly encode large deltas.
     long limitNanos = intervalNanos > LONG_INTERVAL_NANOS ? markerNanos : maxMarkerNanos;
     markerNanos += (Math.min(limitNanos, snapshotNanos) - markerNanos) / 4;
-    long backlogNanos = load.estimateBacklogNanos(Math.max(intervalNanos, configuredNanos));
+    // Sources without a lag may have been idle for most of a long interval.
+    long backlogNanos =
+        load.estimateBacklogNanos(previousLag > 0 ? intervalNanos : minIntervalNanos);
+    previousLag = load.lag();
     long backlogIntervalNanos =
         load.isReplay()
             ? backlogNanos

@@ -60,11 +60,19 @@ final class IntervalRuleTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000000, 1000, 700", "3000, 1000, 300", "1000000, 980, 50"})
+  @CsvSource({"1000000, 1000, 700", "3000, 1000, 300", "1000000, 980, 100"})
   void endsTheIntervalOfAReplayWithItsBacklog(long lag, long replayedCount, long expectedMillis) {
-    rule.recordCheckpoint(
-        new SourceLoad(1000, lag, replayedCount), MILLISECONDS.toNanos(100), 0, 0);
+    for (int count = 0; count < 2; count++) {
+      rule.recordCheckpoint(
+          new SourceLoad(1000, lag, replayedCount), MILLISECONDS.toNanos(100), 0, 0);
+    }
     assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
+  }
+
+  @Test
+  void findsNoBacklogInAFewRecordsAfterAnIdleInterval() {
+    rule.recordCheckpoint(new SourceLoad(1, 1, 1), SECONDS.toNanos(20), 0, 0);
+    assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(25));
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.weir.api.store.ObjectStore;
 import io.weir.cli.job.NodeOperations;
 import io.weir.coordinator.leader.Coordinator;
 import io.weir.coordinator.membership.Membership;
+import io.weir.coordinator.membership.SameStoreNetwork;
 import io.weir.coordinator.raft.RatisLog;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.ReplicatedState;
@@ -15,6 +16,7 @@ import io.weir.http.LeaderControl;
 import io.weir.network.ClusterSecret;
 import io.weir.network.NodeNetwork;
 import io.weir.protocol.concurrent.ThreadScheduler;
+import io.weir.protocol.net.Network;
 import io.weir.store.ObjectStores;
 import io.weir.store.PrivateFiles;
 import java.io.IOException;
@@ -60,12 +62,14 @@ public final class CoordinatorCommand {
             clusterStore.deriveNodeSecret(secret),
             false,
             tlsContext);
+    Network verifiedNetwork = SameStoreNetwork.announceProcess(network, store, scheduler);
     var state = new ReplicatedState();
     var log =
-        RatisLog.openLog(scheduler, network, options.getCoordinators(), logDirectory, store, state);
+        RatisLog.openLog(
+            scheduler, verifiedNetwork, options.getCoordinators(), logDirectory, store, state);
     var coordinator =
         new Coordinator(
-            new Coordinator.Services(scheduler, network, log, state, new JobStore(store)));
+            new Coordinator.Services(scheduler, verifiedNetwork, log, state, new JobStore(store)));
     network.startNetwork();
     new ApiServer(
             new LeaderControl(coordinator, log::listReplicas, options.store), store, secret, peers)

@@ -2,6 +2,7 @@ package io.weir.cli.node;
 
 import io.weir.api.store.ObjectStore;
 import io.weir.cli.job.NodeOperations;
+import io.weir.coordinator.membership.SameStoreNetwork;
 import io.weir.coordinator.session.CoordinatorSession;
 import io.weir.network.ClusterSecret;
 import io.weir.network.NodeNetwork;
@@ -87,7 +88,12 @@ public final class WorkerCommand {
             true,
             options.loadTlsContext());
     var session =
-        new CoordinatorSession(scheduler, network, options.getCoordinators(), threadCount, store);
+        new CoordinatorSession(
+            scheduler,
+            SameStoreNetwork.announceProcess(network, store, scheduler),
+            options.getCoordinators(),
+            threadCount,
+            store);
     Path stateDirectory = PrivateFiles.createDirectory(options.dataDirectory.resolve("state"));
     var backend =
         diskCacheGib == null

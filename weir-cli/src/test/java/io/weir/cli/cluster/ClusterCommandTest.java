@@ -152,6 +152,33 @@ class ClusterCommandTest {
     assertThat(store).isEmptyDirectory();
   }
 
+  @Test
+  void ignoresAWorkerOnACopyOfTheStore() throws IOException {
+    Path store = directory.resolve("original-store");
+    Path copy = directory.resolve("copied-store");
+    startCluster("a", " --store " + store).requireSuccess();
+    Files.createDirectories(copy.resolve("coordinator"));
+    Files.copy(store.resolve("coordinator/cluster"), copy.resolve("coordinator/cluster"));
+    Path settingsFile = directory.resolve("a/cluster.json");
+    String settings = Files.readString(settingsFile);
+
+    killNode("a", 1);
+    Files.writeString(settingsFile, settings.replace("original-store", "copied-store"));
+    runWeir("a", "node start --id worker-1").requireSuccess();
+    Polling.waitUntil(
+        Duration.ofMinutes(1),
+        "the coordinator admits the worker",
+        () ->
+            Files.readString(directory.resolve("a/logs/coordinator-1.log"))
+                    .contains("ignoring node id=worker-1")
+                && !runWeir("a", "worker list").requireSuccess().contains("worker-1"));
+
+    killNode("a", 1);
+    Files.writeString(settingsFile, settings);
+    runWeir("a", "cluster start").requireSuccess();
+    assertThat(runWeir("a", "worker list").requireSuccess()).contains("worker-1");
+  }
+
   private Result startCluster(String name, String moreArguments) throws IOException {
     return runWeir(
         name,
@@ -210,6 +237,4 @@ class ClusterCommandTest {
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     return new Result(process.onExit().join().exitValue(), output);
   }
-
-  /** Returns the first of 16 free ports below the ephemeral range. */
 }

@@ -12,14 +12,12 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -31,14 +29,14 @@ import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** Stores objects in an S3 bucket, each with one PUT. */
+/** Stores objects in an S3 bucket. */
 final class S3Store implements ScanningStore {
   private static final long MAX_OBJECT_BYTES = 5_000_000_000L;
   private static final int MAX_DELETE_COUNT = 1000;
   private static final long MIN_UPLOAD_BYTES_PER_SECOND = 1 << 20;
-  private static final String CONTENT_TYPE = "application/octet-stream";
+  static final String CONTENT_TYPE = "application/octet-stream";
 
-  /** Larger objects go through a temporary file, and are not hedged. */
+  /** Larger objects are uploaded in parts, and are not hedged. */
   private static final long MAX_BUFFERED_BYTES =
       Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 32);
 
@@ -49,12 +47,14 @@ final class S3Store implements ScanningStore {
   private final S3Location location;
   private final String bucket;
   private final S3Client client;
+  private final ParallelUploader uploader;
   private final Hedger hedger = new Hedger();
 
   S3Store(S3Location location) {
     this.location = location;
     this.bucket = location.bucket();
     this.client = location.createClient();
+    uploader = new ParallelUploader(client, location);
   }
 
   @Override
@@ -66,7 +66,12 @@ final class S3Store implements ScanningStore {
     }
     PutObjectRequest request = createPut(name, sizeBytes).build();
     if (sizeBytes > MAX_BUFFERED_BYTES) {
-      putThroughFile(name, request, content);
+      translateErrors(
+          name,
+          () -> {
+            uploader.uploadObject(getKey(name), content);
+            return true;
+          });
       return;
     }
     var output = new ByteArrayOutputStream((int) sizeBytes);
@@ -214,32 +219,18 @@ final class S3Store implements ScanningStore {
     client.close();
   }
 
-  private void putThroughFile(String name, PutObjectRequest request, ObjectContent content)
-      throws IOException {
-    // On POSIX the file is unlinked at once, so that a killed process leaves nothing.
-    try (var file =
-        FileChannel.open(
-            Files.createTempFile("weir-upload-", null),
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE)) {
-      content.writeTo(file);
-      RequestBody body =
-          RequestBody.fromContentProvider(
-              () -> new FileRegionStream(file), file.size(), CONTENT_TYPE);
-      translateErrors(name, () -> client.putObject(request, body));
-    }
+  /** The socket timeout covers only reads, so a stalled upload needs a timeout of its own. */
+  static AwsRequestOverrideConfiguration createUploadTimeout(long sizeBytes) {
+    return AwsRequestOverrideConfiguration.builder()
+        .apiCallAttemptTimeout(Duration.ofSeconds(10 + sizeBytes / MIN_UPLOAD_BYTES_PER_SECOND))
+        .build();
   }
 
-  /** The socket timeout covers only reads, so a stalled upload needs a timeout of its own. */
   private PutObjectRequest.Builder createPut(String name, long sizeBytes) {
     return PutObjectRequest.builder()
         .bucket(bucket)
         .key(getKey(name))
-        .overrideConfiguration(
-            configuration ->
-                configuration.apiCallAttemptTimeout(
-                    Duration.ofSeconds(10 + sizeBytes / MIN_UPLOAD_BYTES_PER_SECOND)));
+        .overrideConfiguration(createUploadTimeout(sizeBytes));
   }
 
   private String getKey(String name) {
@@ -270,29 +261,6 @@ final class S3Store implements ScanningStore {
       throw exception instanceof S3Exception response && response.statusCode() == 416
           ? new EOFException(message)
           : new IOException(message, exception);
-    }
-  }
-
-  /** Reads a file from its start, and leaves it open for the next attempt. */
-  private static final class FileRegionStream extends InputStream {
-    private final FileChannel file;
-    private long position;
-
-    FileRegionStream(FileChannel file) {
-      this.file = file;
-    }
-
-    @Override
-    public int read() throws IOException {
-      var bytes = new byte[1];
-      return read(bytes, 0, 1) < 0 ? -1 : bytes[0] & 0xff;
-    }
-
-    @Override
-    public int read(byte[] bytes, int offset, int length) throws IOException {
-      int byteCount = file.read(ByteBuffer.wrap(bytes, offset, length), position);
-      position += Math.max(0, byteCount);
-      return byteCount;
     }
   }
 }

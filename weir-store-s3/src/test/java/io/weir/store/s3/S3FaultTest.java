@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -36,7 +38,7 @@ class S3FaultTest {
   void startServer() throws IOException {
     server =
         HttpServer.create(
-            new InetSocketAddress("127.0.0.1", 0),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             0,
             "/",
             exchange -> {
@@ -87,6 +89,34 @@ class S3FaultTest {
     assertThatThrownBy(() -> store.putObject("a", ObjectContent.wrapBytes(new byte[1])))
         .isInstanceOf(IOException.class)
         .hasMessageContaining("500");
+  }
+
+  /** No part is answered before all four have arrived. */
+  @Test
+  void sendsPartsConcurrentlyAndAbortsAfterARefusal() {
+    addResponse(
+        200,
+        "<InitiateMultipartUploadResult><UploadId>u1</UploadId></InitiateMultipartUploadResult>",
+        0);
+    var arrivals = new Phaser(4);
+    for (int part = 0; part < 4; part++) {
+      responses.add(
+          exchange -> {
+            arrivals.arriveAndAwaitAdvance();
+            exchange.sendResponseHeaders(403, -1);
+          });
+    }
+    var lastRequest = new AtomicReference<String>();
+    responses.add(
+        exchange -> {
+          lastRequest.set(exchange.getRequestMethod() + " " + exchange.getRequestURI());
+          exchange.sendResponseHeaders(204, -1);
+        });
+
+    assertThatThrownBy(() -> store.putObject("a", ObjectContent.wrapBytes(new byte[17 << 20])))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("403");
+    assertThat(lastRequest).hasValue("DELETE /bucket/a?uploadId=u1");
   }
 
   @Test

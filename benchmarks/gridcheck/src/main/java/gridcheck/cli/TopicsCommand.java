@@ -12,8 +12,10 @@ import picocli.CommandLine.Option;
 final class TopicsCommand implements Callable<Integer> {
   @Mixin private ClusterOptions clusterOptions;
 
-  @Option(names = "--replication-factor", description = "Replicas per partition.")
-  private short replicationFactor = 1;
+  @Option(
+      names = "--replication-factor",
+      description = "Replicas per partition, or -1 for the cluster's default.")
+  private short replicationFactor = -1;
 
   @Option(
       names = "--log-append-time",

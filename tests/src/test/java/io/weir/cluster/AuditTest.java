@@ -1,6 +1,6 @@
 package io.weir.cluster;
 
-import static io.weir.audit.LocalProcesses.BROKER;
+import static io.weir.audit.LocalProcesses.BROKERS;
 import static io.weir.audit.LocalProcesses.COORDINATORS;
 import static io.weir.audit.LocalProcesses.WORKERS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -114,7 +114,9 @@ final class AuditTest {
   void survivesOutagesOfTheMajorityTheBrokerAndTheStore() throws IOException, InterruptedException {
     audit.loseMajority(COORDINATORS.subList(0, 2), true, FAULT_DURATION.multipliedBy(2), true);
     audit.repairFaults();
-    audit.killNodes(List.of(BROKER));
+    audit.killNodes(List.of(BROKERS.getLast()));
+    audit.waitForFreshOutput();
+    audit.killNodes(BROKERS);
     audit.repairFaults();
     audit.removeStore();
     Thread.sleep(FAULT_DURATION);

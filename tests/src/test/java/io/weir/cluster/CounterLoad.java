@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,7 +49,7 @@ final class CounterLoad implements AutoCloseable {
       admin
           .createTopics(
               Stream.concat(Stream.of(CounterJob.INPUT_TOPIC), Stream.of(outputTopics))
-                  .map(topic -> new NewTopic(topic, PARTITION_COUNT, (short) 1))
+                  .map(topic -> new NewTopic(topic, Optional.of(PARTITION_COUNT), Optional.empty()))
                   .toList())
           .all()
           .toCompletionStage()

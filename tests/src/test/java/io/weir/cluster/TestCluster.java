@@ -20,7 +20,8 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /**
- * A broker and a cluster of real processes, driven through the command lines of weir and gridcheck.
+ * A cluster of real processes, driven through the command lines of weir and gridcheck. Kafka has
+ * three brokers in one process, three replicas, and otherwise its default settings.
  */
 final class TestCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(4);
@@ -50,6 +51,7 @@ final class TestCluster implements AutoCloseable {
   final Path directory;
   final String bootstrapServers;
   private final int basePort = TestPorts.reservePorts();
+  private final int brokerPort = TestPorts.reservePorts();
   private final List<Process> processes = new ArrayList<>();
   private Process broker;
 
@@ -59,7 +61,9 @@ final class TestCluster implements AutoCloseable {
 
   TestCluster(Path directory, boolean withBroker) throws IOException {
     this.directory = directory;
-    this.bootstrapServers = "127.0.0.1:" + basePort;
+    this.bootstrapServers =
+        "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d"
+            .formatted(brokerPort, brokerPort + 2, brokerPort + 4);
     if (withBroker) {
       startBroker();
     }
@@ -204,9 +208,18 @@ final class TestCluster implements AutoCloseable {
   }
 
   private void startBroker() throws IOException {
-    broker =
-        startGridcheck("broker --directory " + directory.resolve("kafka") + " --port " + basePort)
-            .process();
+    Command command =
+        startGridcheck(
+            "broker --directory %s --kafka-defaults --members %s --port %s"
+                .formatted(
+                    directory.resolve("kafka"),
+                    bootstrapServers,
+                    bootstrapServers.replace("127.0.0.1:", "")));
+    broker = command.process();
+    Polling.waitUntil(
+        TIMEOUT,
+        "the brokers do not start; see " + command.outputFile(),
+        () -> Files.readString(command.outputFile()).contains("\"ready\""));
   }
 
   private Command startJava(String jar, String mainClass, String arguments) throws IOException {

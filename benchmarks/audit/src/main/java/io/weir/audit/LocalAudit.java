@@ -1,6 +1,6 @@
 package io.weir.audit;
 
-import static io.weir.audit.LocalProcesses.BROKER;
+import static io.weir.audit.LocalProcesses.BROKERS;
 import static io.weir.audit.LocalProcesses.COORDINATORS;
 import static io.weir.audit.LocalProcesses.WORKERS;
 
@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 public final class LocalAudit implements Closeable {
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
   private static final List<String> PROCESS_IDS =
-      Stream.of(COORDINATORS, WORKERS, List.of(BROKER)).flatMap(List::stream).toList();
+      Stream.of(COORDINATORS, WORKERS, BROKERS).flatMap(List::stream).toList();
 
   /** What a killed node finds when it returns. */
   public enum Disk {

@@ -1,5 +1,7 @@
 package io.weir.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.http.Polling;
 import java.io.Closeable;
 import java.io.IOException;
@@ -8,13 +10,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A broker and a cluster of real processes on this machine, driven by their command lines. */
+/** Three brokers and a cluster of real processes on this machine, driven by their command lines. */
 public final class LocalProcesses implements Closeable {
-  public static final String BROKER = "broker";
+  public static final List<String> BROKERS = listIds("broker", 3);
   public static final List<String> COORDINATORS = listIds("coordinator", 3);
   public static final List<String> WORKERS = listIds("worker", 3);
   static final long WORKER_MEMORY_BYTES = 512L << 20;
@@ -28,12 +33,14 @@ public final class LocalProcesses implements Closeable {
 
   private final Settings settings;
   private final Path clusterDirectory;
-  private Process broker;
+  private final Map<String, Process> brokers = new ConcurrentHashMap<>();
 
   LocalProcesses(Settings settings) throws IOException {
     this.settings = settings;
     this.clusterDirectory = Files.createDirectories(settings.directory()).resolve("cluster");
-    broker = startBroker();
+    for (String id : BROKERS) {
+      startBroker(id);
+    }
   }
 
   void startCluster() throws IOException {
@@ -50,6 +57,12 @@ public final class LocalProcesses implements Closeable {
         (WORKER_MEMORY_BYTES >> 20) + "m",
         "--base-port",
         "" + (settings.basePort() + 2));
+    for (String id : BROKERS) {
+      Polling.waitUntil(
+          Duration.ofMinutes(4),
+          id + " does not start",
+          () -> Files.readString(getBrokerLog(id)).contains("\"ready\""));
+    }
   }
 
   void submitJob(List<String> jobParameters) throws IOException {
@@ -68,7 +81,9 @@ public final class LocalProcesses implements Closeable {
   }
 
   String getBootstrapServers() {
-    return "127.0.0.1:" + settings.basePort();
+    return BROKERS.stream()
+        .map(id -> "127.0.0.1:" + getBrokerPort(id))
+        .collect(Collectors.joining(","));
   }
 
   List<String> listCoordinatorUrls() {
@@ -82,19 +97,19 @@ public final class LocalProcesses implements Closeable {
     return clusterDirectory.resolve(name);
   }
 
-  /** Returns a running node or the broker. A zombie has no command line. */
+  /** Returns a running node or broker. A zombie has no command line. */
   public Optional<ProcessHandle> findProcess(String id) throws IOException {
     Path pidFile = resolvePath("pids/" + id + ".pid");
     Optional<ProcessHandle> process =
-        id.equals(BROKER)
-            ? Optional.of(broker.toHandle())
+        BROKERS.contains(id)
+            ? Optional.ofNullable(brokers.get(id)).map(Process::toHandle)
             : Files.exists(pidFile)
                 ? ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
                 : Optional.empty();
     return process.filter(
         handle ->
             handle.info().commandLine().isPresent()
-                && (id.equals(BROKER)
+                && (BROKERS.contains(id)
                     || handle.info().commandLine().orElse("").contains("/nodes/" + id + " ")));
   }
 
@@ -126,9 +141,9 @@ public final class LocalProcesses implements Closeable {
   }
 
   void startProcess(String id) throws IOException {
-    if (id.equals(BROKER)) {
-      broker.onExit().join();
-      broker = startBroker();
+    if (BROKERS.contains(id)) {
+      requireNonNull(brokers.get(id)).onExit().join();
+      startBroker(id);
     } else {
       runWeir("node", "start", "--id", id);
     }
@@ -150,23 +165,37 @@ public final class LocalProcesses implements Closeable {
 
   @Override
   public void close() throws IOException {
-    broker.destroyForcibly().onExit().join();
+    killProcesses(BROKERS);
     killProcesses(COORDINATORS);
     killProcesses(WORKERS);
     runWeir("cluster", "stop");
   }
 
-  private Process startBroker() throws IOException {
-    return startJava(
-        "benchmarks/gridcheck/target",
-        List.of(
-            "gridcheck.cli.Main",
-            "broker",
-            "--directory",
-            settings.directory().resolve("kafka").toString(),
-            "--port",
-            "" + settings.basePort()),
-        settings.directory().resolve("broker.log"));
+  /** Each broker also uses the next port. */
+  private int getBrokerPort(String id) {
+    return settings.basePort() + 26 + 2 * BROKERS.indexOf(id);
+  }
+
+  private Path getBrokerLog(String id) {
+    return settings.directory().resolve(id + ".log");
+  }
+
+  private void startBroker(String id) throws IOException {
+    Process broker =
+        startJava(
+            "benchmarks/gridcheck/target",
+            List.of(
+                "gridcheck.cli.Main",
+                "broker",
+                "--directory",
+                settings.directory().resolve(id).toString(),
+                "--kafka-defaults",
+                "--members",
+                getBootstrapServers(),
+                "--port",
+                "" + getBrokerPort(id)),
+            getBrokerLog(id));
+    brokers.put(id, broker);
   }
 
   private Process startJava(String buildDirectory, List<String> arguments, Path outputFile)

@@ -34,7 +34,7 @@ public final class Main {
   @Command(
       name = "local",
       description =
-          "Start a broker and a cluster on this machine, inject random faults, and check the trace.")
+          "Start three brokers and a cluster on this machine, inject random faults, and check the trace.")
   int auditLocally(
       @Option(
               names = "--directory",

@@ -1,6 +1,6 @@
 package io.weir.audit;
 
-import static io.weir.audit.LocalProcesses.BROKER;
+import static io.weir.audit.LocalProcesses.BROKERS;
 import static io.weir.audit.LocalProcesses.COORDINATORS;
 import static io.weir.audit.LocalProcesses.WORKERS;
 
@@ -94,8 +94,12 @@ final class RandomFaults {
             Duration.ofSeconds(5),
             isolated);
       }
-      case KILL_BROKER -> audit.killNodes(List.of(BROKER));
-      case PAUSE_BROKER -> audit.pauseProcess(BROKER);
+      case KILL_BROKER -> audit.killNodes(drawBrokers());
+      case PAUSE_BROKER -> {
+        for (String id : drawBrokers()) {
+          audit.pauseProcess(id);
+        }
+      }
       case STORE_OUTAGE -> audit.removeStore();
       case FULL_DISK -> audit.fillDisk(nodeId);
       case CORRUPT_FILES -> {
@@ -106,6 +110,12 @@ final class RandomFaults {
       }
       case KILL_ALL_NODES -> audit.killAllNodes();
     }
+  }
+
+  private List<String> drawBrokers() {
+    List<String> ids = random.nextInt(3) == 0 ? BROKERS : List.of(drawElement(BROKERS));
+    System.out.printf("%s brokers=%s%n", Instant.now(), ids);
+    return ids;
   }
 
   private void rescaleJob() {

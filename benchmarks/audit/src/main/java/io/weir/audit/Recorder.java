@@ -25,6 +25,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
@@ -83,7 +84,7 @@ final class Recorder implements Closeable {
                             topic.equals(AuditJob.VERSION_TOPIC)
                                 ? AuditJob.VERSION_PARTITION_COUNT
                                 : AuditJob.PARTITION_COUNT,
-                            (short) 1))
+                            CreateTopicsRequest.NO_REPLICATION_FACTOR))
                 .toList())
         .all()
         .toCompletionStage()

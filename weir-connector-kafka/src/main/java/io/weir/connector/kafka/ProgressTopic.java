@@ -65,7 +65,11 @@ final class ProgressTopic {
         alterConfiguration(admin, name, corrections);
         addReplicas(admin, progress, output);
       } catch (CompletionException exception) {
-        throw new IOException(requirement + "; cannot apply them: " + exception.getCause());
+        // A reassignment that this client may not list can have inflated the output's replica
+        // count.
+        if (!corrections.isEmpty() || progress.getReplicaCount() < output.inSyncCount()) {
+          throw new IOException(requirement + "; cannot apply them: " + exception.getCause());
+        }
       }
     }
     return progress;

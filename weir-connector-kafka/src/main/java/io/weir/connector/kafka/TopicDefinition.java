@@ -19,12 +19,14 @@ import org.apache.kafka.common.requests.MetadataResponse;
  * What a sink needs to know about a topic that it writes.
  *
  * @param replicas the broker ids of each partition
+ * @param inSyncCount the least number of in-sync replicas of a partition
  * @param configuration empty without the permission {@code DescribeConfigs}
  */
 record TopicDefinition(
     String name,
     List<Node> leaders,
     List<List<Integer>> replicas,
+    int inSyncCount,
     Map<String, String> configuration) {
   private static final List<String> SETTINGS =
       List.of(
@@ -35,13 +37,15 @@ record TopicDefinition(
 
   static TopicDefinition fetchDefinition(BrokerClient client, String topic) throws IOException {
     MetadataResponse metadata = client.fetchMetadata(topic);
+    var partitions = metadata.topicMetadata().iterator().next().partitionMetadata();
     return new TopicDefinition(
         topic,
         BrokerClient.getLeaders(metadata, topic),
-        metadata.topicMetadata().iterator().next().partitionMetadata().stream()
+        partitions.stream()
             .sorted(Comparator.comparingInt(MetadataResponse.PartitionMetadata::partition))
             .map(partition -> partition.replicaIds)
             .toList(),
+        partitions.stream().mapToInt(each -> each.inSyncReplicaIds.size()).min().orElse(0),
         fetchConfiguration(client, topic));
   }
 

@@ -45,6 +45,13 @@ final class KafkaContractsTest {
     }
 
     @Override
+    protected void deleteProgress() {
+      TestKafka.getResult(kafka.admin.listTopics().names()).stream()
+          .filter(name -> name.startsWith("weir-progress.") && name.contains(topic))
+          .forEach(kafka::deleteTopic);
+    }
+
+    @Override
     protected List<Sample> readOutput() throws MalformedRecordException {
       var committing =
           new ListTransactionsOptions().filterStates(Set.of(TransactionState.PREPARE_COMMIT));

@@ -65,7 +65,12 @@ final class CounterLoad implements AutoCloseable {
     var random = new Random(1);
     var _ =
         timer.scheduleWithFixedDelay(
-            () -> writeRecord("key-" + random.nextInt(KEY_COUNT)), 0, 1, TimeUnit.MILLISECONDS);
+            () -> {
+              var _ = writeRecord("key-" + random.nextInt(KEY_COUNT));
+            },
+            0,
+            1,
+            TimeUnit.MILLISECONDS);
   }
 
   /** Completes with the record's position, as a job error states it. */

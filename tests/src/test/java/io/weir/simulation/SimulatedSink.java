@@ -125,62 +125,67 @@ final class SimulatedSink implements ClaimableSink<String> {
         claim.resolveSequence(
             shard.progressByName.get(context.jobName()), shard.progressByJob::get);
     shard.recordProgress(context, publishedSequence);
-    return new SinkWriter() {
-      private List<byte[]> prepared = List.of();
+    SinkWriter writer =
+        new SinkWriter() {
+          private List<byte[]> prepared = List.of();
 
-      @Override
-      public void prepareChunks(List<byte[]> chunks, long lastSequence) throws IOException {
-        faults.injectFault();
-        if (!prepared.isEmpty()) {
-          queue.reportViolation("P2: sequence=" + lastSequence + " is a second preparation");
-        }
-        prepared = chunks;
-      }
+          @Override
+          public void prepareChunks(List<byte[]> chunks, long lastSequence) throws IOException {
+            faults.injectFault();
+            if (!prepared.isEmpty()) {
+              queue.reportViolation("P2: sequence=" + lastSequence + " is a second preparation");
+            }
+            prepared = chunks;
+          }
 
-      @Override
-      public long getPublishedSequence() {
-        return publishedSequence;
-      }
+          @Override
+          public long getPublishedSequence() {
+            return publishedSequence;
+          }
 
-      @Override
-      public void publishChunks(List<byte[]> chunks, long lastSequence) throws IOException {
-        faults.injectFault();
-        checkAvailable();
-        if (epoch != shard.epoch) {
-          throw new IOException("another writer has opened");
-        }
-        if (refusedLine != null
-            && chunks.stream().anyMatch(chunk -> parseLines(chunk).contains(refusedLine))) {
-          throw new RecordRefusedException("injected refusal", null);
-        }
-        SinkProgress progress = shard.progressByName.get(context.jobName());
-        if (lastSequence - chunks.size() != progress.sequence()) {
-          queue.reportViolation("P2: sequence=" + lastSequence + " does not continue " + progress);
-        }
-        if (chunks.size() < prepared.size()) {
-          queue.reportViolation("P2: sequence=" + lastSequence + " omits prepared chunks");
-        }
-        // Like Kafka's sink, it publishes the prepared chunks in place of the first ones.
-        Stream.concat(prepared.stream(), chunks.stream().skip(prepared.size()))
-            .forEach(SimulatedSink.this::checkChunk);
-        prepared = List.of();
-        shard.recordProgress(context, lastSequence);
-        faults.injectFault();
-      }
+          @Override
+          public void publishChunks(List<byte[]> chunks, long lastSequence) throws IOException {
+            faults.injectFault();
+            checkAvailable();
+            if (epoch != shard.epoch) {
+              throw new IOException("another writer has opened");
+            }
+            if (refusedLine != null
+                && chunks.stream().anyMatch(chunk -> parseLines(chunk).contains(refusedLine))) {
+              throw new RecordRefusedException("injected refusal", null);
+            }
+            SinkProgress progress = shard.progressByName.get(context.jobName());
+            if (lastSequence - chunks.size() != progress.sequence()) {
+              queue.reportViolation(
+                  "P2: sequence=" + lastSequence + " does not continue " + progress);
+            }
+            if (chunks.size() < prepared.size()) {
+              queue.reportViolation("P2: sequence=" + lastSequence + " omits prepared chunks");
+            }
+            // Like Kafka's sink, it publishes the prepared chunks in place of the first ones.
+            Stream.concat(prepared.stream(), chunks.stream().skip(prepared.size()))
+                .forEach(SimulatedSink.this::checkChunk);
+            prepared = List.of();
+            shard.recordProgress(context, lastSequence);
+            faults.injectFault();
+          }
 
-      @Override
-      public void publishAcceptedRecords(byte[] chunk, long sequence, RecordDiverter diverter)
-          throws IOException {
-        var lines = new ArrayList<>(parseLines(chunk));
-        if (lines.remove(refusedLine)) {
-          diverter.divertRecords(List.of(new RecordDiverter.RefusedRecord(refusedLine, "refused")));
-        }
-        publishChunks(List.of(String.join("\n", lines).getBytes(StandardCharsets.UTF_8)), sequence);
-      }
+          @Override
+          public void publishAcceptedRecords(byte[] chunk, long sequence, RecordDiverter diverter)
+              throws IOException {
+            var lines = new ArrayList<>(parseLines(chunk));
+            if (lines.remove(refusedLine)) {
+              diverter.divertRecords(
+                  List.of(new RecordDiverter.RefusedRecord(refusedLine, "refused")));
+            }
+            publishChunks(
+                List.of(String.join("\n", lines).getBytes(StandardCharsets.UTF_8)), sequence);
+          }
 
-      @Override
-      public void close() {}
-    };
+          @Override
+          public void close() {}
+        };
+    return (epoch + shardIndex) % 2 == 0 ? new SimulatedPipeline(writer) : writer;
   }
 
   /** Returns an action that restores the present progress. */

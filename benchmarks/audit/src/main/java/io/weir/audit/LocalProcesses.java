@@ -25,6 +25,8 @@ public final class LocalProcesses implements Closeable {
   static final long WORKER_MEMORY_BYTES = 512L << 20;
 
   /**
+   * Where and how the processes run.
+   *
    * @param root the built source tree
    * @param basePort the first of 32 free ports
    * @param nodeJavaOptions more JVM options for the nodes

@@ -129,7 +129,10 @@ public final class SinkOperator implements Operator {
 
   @Override
   public void writeSnapshot(SnapshotWriter snapshot) {
-    finishChunk();
+    byte[] lastChunk = finishChunk();
+    if (lastChunk != null && staged.getByteCount() < getMaxPublicationBytes()) {
+      publisher.announceChunk(lastChunk, staged.getLastSequence());
+    }
     snapshotState =
         new ShardState(
             staged.getReleasedSequence(), staged.takeSnapshot(), ownership, divertSequence);
@@ -158,6 +161,7 @@ public final class SinkOperator implements Operator {
     if (!covered.isEmpty()) {
       committedSequence = Math.max(committedSequence, covered.lastEntry().getValue());
       covered.clear();
+      publisher.announceCommit(committedSequence);
       continuePublication();
     }
   }
@@ -215,11 +219,15 @@ public final class SinkOperator implements Operator {
     }
   }
 
-  private void finishChunk() {
-    if (builderBytes > 0) {
-      staged.addChunk(builder.finishChunk());
-      builderBytes = 0;
+  /** Stages the builder's records, and returns their chunk if there are any. */
+  private byte @Nullable [] finishChunk() {
+    if (builderBytes == 0) {
+      return null;
     }
+    byte[] chunk = builder.finishChunk();
+    staged.addChunk(chunk);
+    builderBytes = 0;
+    return chunk;
   }
 
   private void continuePublication() {

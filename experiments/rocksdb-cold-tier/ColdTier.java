@@ -2,7 +2,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.weir.api.io.ByteWriter;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.protocol.job.KeyGroupRange;
-import io.weir.runtime.record.KeyHash;
+import io.weir.state.KeyHash;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateBackend;
 import io.weir.state.StateKey;

@@ -24,9 +24,16 @@ public interface KeyedStore extends AutoCloseable {
    * stay valid; cursors do not.
    *
    * @param snapshot one that this store has returned, or the only one that it was opened from
-   * @return false, with the store unchanged, if {@code snapshot} is not among the last few
+   * @return false, with the store unchanged, if {@code snapshot} is not among the last few, or the
+   *     worker had too many before-images
    */
   boolean rollBack(KeyedSnapshot snapshot);
+
+  /** Frees what only a rollback to before {@code checkpointId} needs, which lets a flush start. */
+  void handleCommit(long checkpointId);
+
+  /** Returns true if the store needs a snapshot soon, so that writers do not have to pause. */
+  boolean needsSnapshot();
 
   /** Returns true while writers must pause for memory. That ends at a later snapshot. */
   boolean isOverBudget();

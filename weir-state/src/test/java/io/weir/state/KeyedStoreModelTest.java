@@ -48,7 +48,7 @@ final class KeyedStoreModelTest {
   private long drainingWindow;
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("weir.seedCount", 16));
+    return LongStream.range(0, Long.getLong("weir.seedCount", 24));
   }
 
   @ParameterizedTest
@@ -57,10 +57,11 @@ final class KeyedStoreModelTest {
     random = new Random(seed * 7919);
     var backend =
         new StateBackend(
-            objects, directory, 8192 << random.nextInt(8), random.nextInt(4) * 30_000, scheduler);
+            objects, directory, 8192 << random.nextInt(8), random.nextInt(4) * 30_000L, scheduler);
     storage = backend.openJob("job");
     restoreStores();
-    int keyCount = 1 + random.nextInt(3000);
+    // With few keys, an interval changes most entries of a namespace.
+    int keyCount = 1 + random.nextInt(seed % 24 < 16 ? 3000 : 60);
     for (int step = 0; step < 15_000; step++) {
       int choice = random.nextInt(2000);
       if (choice < 12) {
@@ -162,6 +163,9 @@ final class KeyedStoreModelTest {
     checkpoints.add(new Checkpoint(checkpointId, snapshots, Map.copyOf(model)));
     checkpoints.subList(0, Math.max(0, checkpoints.size() - 1 - random.nextInt(5))).clear();
     storage.collectGarbage(checkpoints.getFirst().checkpointId(), 1);
+    if (checkpointId % 2 == 0) {
+      stores.forEach(store -> store.handleCommit(checkpoints.getFirst().checkpointId()));
+    }
   }
 
   /** Rolls back in place, or restores a checkpoint that the stores no longer reach. */

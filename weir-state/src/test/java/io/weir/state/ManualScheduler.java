@@ -8,6 +8,8 @@ import java.util.Queue;
 final class ManualScheduler implements Scheduler {
   private final Queue<Runnable> backgroundActions = new ArrayDeque<>();
 
+  long nowNanos;
+
   void runActions(int maxCount) {
     for (int count = 0; count < maxCount && !backgroundActions.isEmpty(); count++) {
       backgroundActions.remove().run();
@@ -16,7 +18,7 @@ final class ManualScheduler implements Scheduler {
 
   @Override
   public long getNanoTime() {
-    return 0;
+    return nowNanos;
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.weir.protocol.job.KeyGroupRange;
 import io.weir.state.keyed.Manifest;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,20 +105,20 @@ final class StateEvictionTest extends TieredStateFixture {
     assertThat(flushed || backend.getMemory().isUnderPressure()).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 31})
-  void defersTheFlushOfALongLogInProportionToADrain(int drainSnapshotCount) throws IOException {
+  @Test
+  void defersTheFlushOfALongLogUntilSecondsAfterADrain() throws IOException {
     startWorker(0);
+    StateTable lists = store.getTable("lists", 1);
     for (int key = 0; key < 2500; key++) {
-      table.putValue(1, createKey(key), createValue(key, 0).getArray(), 0, VALUE_BYTES);
+      lists.appendElement(1, createKey(key), createValue(key, 0).getArray(), 0, VALUE_BYTES);
     }
-    assertThat(table.pollEntry(1, new StateKey(), new ByteReader())).isTrue();
-    writeCheckpoints(drainSnapshotCount);
-    table.removeNamespacesBelow(2);
-
-    writeCheckpoints(drainSnapshotCount - 1);
+    assertThat(lists.pollEntry(1, new StateKey(), new ByteReader())).isTrue();
+    writeCheckpoints(10);
+    lists.removeNamespacesBelow(2);
+    writeCheckpoints(100);
     assertThat(snapshot.deltas()).isNotEmpty();
-    writeCheckpoints(3 * drainSnapshotCount + 10);
+    scheduler.nowNanos += TimeUnit.SECONDS.toNanos(4);
+    writeCheckpoints(4);
     assertThat(snapshot.deltas()).isEmpty();
   }
 

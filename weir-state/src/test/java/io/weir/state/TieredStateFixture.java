@@ -83,10 +83,14 @@ abstract class TieredStateFixture {
 
   /** Replaces the worker with one that has an empty disk. */
   void startWorker(long cacheBytes) throws IOException {
+    startWorker(MEMORY_BYTES, cacheBytes);
+  }
+
+  void startWorker(long memoryBytes, long cacheBytes) throws IOException {
     if (store != null) {
       closeStore();
     }
-    backend = new StateBackend(objects, directory, MEMORY_BYTES, cacheBytes, scheduler);
+    backend = new StateBackend(objects, directory, memoryBytes, cacheBytes, scheduler);
     storage = backend.openJob("job");
     store =
         storage.openKeyedStore(

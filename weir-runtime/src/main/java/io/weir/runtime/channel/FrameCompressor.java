@@ -3,8 +3,8 @@ package io.weir.runtime.channel;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
-import io.weir.runtime.record.KeyHash;
 import io.weir.runtime.record.Records;
+import io.weir.state.KeyHash;
 import java.util.Arrays;
 
 /**

@@ -7,7 +7,7 @@ import io.weir.api.io.Codec;
 import io.weir.runtime.operator.KeyBatch;
 import io.weir.runtime.operator.KeyWords;
 import io.weir.runtime.operator.TaggedSlots;
-import io.weir.runtime.record.KeyHash;
+import io.weir.state.KeyHash;
 import io.weir.state.StateKey;
 
 /**

@@ -5,7 +5,7 @@ import io.weir.api.io.Bytes;
 import io.weir.api.io.Codec;
 import io.weir.codec.StringForm;
 import io.weir.protocol.concurrent.Scheduler;
-import io.weir.runtime.record.KeyHash;
+import io.weir.state.KeyHash;
 import io.weir.state.StateKey;
 import java.util.concurrent.TimeUnit;
 

@@ -1,7 +1,7 @@
 package io.weir.runtime.operator;
 
 import io.weir.api.io.Bytes;
-import io.weir.runtime.record.KeyHash;
+import io.weir.state.KeyHash;
 import io.weir.state.StateKey;
 
 /**
@@ -51,7 +51,7 @@ public final class KeyWords {
 
   /** Returns the first byte, the length of the rest, and its last 6 bytes if it has at least 8. */
   static long packHighWord(byte first, byte[] array, int restStart, int restLength) {
-    long word = (first & 0xFF) << Byte.SIZE | restLength;
+    long word = ((first & 0xFFL) << Byte.SIZE) | restLength;
     return restLength >= Long.BYTES
         ? word | (Bytes.getLong(array, restStart + restLength - Long.BYTES) & ~0xFFFFL)
         : word;

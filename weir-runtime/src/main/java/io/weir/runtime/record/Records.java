@@ -2,6 +2,7 @@ package io.weir.runtime.record;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
+import io.weir.state.KeyHash;
 
 /**
  * The binary form of a record, on edges and in buffers that checkpoints store.

@@ -188,7 +188,7 @@ final class TaskPacer {
         return true;
       }
     }
-    return (chain.store != null && chain.store.isOverBudget())
+    return (chain.store != null && chain.store.needsSnapshot())
         || (!reportedFinished && isFinished());
   }
 

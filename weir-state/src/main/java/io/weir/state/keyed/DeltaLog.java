@@ -3,59 +3,155 @@ package io.weir.state.keyed;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import io.weir.state.Blob;
+import io.weir.state.KeyedStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store's changes since its manifest. The changes of one checkpoint are split into blobs of about
  * {@link #BLOB_BYTES}, and those beyond a share of the memory budget wait on local disk, so that a
  * long interval between two checkpoints cannot exhaust the heap.
+ *
+ * <p>A blob with an {@link Owner} has entries of only one namespace, and nothing else. It leaves
+ * the log without a flush once that namespace has been dropped or logged whole.
  */
 final class DeltaLog {
-  private static final int BLOB_BYTES = 1024 * 1024;
+  /** With one more section, plain and packed, the buffer stays near 1 MiB. */
+  private static final int BLOB_BYTES = 768 * 1024;
+
+  /** Keeps a section in the CPU's cache while it is packed. */
+  static final int SECTION_BYTES = 128 * 1024;
+
   private static final int HEAP_SHARE_DIVISOR = 32;
+  private static final long NOT_OBSOLETE = Long.MAX_VALUE;
+
+  /** Counts some of the blobs that a restore would read. */
+  static final class Owner {
+    int blobCount;
+    long unpackedBytes;
+
+    private void countDelta(Delta delta, int sign) {
+      blobCount += sign;
+      unpackedBytes += sign * delta.unpackedBytes;
+    }
+  }
+
+  private static final class Delta {
+    final Blob blob;
+    final @Nullable Owner owner;
+    final long unpackedBytes;
+    final long interval;
+
+    /** The interval that made it obsolete. It is kept while a rollback can revert that interval. */
+    long obsoleteInterval = NOT_OBSOLETE;
+
+    Delta(Blob blob, @Nullable Owner owner, long unpackedBytes, long interval) {
+      this.blob = blob;
+      this.owner = owner;
+      this.unpackedBytes = unpackedBytes;
+      this.interval = interval;
+    }
+  }
 
   private final StateResources resources;
-  private final List<Blob> blobs = new ArrayList<>();
+  private final List<Delta> deltas = new ArrayList<>();
+  private final Owner total = new Owner();
   private final ByteWriter buffer = new ByteWriter();
-  private long removedCount;
-  private long sizeBytes;
+  private @Nullable Owner bufferOwner;
+
+  /** What packing has saved in {@code buffer}. */
+  private long savedBytes;
+
+  private long interval;
   private long intervalBytes;
-  private int lengthPosition;
+  private int entriesStart;
 
   DeltaLog(StateResources resources) {
     this.resources = resources;
   }
 
   /** Starts a section, and returns the buffer to append its entries to. */
-  ByteWriter startSection(DeltaSection section) {
+  ByteWriter startSection(DeltaSection section, @Nullable Owner owner) {
+    if (owner != bufferOwner) {
+      sealBuffer();
+      bufferOwner = owner;
+    }
     DeltaSection.CODEC.writeValue(section, buffer);
-    lengthPosition = buffer.getPosition();
     buffer.writeInt(0);
+    entriesStart = buffer.getPosition();
     return buffer;
   }
 
   /** Returns true if further entries belong in a new section. */
   boolean isSectionFull() {
-    return buffer.getPosition() >= BLOB_BYTES;
+    return buffer.getPosition() - entriesStart >= SECTION_BYTES;
   }
 
   void finishSection() {
-    Bytes.putInt(
-        buffer.getArray(), lengthPosition, buffer.getPosition() - lengthPosition - Integer.BYTES);
-    if (isSectionFull()) {
+    int end = buffer.getPosition();
+    int byteCount =
+        EntryPacking.packEntries(buffer, entriesStart) ? DeltaSection.PACKED : end - entriesStart;
+    Bytes.putInt(buffer.getArray(), entriesStart - Integer.BYTES, byteCount);
+    savedBytes += end - buffer.getPosition();
+    if (buffer.getPosition() >= BLOB_BYTES) {
       sealBuffer();
-      if (intervalBytes > resources.memory().getBudgetBytes() / HEAP_SHARE_DIVISOR) {
-        blobs.getLast().spillBytes();
-      }
     }
   }
 
   /** Ends the changes of one checkpoint. */
   void finishInterval() {
-    if (buffer.getPosition() > 0) {
-      sealBuffer();
+    sealBuffer();
+    removeDeltas(delta -> delta.obsoleteInterval < interval - KeyedStore.MAX_ROLLBACK_DEPTH)
+        .forEach(Blob::releaseBlob);
+    interval++;
+    intervalBytes = 0;
+  }
+
+  /** Takes over a blob of the snapshot that the store is opened from. */
+  void addRestoredBlob(Blob blob, long unpackedBytes) {
+    blob.retainBlob();
+    addDelta(new Delta(blob, null, unpackedBytes, interval - 1));
+  }
+
+  /** Omits the blobs that {@code owner} has so far from all further snapshots. */
+  void markObsolete(Owner owner) {
+    for (int index = deltas.size() - 1; owner.blobCount > 0; index--) {
+      Delta delta = deltas.get(index);
+      if (delta.owner == owner && delta.obsoleteInterval == NOT_OBSOLETE) {
+        countDelta(delta, -1);
+        delta.obsoleteInterval = interval;
+      }
     }
+  }
+
+  /** Removes the blobs from before {@code endInterval}, except those of {@code keptOwners}. */
+  void removeFlushedBlobs(long endInterval, Set<Owner> keptOwners) {
+    removeDeltas(
+        delta ->
+            delta.interval < endInterval
+                && (delta.owner == null || !keptOwners.contains(delta.owner)));
+  }
+
+  /** Returns the number of the interval that the next change belongs to. */
+  long getInterval() {
+    return interval;
+  }
+
+  /** Reverts the intervals from {@code firstInterval} on. */
+  void truncateTo(long firstInterval) {
+    removeDeltas(delta -> delta.interval >= firstInterval).forEach(Blob::releaseBlob);
+    for (Delta delta : deltas) {
+      if (delta.obsoleteInterval >= firstInterval && delta.obsoleteInterval != NOT_OBSOLETE) {
+        delta.obsoleteInterval = NOT_OBSOLETE;
+        countDelta(delta, 1);
+      }
+    }
+    buffer.setPosition(0);
+    savedBytes = 0;
+    interval = firstInterval;
     intervalBytes = 0;
   }
 
@@ -64,52 +160,67 @@ final class DeltaLog {
     return intervalBytes > resources.memory().getBudgetBytes();
   }
 
-  void addBlob(Blob blob) {
-    blobs.add(blob);
-    sizeBytes += blob.getLength();
-  }
-
-  void removeOldestBlobs(int count) {
-    blobs.subList(0, count).clear();
-    removedCount += count;
-    sizeBytes = blobs.stream().mapToLong(Blob::getLength).sum();
-  }
-
-  /** Returns the number of blobs, including those that a flush has removed. */
-  long getEndPosition() {
-    return removedCount + blobs.size();
-  }
-
-  /** Discards all changes after an earlier {@link #getEndPosition}. */
-  void truncateTo(long position) {
-    while (getEndPosition() > position) {
-      sizeBytes -= blobs.getLast().getLength();
-      blobs.removeLast().releaseBlob();
-    }
-    buffer.setPosition(0);
-    intervalBytes = 0;
+  /** Returns true if the interval's further blobs go to local disk. */
+  boolean isSpilling() {
+    return intervalBytes > resources.memory().getBudgetBytes() / HEAP_SHARE_DIVISOR;
   }
 
   List<Blob> copyBlobs() {
-    return List.copyOf(blobs);
+    return deltas.stream()
+        .filter(delta -> delta.obsoleteInterval == NOT_OBSOLETE)
+        .map(delta -> delta.blob)
+        .toList();
   }
 
   int getBlobCount() {
-    return blobs.size();
+    return total.blobCount;
   }
 
-  long getSizeBytes() {
-    return sizeBytes;
+  long getUnpackedBytes() {
+    return total.unpackedBytes;
   }
 
   void releaseBlobs() {
-    blobs.forEach(Blob::releaseBlob);
-    blobs.clear();
+    removeDeltas(_ -> true).forEach(Blob::releaseBlob);
   }
 
   private void sealBuffer() {
-    addBlob(resources.logBlobFactory().apply(buffer.toByteArray()));
-    intervalBytes += buffer.getPosition();
+    if (buffer.getPosition() == 0) {
+      return;
+    }
+    Blob blob = resources.logBlobFactory().apply(buffer.toByteArray());
+    addDelta(new Delta(blob, bufferOwner, blob.getLength() + savedBytes, interval));
+    intervalBytes += blob.getLength();
     buffer.setPosition(0);
+    savedBytes = 0;
+    if (isSpilling() && intervalBytes >= BLOB_BYTES) {
+      blob.spillBytes();
+    }
+  }
+
+  private void addDelta(Delta delta) {
+    deltas.add(delta);
+    countDelta(delta, 1);
+  }
+
+  private List<Blob> removeDeltas(Predicate<Delta> condition) {
+    var removed = new ArrayList<Blob>();
+    for (Delta delta : deltas) {
+      if (condition.test(delta)) {
+        countDelta(delta, delta.obsoleteInterval == NOT_OBSOLETE ? -1 : 0);
+        removed.add(delta.blob);
+      }
+    }
+    if (!removed.isEmpty()) {
+      deltas.removeIf(condition);
+    }
+    return removed;
+  }
+
+  private void countDelta(Delta delta, int sign) {
+    total.countDelta(delta, sign);
+    if (delta.owner != null) {
+      delta.owner.countDelta(delta, sign);
+    }
   }
 }

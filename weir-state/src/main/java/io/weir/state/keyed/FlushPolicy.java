@@ -5,6 +5,7 @@ import io.weir.state.memory.NativeMemory;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,10 @@ final class FlushPolicy {
   private static final int COLD_RATIO = 16;
 
   /** A flush directly after a drain would slow the tasks that are still closing the same window. */
-  private static final int MAX_DEFERRED_SNAPSHOT_COUNT = 32;
+  private static final long DRAIN_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A restore replays lists that are in the log, but reads none that are in runs. */
+  private static final long MAX_IDLE_LIST_BYTES = 32 * 1024 * 1024;
 
   private final NamespaceDirectory directory;
   private final NativeMemory memory;
@@ -30,11 +34,15 @@ final class FlushPolicy {
 
   private final Set<Namespace> coldNamespaces = new HashSet<>();
 
+  /** Their own blobs restore them about as quickly as a run, so a flush leaves them in the log. */
+  private final Set<Namespace> loggedNamespaces = new HashSet<>();
+
   /** Of the largest namespace that is being drained. */
   private @Nullable DrainForecast forecast;
 
-  /** Rises with each snapshot of a drain, and falls more slowly afterwards. */
-  private double deferredSnapshotCount;
+  private long deferralEndNanos;
+  private long idleListBytes;
+  private int loggedBlobCount;
 
   private long coldBytes;
   private long reportedBytes;
@@ -44,6 +52,7 @@ final class FlushPolicy {
     this.memory = directory.resources.memory();
     this.minLogBytes = Math.min(MIN_LOG_BYTES, memory.getBudgetBytes() / 8);
     this.stagger = 1 + Math.floorMod(taskName.hashCode() * 11, 16) / 16.0;
+    this.deferralEndNanos = directory.resources.scheduler().getNanoTime();
   }
 
   /**
@@ -59,11 +68,18 @@ final class FlushPolicy {
     double minLookupsPerByte = lookupCount / COLD_RATIO / Math.max(1, directory.getMemoryBytes());
     coldNamespaces.clear();
     coldBytes = 0;
+    idleListBytes = 0;
+    loggedNamespaces.clear();
+    loggedBlobCount = 0;
     directory
         .streamHotNamespaces()
         .forEach(namespace -> classifyNamespace(namespace, minLookupsPerByte));
-    // A dropped namespace is freed with its rollback point.
-    reportColdBytes(
+    reportColdBytes();
+  }
+
+  /** A dropped namespace is cold too, until it is freed with its rollback point. */
+  void reportColdBytes() {
+    setColdBytes(
         coldBytes
             + directory
                 .history
@@ -75,25 +91,33 @@ final class FlushPolicy {
   boolean isFlushDue() {
     // A window that is being drained is about to disappear, so writing it would be wasted.
     updateForecast();
-    deferredSnapshotCount =
-        Math.clamp(
-            deferredSnapshotCount + (forecast == null ? -1 / (stagger * stagger) : 1),
-            0,
-            MAX_DEFERRED_SNAPSHOT_COUNT);
+    long nowNanos = directory.resources.scheduler().getNanoTime();
+    if (directory.hasFinishedDrain()) {
+      deferralEndNanos = nowNanos + (long) (stagger * DRAIN_DEFERRAL_NANOS);
+    }
     if (memory.isUnderPressure()
         && (forecast == null || forecast.exceedsBudget())
         && directory.holdsMemory()
         && (directory.isSignificant(coldBytes) || !isMostlyHot() || shouldEvictHotValues())) {
       return true;
     }
-    DeltaLog log = directory.log;
-    if (log.getSizeBytes() < minLogBytes && log.getBlobCount() < MAX_LOG_LENGTH) {
-      return false;
+    long logBytes = directory.log.getUnpackedBytes();
+    long memoryBytes = directory.getMemoryBytes();
+    for (Namespace namespace : loggedNamespaces) {
+      logBytes -= namespace.ownBlobs.unpackedBytes;
+      memoryBytes -= namespace.layers.getMemoryBytes();
     }
-    int deferral = deferredSnapshotCount == 0 ? 1 : 3;
-    return log.getSizeBytes()
-            >= deferral * stagger * Math.max(directory.getMemoryBytes(), minLogBytes)
-        || log.getBlobCount() >= deferral * MAX_LOG_LENGTH;
+    int deferral = forecast != null || nowNanos - deferralEndNanos < 0 ? 3 : 1;
+    return logBytes >= deferral * stagger * Math.max(memoryBytes, minLogBytes)
+        || idleListBytes >= deferral * stagger * MAX_IDLE_LIST_BYTES
+        || directory.log.getBlobCount() - loggedBlobCount >= deferral * MAX_LOG_LENGTH;
+  }
+
+  /**
+   * Returns true if a flush that starts now need not write {@code namespace}, unless it evicts it.
+   */
+  boolean staysInLog(Namespace namespace) {
+    return loggedNamespaces.contains(namespace);
   }
 
   /** Returns the test for the namespaces whose values leave memory with a flush that starts now. */
@@ -105,7 +129,7 @@ final class FlushPolicy {
   }
 
   /** Replaces this store's share of the worker's cold bytes. */
-  void reportColdBytes(long byteCount) {
+  void setColdBytes(long byteCount) {
     memory.addColdBytes(byteCount - reportedBytes);
     reportedBytes = byteCount;
   }
@@ -144,6 +168,19 @@ final class FlushPolicy {
       coldNamespaces.add(namespace);
       coldBytes += byteCount;
     }
+    if (namespace.id.maxListLength() != KeyedStore.NO_LIST
+        && layers.recentLookupCount == layers.lookupCountAtSnapshot) {
+      idleListBytes += byteCount;
+    }
+    DeltaLog.Owner blobs = namespace.ownBlobs;
+    if (namespace.isRestorableAlone()
+        && blobs.unpackedBytes <= 3 * byteCount
+        && blobs.blobCount <= MAX_LOG_LENGTH / 4
+        && loggedBlobCount + blobs.blobCount <= MAX_LOG_LENGTH) {
+      loggedNamespaces.add(namespace);
+      loggedBlobCount += blobs.blobCount;
+    }
     layers.recentLookupCount /= 2;
+    layers.lookupCountAtSnapshot = layers.recentLookupCount;
   }
 }

@@ -98,6 +98,10 @@ final class FlushTask {
     return batch.getFiles();
   }
 
+  boolean isRunning() {
+    return started && !completion.isDone();
+  }
+
   /** Returns true once the files are durable. Rethrows a failure that a retry cannot fix. */
   boolean isComplete() {
     return completion.getNow(false);

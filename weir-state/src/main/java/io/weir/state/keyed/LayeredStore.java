@@ -6,6 +6,7 @@ import io.weir.state.KeyedStore;
 import io.weir.state.StateTable;
 import io.weir.state.memory.NativeMemory;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A keyed store whose durable form is a manifest of sorted runs and a log of deltas. When the log
@@ -14,11 +15,13 @@ import java.util.List;
  */
 public final class LayeredStore implements KeyedStore {
   private static final int SCAN_INTERVAL_EPOCHS = 64;
+  private static final long SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final NativeMemory memory;
   private final KeyGroupRange range;
   private final NamespaceDirectory directory;
   private final RunMaintenance maintenance;
+  private long scanNanos;
 
   /**
    * Opens a store with the entries of {@code snapshots}, whose ranges are disjoint, that lie in
@@ -31,6 +34,7 @@ public final class LayeredStore implements KeyedStore {
       String taskName) {
     this.memory = resources.memory();
     this.range = range;
+    this.scanNanos = resources.scheduler().getNanoTime();
     this.directory = new NamespaceDirectory(resources);
     this.maintenance = new RunMaintenance(directory, range, taskName);
     try {
@@ -49,7 +53,10 @@ public final class LayeredStore implements KeyedStore {
 
   @Override
   public KeyedSnapshot takeSnapshot(long checkpointId) {
-    if (directory.getEpoch() % SCAN_INTERVAL_EPOCHS == 0) {
+    long nowNanos = directory.resources.scheduler().getNanoTime();
+    if (directory.getEpoch() % SCAN_INTERVAL_EPOCHS == 0
+        || nowNanos - scanNanos >= SCAN_INTERVAL_NANOS) {
+      scanNanos = nowNanos;
       maintenance.scanNamespaces();
     }
     directory.expiry.handleSnapshot();
@@ -63,7 +70,7 @@ public final class LayeredStore implements KeyedStore {
             maintenance.listPendingFiles());
     // Recovery from a lost worker needs two points. The third serves attempts that run on briefly.
     directory.history.addPoint(
-        new RollbackPoint(snapshot, directory.log.getEndPosition(), frozeTables),
+        new RollbackPoint(checkpointId, snapshot, directory.log.getInterval(), frozeTables),
         memory.isUnderPressure() ? 2 : MAX_ROLLBACK_DEPTH);
     maintenance.startFlush();
     return snapshot;
@@ -86,6 +93,18 @@ public final class LayeredStore implements KeyedStore {
     }
     directory.expiry.handleRollback();
     return true;
+  }
+
+  @Override
+  public void handleCommit(long checkpointId) {
+    directory.history.releasePointsBefore(checkpointId);
+    maintenance.handleRelease();
+  }
+
+  @Override
+  public boolean needsSnapshot() {
+    return directory.log.isSpilling()
+        || (memory.isUnderPressure() && (maintenance.canFreeMemory() || isOverBudget()));
   }
 
   @Override

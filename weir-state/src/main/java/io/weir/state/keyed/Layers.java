@@ -25,6 +25,9 @@ final class Layers {
   /** {@link FlushPolicy} halves it at each snapshot. */
   double recentLookupCount;
 
+  /** Its value after the last snapshot, or -1 if a write has followed that snapshot. */
+  double lookupCountAtSnapshot;
+
   private final Manifest.NamespaceId id;
   private final int maxListLength;
   private final StateResources resources;
@@ -116,6 +119,7 @@ final class Layers {
   }
 
   void markUnflushed() {
+    lookupCountAtSnapshot = -1;
     unflushed = true;
   }
 
@@ -200,6 +204,11 @@ final class Layers {
     }
     unflushed = false;
     return new FlushTask.Input(id, frozen, resident, runs, drain.copyPosition(), !evict);
+  }
+
+  /** Takes part in a flush without being written. */
+  FlushTask.Input skipFlush() {
+    return new FlushTask.Input(id, null, resident, runs, drain.copyPosition(), true);
   }
 
   /** Reverts {@link #freezeActive}, after all later changes. The flush must not have started. */

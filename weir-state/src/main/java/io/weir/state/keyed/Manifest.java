@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * runs and deltas.
  */
 public record Manifest(List<NamespaceRuns> namespaces) {
-  private static final byte FORMAT_VERSION = 1;
+  /** Version 1 is a subset, without packed sections. */
+  private static final byte FORMAT_VERSION = 2;
 
   /**
    * One namespace.
@@ -36,11 +37,11 @@ public record Manifest(List<NamespaceRuns> namespaces) {
   public static Manifest readFrom(byte[] bytes) {
     var input = new ByteReader(bytes);
     byte version = input.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new IllegalStateException(
           "keyed state has formatVersion="
               + version
-              + ", and this release reads "
+              + ", and this release reads 1 to "
               + FORMAT_VERSION);
     }
     return Codecs.forType(Manifest.class).readValue(input);

@@ -3,7 +3,10 @@ package io.weir.state.keyed;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
+import io.weir.state.file.Run;
+import io.weir.state.file.StoredKey;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.MemoryTable;
 import io.weir.state.memory.UndoLog;
@@ -16,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Namespace {
   private static final byte[] NO_VALUE = new byte[0];
-  private static final int MAX_APPEND_LOG_BYTES = 128 * 1024;
 
   final Manifest.NamespaceId id;
   final Layers layers;
+  final DeltaLog.Owner ownBlobs = new DeltaLog.Owner();
   private final NamespaceDirectory directory;
   private LongArrayList changedAddresses = new LongArrayList();
   private ByteWriter appendLog = new ByteWriter(0);
@@ -30,6 +33,12 @@ final class Namespace {
 
   /** True once the manifest or the log names this namespace. */
   private boolean stored;
+
+  /** True if a restore needs entries of this namespace from blobs that are not its own. */
+  private boolean sharesBlobs;
+
+  /** The entries in {@code ownBlobs}. */
+  private long loggedEntryCount;
 
   /** The before-images of the current interval; null if the store has no rollback point. */
   private RollbackPoint.@Nullable NamespaceUndo undo;
@@ -45,8 +54,9 @@ final class Namespace {
     MemoryTable table = layers.openActive();
     long address = table.findEntry(key);
     markChanged();
-    if (undo != null && !isTracked(address)) {
-      undo.log.recordEntry(address, key);
+    UndoLog undoLog = isTracked(address) ? null : openUndoLog();
+    if (undoLog != null) {
+      undoLog.recordEntry(address, key);
     }
     trackEntry(table.writeEntry(address, key, kind, 0, array, offset, length));
   }
@@ -65,14 +75,15 @@ final class Namespace {
     if (isTracked(address)) {
       trackEntry(layers.lists.appendElements(table, address, key, array, offset, length));
     } else {
-      if (undo != null && layers.lists.needsTrimming(address, length)) {
-        undo.log.recordEntry(address, key);
-      } else if (undo != null) {
-        undo.log.recordLength(address, key);
+      UndoLog undoLog = openUndoLog();
+      if (undoLog != null && layers.lists.needsTrimming(address, length)) {
+        undoLog.recordEntry(address, key);
+      } else if (undoLog != null) {
+        undoLog.recordLength(address, key);
       }
       layers.lists.appendElements(table, address, key, array, offset, length);
       Entry.writeEntry(key, Entry.APPEND, array, offset, length, appendLog);
-      if (appendLog.getPosition() >= MAX_APPEND_LOG_BYTES) {
+      if (appendLog.getPosition() >= DeltaLog.SECTION_BYTES) {
         writeAppends();
       }
     }
@@ -89,18 +100,25 @@ final class Namespace {
    * them.
    */
   void writeChanges() {
-    if (appendLog.getPosition() > 0 || changedAddresses.isEmpty()) {
+    if (appendLog.getPosition() > 0 || layers.drain.hasStarted()) {
       writeAppends();
     }
-    DeltaLog log = directory.log;
-    for (int position = 0; position < changedAddresses.size(); log.finishSection()) {
-      ByteWriter section = startSection();
-      do {
-        position = layers.openActive().copyEntries(changedAddresses, position, section);
-      } while (position < changedAddresses.size() && !log.isSectionFull());
-      layers.markUnflushed();
+    if (!changedAddresses.isEmpty()) {
+      writeEntries(prepareOwnBlobs() ? ownBlobs : null);
     }
     forgetChanges();
+  }
+
+  /**
+   * Returns true if the runs and {@code ownBlobs} hold all entries, so that a flush may skip it.
+   */
+  boolean isRestorableAlone() {
+    return !sharesBlobs && ownBlobs.blobCount > 0 && Run.listSpilled(layers.getRuns()).isEmpty();
+  }
+
+  /** Stops recording before-images, since their rollback point has been released. */
+  void detachUndo() {
+    undo = null;
   }
 
   /** Reverts one interval, after all later ones. */
@@ -110,6 +128,7 @@ final class Namespace {
       interval.log.undoChanges(active);
     }
     layers.drain.setPosition(interval.drainedThrough);
+    sharesBlobs = true;
     forgetChanges();
   }
 
@@ -120,19 +139,20 @@ final class Namespace {
       layers.releaseTables();
     } else if (undo.created) {
       requireNonNull(directory.history.getLatest()).changes.remove(undo);
-      undo.log.freePages();
       layers.releaseTables();
     } else {
       undo.dropped = true;
     }
     if (stored) {
-      directory.log.startSection(new DeltaSection(id, true, null));
+      directory.log.markObsolete(ownBlobs);
+      directory.log.startSection(new DeltaSection(id, true, null), null);
       directory.log.finishSection();
     }
   }
 
   /** Marks a namespace that the store was opened with. */
   void markRestored() {
+    sharesBlobs = true;
     stored = true;
     established = true;
   }
@@ -147,14 +167,63 @@ final class Namespace {
     if (appendLog.getPosition() > 0) {
       layers.markUnflushed();
     }
-    startSection().writeBytes(appendLog.getArray(), 0, appendLog.getPosition());
+    startSection(layers.drain.copyPosition(), null)
+        .writeBytes(appendLog.getArray(), 0, appendLog.getPosition());
     appendLog.setPosition(0);
     directory.log.finishSection();
   }
 
-  private ByteWriter startSection() {
+  private void writeEntries(DeltaLog.@Nullable Owner owner) {
+    DeltaLog log = directory.log;
+    for (int position = 0; position < changedAddresses.size(); log.finishSection()) {
+      ByteWriter section = startSection(null, owner);
+      do {
+        position = layers.openActive().copyEntries(changedAddresses, position, section);
+      } while (position < changedAddresses.size() && !log.isSectionFull());
+    }
+    layers.markUnflushed();
+    sharesBlobs |= owner == null;
+  }
+
+  /**
+   * Returns true if the changed values are worth blobs of their own. It then adds the unchanged
+   * ones if they cost little beside the earlier blobs, which become obsolete.
+   */
+  private boolean prepareOwnBlobs() {
+    long changedCount = changedAddresses.size();
+    if (id.maxListLength() != KeyedStore.NO_LIST
+        || !directory.isLarge(
+            changedCount * MemoryTable.getEntryLength(changedAddresses.getLong(0)))) {
+      return false;
+    }
+    MemoryTable table = layers.openActive();
+    loggedEntryCount = ownBlobs.blobCount == 0 ? 0 : loggedEntryCount;
+    long maxUnchangedCount = Math.clamp(loggedEntryCount / 4, changedCount / 8, 3 * changedCount);
+    if (table.getEntryCount() - changedCount <= maxUnchangedCount
+        && !layers.isFlushing()
+        && !layers.drain.hasStarted()) {
+      changedAddresses.clear();
+      table.listEntries(changedAddresses);
+      directory.log.markObsolete(ownBlobs);
+      sharesBlobs = false;
+      loggedEntryCount = 0;
+    }
+    loggedEntryCount += changedAddresses.size();
+    return true;
+  }
+
+  private ByteWriter startSection(
+      @Nullable StoredKey drainedThrough, DeltaLog.@Nullable Owner owner) {
     stored = true;
-    return directory.log.startSection(new DeltaSection(id, false, layers.drain.copyPosition()));
+    return directory.log.startSection(new DeltaSection(id, false, drainedThrough), owner);
+  }
+
+  /** Returns null if a rollback needs no before-images: it drops this namespace, or reloads. */
+  private @Nullable UndoLog openUndoLog() {
+    if (undo != null && undo.log.isOverLimit()) {
+      directory.discardHistory();
+    }
+    return undo == null || undo.created ? null : undo.log;
   }
 
   /**

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One store's tables and namespaces, and which of them changed in the current interval. */
 final class NamespaceDirectory implements AutoCloseable {
+  private static final long LARGE_BYTES = 64 * 1024;
+
   final StateResources resources;
   final DeltaLog log;
   final RollbackHistory history = new RollbackHistory();
@@ -24,6 +26,9 @@ final class NamespaceDirectory implements AutoCloseable {
   private final Set<Namespace> hot = new LinkedHashSet<>();
 
   private int epoch = 1;
+
+  /** The interval in which the drain of a large namespace last ended. */
+  private int drainEpoch;
 
   NamespaceDirectory(StateResources resources) {
     this.resources = resources;
@@ -74,6 +79,26 @@ final class NamespaceDirectory implements AutoCloseable {
     return memoryBytes > resources.memory().getBudgetBytes() / 256;
   }
 
+  /** Returns true if {@code byteCount} outweighs the fixed cost of a blob. */
+  boolean isLarge(long byteCount) {
+    return byteCount >= Math.min(LARGE_BYTES, resources.memory().getBudgetBytes() / 1024);
+  }
+
+  boolean hasChanges() {
+    return !changed.isEmpty();
+  }
+
+  /** Returns true if the drain of a large namespace ended in the previous interval. */
+  boolean hasFinishedDrain() {
+    return drainEpoch != 0 && drainEpoch == epoch - 1;
+  }
+
+  /** Frees all before-images. No rollback succeeds until the next snapshot. */
+  void discardHistory() {
+    changed.forEach(Namespace::detachUndo);
+    history.releasePoints(0);
+  }
+
   /** Returns the number of the current interval, which is never 0. */
   int getEpoch() {
     return epoch;
@@ -87,6 +112,9 @@ final class NamespaceDirectory implements AutoCloseable {
   }
 
   void registerDrop(Namespace namespace) {
+    if (namespace.layers.drain.hasStarted() && isLarge(namespace.layers.getSizeBytes())) {
+      drainEpoch = epoch;
+    }
     namespace.markDropped();
     forgetNamespace(namespace);
   }
@@ -126,7 +154,7 @@ final class NamespaceDirectory implements AutoCloseable {
       }
     }
     point.releaseChanges();
-    log.truncateTo(point.logPosition);
+    log.truncateTo(point.logInterval);
     advanceEpoch();
     return point;
   }

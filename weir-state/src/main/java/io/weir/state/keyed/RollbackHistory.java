@@ -33,6 +33,12 @@ final class RollbackHistory {
     }
   }
 
+  /** Releases the points before the latest one that a committed checkpoint covers. */
+  void releasePointsBefore(long checkpointId) {
+    releasePoints(
+        1 + (int) points.stream().filter(point -> point.checkpointId > checkpointId).count());
+  }
+
   @SuppressWarnings("ReferenceEquality")
   boolean containsSnapshot(KeyedSnapshot snapshot) {
     return points.stream().anyMatch(point -> point.snapshot == snapshot);

@@ -29,6 +29,9 @@ final class RollbackPoint {
     }
   }
 
+  /** 0 for the snapshot that the store was opened from. */
+  final long checkpointId;
+
   final KeyedSnapshot snapshot;
 
   /** In the order of their first change. */
@@ -37,11 +40,12 @@ final class RollbackPoint {
   /** True if the snapshot froze the tables for a flush. */
   final boolean frozeTables;
 
-  /** The end of the delta log at the snapshot. */
-  final long logPosition;
+  /** The interval of the delta log that follows the snapshot. */
+  final long logInterval;
 
-  RollbackPoint(KeyedSnapshot snapshot, long logPosition, boolean frozeTables) {
-    this.logPosition = logPosition;
+  RollbackPoint(long checkpointId, KeyedSnapshot snapshot, long logInterval, boolean frozeTables) {
+    this.checkpointId = checkpointId;
+    this.logInterval = logInterval;
     this.snapshot = snapshot;
     this.frozeTables = frozeTables;
   }

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.memory.MemoryTable;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +26,11 @@ final class RunMaintenance implements AutoCloseable {
   private final Set<Namespace> compactionCandidates = new LinkedHashSet<>();
   private @Nullable FlushTask flush;
   private @Nullable Compaction compaction;
-  private int flushedDeltaCount;
+
+  /** The flush covers the log before this interval, except the blobs of {@code skippedOwners}. */
+  private long flushedInterval;
+
+  private final Set<DeltaLog.Owner> skippedOwners = new HashSet<>();
 
   RunMaintenance(NamespaceDirectory directory, KeyGroupRange range, String taskName) {
     this.directory = directory;
@@ -53,6 +59,17 @@ final class RunMaintenance implements AutoCloseable {
     if (flush != null && !directory.history.canUndoFreeze()) {
       flush.startFlush();
     }
+  }
+
+  /** Follows the release of rollback points. */
+  void handleRelease() {
+    policy.reportColdBytes();
+    startFlush();
+  }
+
+  /** Returns true if a snapshot would prepare, start or install a flush that frees memory. */
+  boolean canFreeMemory() {
+    return flush == null ? directory.hasChanges() && directory.holdsMemory() : !flush.isRunning();
   }
 
   void undoFreeze() {
@@ -87,28 +104,33 @@ final class RunMaintenance implements AutoCloseable {
     if (compaction != null) {
       compaction.abandonCompaction();
     }
-    policy.reportColdBytes(0);
+    policy.setColdBytes(0);
     manifest.releaseFiles(listPendingFiles());
     spills.close();
   }
 
   private void freezeTables(long checkpointId) {
     Predicate<Namespace> evictions = policy.selectEvictions();
+    var inputs = new ArrayList<FlushTask.Input>();
+    skippedOwners.clear();
+    for (Namespace namespace : directory.listNamespaces()) {
+      boolean evicts = evictions.test(namespace);
+      if (!evicts && policy.staysInLog(namespace)) {
+        skippedOwners.add(namespace.ownBlobs);
+        inputs.add(namespace.layers.skipFlush());
+      } else {
+        inputs.add(namespace.layers.freezeActive(evicts));
+      }
+    }
     flush =
         new FlushTask(
-            directory.resources,
-            range,
-            getFilePrefix(checkpointId),
-            directory.listNamespaces().stream()
-                .map(namespace -> namespace.layers.freezeActive(evictions.test(namespace)))
-                .toList(),
-            directory.expiry);
-    flushedDeltaCount = directory.log.getBlobCount();
+            directory.resources, range, getFilePrefix(checkpointId), inputs, directory.expiry);
+    flushedInterval = directory.log.getInterval();
   }
 
   private void installFlush(FlushTask completed) {
     manifest.replaceManifest(completed.createManifest(), completed.getFiles());
-    directory.log.removeOldestBlobs(flushedDeltaCount);
+    directory.log.removeFlushedBlobs(flushedInterval, skippedOwners);
     List<Namespace> flushed =
         directory.listRetainedNamespaces().stream()
             .filter(namespace -> namespace.layers.isFlushing())

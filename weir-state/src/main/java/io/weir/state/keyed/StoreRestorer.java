@@ -3,7 +3,6 @@ package io.weir.state.keyed;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.protocol.job.KeyGroupRange;
-import io.weir.state.Blob;
 import io.weir.state.KeyedSnapshot;
 import io.weir.state.file.Run;
 import io.weir.state.memory.Entry;
@@ -48,12 +47,11 @@ final class StoreRestorer {
   /** Takes over the manifest and the log, and loads the namespaces that the log has changed. */
   private void continueSnapshot(KeyedSnapshot snapshot) {
     manifest.restoreManifest(snapshot.manifest());
-    replaySnapshot(snapshot, manifest.getManifest(), target);
-    for (Blob blob : snapshot.deltas()) {
-      blob.retainBlob();
-      target.log.addBlob(blob);
+    long[] unpackedBytes = replaySnapshot(snapshot, manifest.getManifest(), target);
+    for (int index = 0; index < unpackedBytes.length; index++) {
+      target.log.addRestoredBlob(snapshot.deltas().get(index), unpackedBytes[index]);
     }
-    target.history.addPoint(new RollbackPoint(snapshot, target.log.getEndPosition(), false), 1);
+    target.history.addPoint(new RollbackPoint(0, snapshot, target.log.getInterval(), false), 1);
     target.listNamespaces().forEach(namespace -> namespace.layers.loadIfHot());
   }
 
@@ -76,7 +74,8 @@ final class StoreRestorer {
     manifest.replaceManifest(new Manifest(namespaces), List.of());
   }
 
-  private void replaySnapshot(KeyedSnapshot snapshot, Manifest stored, NamespaceDirectory part) {
+  /** Returns the bytes of entries in each delta. */
+  private long[] replaySnapshot(KeyedSnapshot snapshot, Manifest stored, NamespaceDirectory part) {
     for (Manifest.NamespaceRuns namespace : stored.namespaces()) {
       Layers layers = part.openNamespace(namespace.id()).layers;
       layers.restoreRuns(namespace.runs());
@@ -85,37 +84,52 @@ final class StoreRestorer {
     boolean filtered =
         snapshot.range().start() < range.start() || snapshot.range().end() > range.end();
     var prefetcher = new BlobPrefetcher(resources, snapshot.deltas());
-    for (int index = 0; index < snapshot.deltas().size(); index++) {
-      replayDelta(new ByteReader(prefetcher.readBlob()), filtered, part);
+    var unpackedBytes = new long[snapshot.deltas().size()];
+    for (int index = 0; index < unpackedBytes.length; index++) {
+      unpackedBytes[index] = replayDelta(new ByteReader(prefetcher.readBlob()), filtered, part);
       spillIfMemoryIsShort(part, computeGrowthBytes(part));
     }
+    return unpackedBytes;
   }
 
   /** Skips the entries outside the store's range if {@code filtered} is set. */
-  private void replayDelta(ByteReader input, boolean filtered, NamespaceDirectory part) {
+  private long replayDelta(ByteReader input, boolean filtered, NamespaceDirectory part) {
+    long unpackedBytes = 0;
+    long checkedBytes = 0;
     while (input.getRemaining() > 0) {
       DeltaSection section = DeltaSection.CODEC.readValue(input);
       int byteCount = input.readInt();
-      int start = input.skipBytes(byteCount);
+      byte[] entries =
+          byteCount == DeltaSection.PACKED
+              ? EntryPacking.unpackEntries(input)
+              : input.readBytes(byteCount);
       if (section.dropped()) {
         part.openTable(section.id()).dropNamespace(section.id().namespace());
         continue;
       }
       Layers layers = part.openNamespace(section.id()).layers;
-      layers.drain.setPosition(section.drainedThrough());
+      if (section.drainedThrough() != null) {
+        layers.drain.setPosition(section.drainedThrough());
+      }
       if (filtered) {
-        selectEntries(input.getArray(), start, start + byteCount);
+        selectEntries(entries);
         layers.applyEntries(selected.getArray(), 0, selected.getPosition());
       } else {
-        layers.applyEntries(input.getArray(), start, start + byteCount);
+        layers.applyEntries(entries, 0, entries.length);
+      }
+      unpackedBytes += entries.length;
+      if (unpackedBytes - checkedBytes >= resources.memory().getBudgetBytes() / 256) {
+        checkedBytes = unpackedBytes;
+        spillIfMemoryIsShort(part, computeGrowthBytes(part));
       }
     }
+    return unpackedBytes;
   }
 
-  private void selectEntries(byte[] array, int start, int end) {
+  private void selectEntries(byte[] array) {
     selected.setPosition(0);
     var entry = new Entry();
-    for (int position = start; position < end; ) {
+    for (int position = 0; position < array.length; ) {
       position = entry.wrapEntry(array, position);
       if (range.containsHash(entry.key.hash)) {
         entry.copyEntry(selected);
@@ -133,7 +147,8 @@ final class StoreRestorer {
   }
 
   private static long computeGrowthBytes(NamespaceDirectory directory) {
-    return directory.listNamespaces().stream()
+    return directory
+        .streamHotNamespaces()
         .map(namespace -> namespace.layers.getActive())
         .filter(Objects::nonNull)
         .mapToLong(MemoryTable::getGrowthBytes)
@@ -177,7 +192,7 @@ final class StoreRestorer {
             false);
     DeltaLog log = target.log;
     for (Entry entry = cursor.readEntry(); entry != null; log.finishSection()) {
-      ByteWriter section = log.startSection(new DeltaSection(namespace.id, false, null));
+      ByteWriter section = log.startSection(new DeltaSection(namespace.id, false, null), null);
       do {
         entry.copyEntry(section);
         entry = cursor.readEntry();

@@ -27,7 +27,10 @@ public final class MemoryTable {
 
   private final NativeMemory memory;
   private final HashIndex index;
-  private final LongArrayList pageAddressesAndSizes = new LongArrayList();
+
+  /** The address, size and end of the entries of each page. The last page ends at freeAddress. */
+  private final LongArrayList pages = new LongArrayList();
+
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private long freeAddress;
   private long pageEnd;
@@ -137,7 +140,9 @@ public final class MemoryTable {
 
   /** Removes an entry from the index. Its bytes stay allocated. */
   void removeEntry(StateKey key) {
-    if (findEntry(key) != NO_ENTRY) {
+    long address = findEntry(key);
+    if (address != NO_ENTRY) {
+      markAbsent(address);
       index.removeSlot(foundSlot);
     }
   }
@@ -154,7 +159,6 @@ public final class MemoryTable {
     return NativeMemory.getInt(address + CAPACITY);
   }
 
-  /** Returns 0 for an entry that has moved to another address. */
   public static int getEpoch(long address) {
     return NativeMemory.getInt(address + EPOCH);
   }
@@ -176,6 +180,21 @@ public final class MemoryTable {
     return Entry.HEADER_BYTES + getKeyLength(address) + getValueLength(address);
   }
 
+  /** Adds the addresses of all entries for {@link #copyEntries}, in the order of their memory. */
+  public void listEntries(LongArrayList addresses) {
+    for (int page = 0; page < pages.size(); page += 3) {
+      long end = page + 3 == pages.size() ? freeAddress : pages.getLong(page + 2);
+      for (long address = pages.getLong(page) + PREFIX_BYTES; address < end; ) {
+        addresses.addLong(address);
+        address +=
+            (long) PREFIX_BYTES
+                + Entry.HEADER_BYTES
+                + getKeyLength(address)
+                + getValueCapacity(address);
+      }
+    }
+  }
+
   /** Copies a batch of entries, except those that have moved, and returns the index after it. */
   public int copyEntries(LongArrayList addresses, int start, ByteWriter output) {
     int end = Math.min(addresses.size(), start + READ_AHEAD_SLOTS);
@@ -185,7 +204,7 @@ public final class MemoryTable {
     }
     loadedSum = sum;
     for (int position = start; position < end; position++) {
-      if (getEpoch(addresses.getLong(position)) != 0) {
+      if (getKind(addresses.getLong(position)) != Entry.ABSENT) {
         copyEntry(addresses.getLong(position), output);
       }
     }
@@ -198,16 +217,21 @@ public final class MemoryTable {
   }
 
   public void retainTable() {
-    referenceCount.incrementAndGet();
+    if (referenceCount.getAndIncrement() <= 0) {
+      throw new IllegalStateException("cannot retain a memory table that has been freed");
+    }
   }
 
   /** Frees the memory with the last reference. */
   public void releaseTable() {
-    if (referenceCount.decrementAndGet() == 0) {
+    int remainingCount = referenceCount.decrementAndGet();
+    if (remainingCount < 0) {
+      throw new IllegalStateException("memory table has referenceCount=" + remainingCount);
+    }
+    if (remainingCount == 0) {
       index.freeSlots();
-      for (int position = 0; position < pageAddressesAndSizes.size(); position += 2) {
-        memory.freeBytes(
-            pageAddressesAndSizes.getLong(position), pageAddressesAndSizes.getLong(position + 1));
+      for (int page = 0; page < pages.size(); page += 3) {
+        memory.freeBytes(pages.getLong(page), pages.getLong(page + 1));
       }
     }
   }
@@ -228,6 +252,11 @@ public final class MemoryTable {
         : NativeMemory.getByte(address + CAPACITY)
             + NativeMemory.getByte(address + CAPACITY + prefetchBytes / 2)
             + NativeMemory.getByte(address + CAPACITY + prefetchBytes - 1);
+  }
+
+  /** Marks an entry that the index no longer refers to. */
+  private static void markAbsent(long address) {
+    NativeMemory.putByte(address + Entry.KIND, (byte) Entry.ABSENT);
   }
 
   private static int getKeyLength(long address) {
@@ -276,7 +305,7 @@ public final class MemoryTable {
           previous + Entry.HEADER_BYTES + key.length,
           keptLength,
           address + Entry.HEADER_BYTES + key.length);
-      setEpoch(previous, 0);
+      markAbsent(previous);
       index.setSlot(foundSlot, Entry.toOrder(key.hash), address);
     }
     return address;
@@ -288,11 +317,15 @@ public final class MemoryTable {
           Math.max(
               byteCount + MAX_PREFETCH_BYTES,
               Math.clamp(pageBytes / 4, MIN_PAGE_BYTES, MAX_PAGE_BYTES));
+      if (!pages.isEmpty()) {
+        pages.setLong(pages.size() - 1, freeAddress);
+      }
       freeAddress = memory.allocateBytes(size);
       pageEnd = freeAddress + size - MAX_PREFETCH_BYTES;
       pageBytes += size;
-      pageAddressesAndSizes.addLong(freeAddress);
-      pageAddressesAndSizes.addLong(size);
+      pages.addLong(freeAddress);
+      pages.addLong(size);
+      pages.addLong(freeAddress);
     }
     prefetchBytes = (int) Math.min(byteCount, MAX_PREFETCH_BYTES);
     freeAddress += byteCount;

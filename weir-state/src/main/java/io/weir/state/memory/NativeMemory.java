@@ -30,6 +30,7 @@ public final class NativeMemory {
   private static final long ARRAY_BASE_OFFSET =
       UNCHECKED ? UnsafeApi.arrayBaseOffset(byte[].class) : 0;
   private static final int MAX_WORD_COPY_BYTES = 64;
+  private static final long MIN_UNDO_LIMIT_BYTES = 4 * 1024 * 1024;
   private static final MethodHandle MALLOC =
       findFunction("malloc", FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
   private static final MethodHandle FREE =
@@ -38,6 +39,7 @@ public final class NativeMemory {
   private final long maxBudgetBytes;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong coldBytes = new AtomicLong();
+  private final AtomicLong undoBytes = new AtomicLong();
   private volatile long budgetBytes;
 
   public NativeMemory(long budgetBytes) {
@@ -88,6 +90,11 @@ public final class NativeMemory {
   /** Returns true if tables must move to files, even those that are about to be dropped. */
   public boolean isNearlyFull() {
     return usedBytes.get() > budgetBytes / 16 * 15;
+  }
+
+  /** Accounts for before-images. Returns true if they exceed their share of the budget. */
+  boolean addUndoBytes(long delta) {
+    return undoBytes.addAndGet(delta) > Math.max(MIN_UNDO_LIMIT_BYTES, budgetBytes / 4);
   }
 
   long allocateBytes(long byteCount) {
@@ -197,7 +204,7 @@ public final class NativeMemory {
       UnsafeApi.copyMemory(source, sourceOffset, target, targetOffset, length);
       return;
     }
-    long last = length - Long.BYTES;
+    long last = (long) length - Long.BYTES;
     for (long position = 0; position < last; position += Long.BYTES) {
       UnsafeApi.putLongUnaligned(
           target,

@@ -26,9 +26,15 @@ public final class UndoLog {
   private long freeAddress;
   private long pageEnd;
   private long sizeBytes;
+  private boolean overLimit;
 
   public UndoLog(NativeMemory memory) {
     this.memory = memory;
+  }
+
+  /** Returns true if this log is large, and grew while the worker had too many before-images. */
+  public boolean isOverLimit() {
+    return overLimit;
   }
 
   /** Records the entry at {@code address}, or that {@code key} has none. */
@@ -102,6 +108,8 @@ public final class UndoLog {
       memory.freeBytes(pages.getLong(index), pages.getLong(index + 1));
     }
     pages.clear();
+    memory.addUndoBytes(-sizeBytes);
+    sizeBytes = 0;
   }
 
   private static void readRecord(long record, ByteWriter buffer, Entry entry) {
@@ -148,6 +156,7 @@ public final class UndoLog {
     freeAddress = memory.allocateBytes(pageBytes);
     pageEnd = freeAddress + pageBytes;
     sizeBytes += pageBytes;
+    overLimit = memory.addUndoBytes(pageBytes) && sizeBytes > MAX_PAGE_BYTES;
     pages.addLong(freeAddress);
     pages.addLong(pageBytes);
     pages.addLong(freeAddress);

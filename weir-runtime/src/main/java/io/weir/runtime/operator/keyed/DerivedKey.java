@@ -2,7 +2,7 @@ package io.weir.runtime.operator.keyed;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.protocol.job.KeyGroupRange;
-import io.weir.runtime.record.KeyHash;
+import io.weir.state.KeyHash;
 import io.weir.state.StateKey;
 
 /** Builds a key from a record's key and a suffix. It stays in the key group of the record's key. */

@@ -2,7 +2,7 @@ package io.weir.runtime.operator.keyed;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
-import io.weir.runtime.record.KeyHash;
+import io.weir.state.KeyHash;
 import io.weir.state.StateKey;
 
 /**

@@ -1,4 +1,4 @@
-package io.weir.runtime.record;
+package io.weir.state;
 
 import io.weir.api.io.Bytes;
 

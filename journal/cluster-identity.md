@@ -29,7 +29,7 @@ A directory can be unmounted on one node at any time, so its identity is read be
 a checkpoint, and a bucket does not vanish for one node alone. There, writes rely on the last check, which is at most 10 s old. Deletions, listings and
 reads of absent objects always check.
 
-A copy of the store has the same identity. A node that is given a copy instead of the store is not detected.
+A copy of the store has the same identity. [The review](boundary-review.md#a-copy-of-the-store) describes how a node on it is detected.
 
 ## A deposed leader
 

@@ -1,0 +1,75 @@
+# Review of the boundary fixes
+
+## Method
+
+The fixes for positions, event time, sink progress, updates, update order, store identity and connectors were checked independently of their authors:
+
+1. The reproductions of the faults were run once each, on a shared and heavily loaded machine.
+2. The caveats in the manual's pages on behavior, and the longer Javadoc comments of the public modules, were read. The other pages were searched for caveats.
+3. The central classes of each fix were read for variants, and some variants were run, on real processes or in the test driver.
+
+| run | result |
+| --- | --- |
+| 24 reproductions of wrong output | all pass |
+| a savepoint that 0.1.0 wrote, in a new cluster: rescaled, restored twice, with a higher lateness | after the fixes below: exact; fails without output; stops, and is exact once the lateness is declared |
+| a restore whose last batch Kafka has compacted | continues, 151 of 151 rows |
+| `accept-log` on a recreated topic with the same records | continues, 130 of 130 rows |
+
+## Fixed
+
+| finding | fix |
+| --- | --- |
+| State of 0.1.0 without its graph accepted a new source for a running window. | The stored edges give each operator's inputs. |
+| With a higher lateness, that state fired windows twice. | See below. |
+| A savepoint of 0.1.0 that was restored under two job names repeated its output. | Its progress keeps the original job's name. |
+| A new window or interval join emitted partial results, and an added component of an accumulator or a stored record was zero. | Refused without `--allow-partial-results`. |
+| An update from `readOnce` to `followFiles`, or away from `toBounded`, never read the finished partitions again. | Refused. |
+| A temporal join could keep a stale update of a running aggregate as its version. | See below. |
+| A node on a copy of the store wrote checkpoints that the cluster lacked. | See below. |
+
+### An unknown lateness
+
+| option | verdict |
+| --- | --- |
+| require a flag for each such savepoint | An unchanged job would no longer restore. |
+| reject all records behind the stored log time | An unchanged job would lose punctual records. |
+| read the watermark from the operators' state | Chosen. Timers, sessions and temporal joins stored it, and windows with panes their last result. |
+
+A tumbling aggregation stored only its open windows. A record for an earlier window that ends before the stored log time is ambiguous, so the source fails until the user
+declares the old lateness. The bound is taken over all tasks, since a task without keys would otherwise stop an unchanged job.
+
+### Versions from a stateful function
+
+| option | verdict |
+| --- | --- |
+| the function takes its input in log time order | Exact at every time, but its other consumers would wait for the slowest partition. |
+| the join takes versions in arrival order | Wrong behind a deduplication with another key. |
+| a result takes the latest position that its task has seen | Delays the versions of keys that have one partition, which were exact. |
+| a result takes the latest position that its key has seen | Chosen. The last update wins, and no version contains a later record. |
+
+### A copy of the store
+
+A challenge that a coordinator answers in the store would keep a worker from starting before the coordinators, and would not cover replicas. Each process instead writes its incarnation to its store,
+and a node reads that from its own store before it accepts control or Raft messages. That costs one read for each pair of a coordinator and another process.
+
+## Not fixed
+
+These were found by reading, and none was reproduced.
+
+| case | effect | why it stays |
+| --- | --- | --- |
+| A record is misdated by less than 5 minutes, is a partition's first and dated before the submission, or is one of a run that confirms itself. | Later records are rejects, or with `ofLogTime` enter later windows. | The log does not distinguish it from a real gap, or only by delaying every partition's first watermark. |
+| The broker that answers metadata requests has not learned of an added partition. | That partition's first records are late. | Asking all brokers would stop the watermark whenever one is down. |
+| A Kafka record has a key and an empty value. | It is a heartbeat, even if the format means something by it. | Programs of 0.1.0 rely on it. |
+| A key of a running aggregate has several partitions, and a join looks it up between their log times. | The version can lack records that arrived later. | The first option above. |
+| Such updates pass a further stateless shuffle or temporal join before they become versions. | A stale one can win. | The position is changed only on the direct edge, since P3 needs the offsets on the others. |
+| State of 0.1.0 without its graph: a higher lateness for an interval join, or a bounded source that becomes unbounded. | Records behind the old watermark miss expired partners; finished partitions stay unread. | The plan and the join's state hold no evidence. |
+| A sink's progress is deleted, and a savepoint with published output is restored again. | The output repeats. | It looks like a first restore to a new destination. |
+| An upsert job of 0.1.0 has keys that the table considers equal. | A stale row can win until the first `job update`. | The routing can change only with empty channels. |
+| A file is added to a `readOnce` directory before an update. | It is read only if its task has not finished. | The source promises only the files of the submission. |
+| A copy is mounted over the store of a running node. | Its checkpoints go to the copy. | Only the start of a process is checked. |
+
+An edit in the middle of a followed file, which only the next restore detects, skips and repeats no row: the output is that of the bytes that were read.
+
+On a path with a temporal join and a stateful function, a waiting record delays later ones. If the function comes first, that is needed: a later update must not overtake the waiting one.
+If the join comes first, it could stamp each record with the first checkpoint at whose marker the versions had passed it. That needs the versions' time at each marker, also where markers overtake frames, and was not built.

@@ -1,0 +1,38 @@
+package io.weir.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobPlan.Routing;
+import io.weir.protocol.job.JobPlan.VertexKind;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.net.TransportScope;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class JobChangeTest {
+  private static final JobSpec SPEC = new JobSpec("job-1", 1, "job", "", Map.of(), List.of(), 1);
+
+  @Test
+  void publishesASinkOnlyBeforeItsKeysMoveToOtherShards() {
+    assertThat(listSinksToPublish(Routing.SHARDED, Routing.FIRST_SHARD)).containsExactly("output");
+    assertThat(listSinksToPublish(Routing.FIRST_SHARD, Routing.SHARDED)).containsExactly("output");
+    assertThat(listSinksToPublish(Routing.SHARDED, Routing.SHARDED)).isEmpty();
+    assertThat(listSinksToPublish(Routing.FIRST_SHARD, Routing.FIRST_SHARD)).isEmpty();
+  }
+
+  private static List<String> listSinksToPublish(Routing earlierRouting, Routing routing) {
+    JobPlan earlier = createPlan(earlierRouting);
+    return new JobChange(SPEC, createPlan(routing), earlier).listSinksToPublish(earlier);
+  }
+
+  private static JobPlan createPlan(Routing routing) {
+    return new JobPlan(
+        List.of(
+            new JobPlan.Vertex("input", VertexKind.SOURCE, 1, 1, List.of("input"), List.of()),
+            new JobPlan.Vertex("output", VertexKind.SINK, 4, 1, List.of("output"), List.of())),
+        List.of(new JobPlan.Edge("input->output", 0, 1, routing, "auto", TransportScope.CLUSTER)),
+        25);
+  }
+}

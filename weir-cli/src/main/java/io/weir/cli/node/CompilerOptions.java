@@ -61,7 +61,7 @@ final class CompilerOptions {
           "processRecords",
           "runPendingWork",
           "runSlice",
-          "drainEntries",
+          "fireWindows",
           "sendBuffer",
           "flushBatch",
           "writeAppends",

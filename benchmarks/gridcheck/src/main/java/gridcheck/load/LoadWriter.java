@@ -120,7 +120,8 @@ public final class LoadWriter {
     config.put("max.in.flight.requests.per.connection", settings.paced() ? 1 : 5);
     config.put("batch.size", settings.paced() ? 768 << 10 : 256 << 10);
     config.put("compression.type", "lz4");
-    config.put("buffer.memory", 64 << 20);
+    // Holds an open batch and several closed ones for each of the 64 partitions.
+    config.put("buffer.memory", (settings.paced() ? 256 : 64) << 20);
     config.put("max.request.size", 8 << 20);
     config.put("send.buffer.bytes", -1);
     return config;

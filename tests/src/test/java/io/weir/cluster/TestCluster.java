@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -128,16 +129,29 @@ final class TestCluster implements AutoCloseable {
     return runWeir("job status " + name + " --json").requireSuccess().parseLastLine();
   }
 
-  /** Waits until the job runs and has committed a further checkpoint. */
+  /**
+   * Waits until the job runs and has committed further checkpoints, or has nothing to commit: its
+   * commit age then stays low without a new checkpoint.
+   */
   void waitForCommit(String name) throws IOException {
     long committedId = getJobStatus(name).path("committed_checkpoint").asLong();
+    var firstNanosById = new HashMap<Long, Long>();
     Polling.waitUntil(
         TIMEOUT,
         "job " + name + " does not commit",
         () -> {
           JsonNode status = getJobStatus(name);
-          return status.path("state").asText().equals("RUNNING")
-              && status.path("committed_checkpoint").asLong() > committedId + 2;
+          long checkpointId = status.path("committed_checkpoint").asLong();
+          boolean running = status.path("state").asText().equals("RUNNING");
+          if (!running || status.path("commit_age_millis").asLong() > 500) {
+            firstNanosById.clear();
+          }
+          long idleNanos =
+              System.nanoTime()
+                  - firstNanosById.computeIfAbsent(checkpointId, _ -> System.nanoTime());
+          return running
+              && (checkpointId > committedId + 2
+                  || idleNanos > TimeUnit.MILLISECONDS.toNanos(1500));
         });
   }
 

@@ -70,7 +70,7 @@ final class PrometheusMetrics {
       if (status.state() != JobStatus.State.STOPPED) {
         addSample(
             "job_commit_age_seconds",
-            "The time since the last commit.",
+            "The time since the job last committed or had nothing to commit.",
             labels,
             toSeconds(status.commitAgeMillis()));
         status.vertices().forEach(vertex -> addVertex(labels.add("vertex", vertex.id()), vertex));

@@ -100,6 +100,10 @@ public final class EdgeRule {
     }
   }
 
+  public long countRecordsSinceMarker() {
+    return recordCount - markerRecordCount;
+  }
+
   /** Returns true if a record since the last marker needs the next. */
   public boolean awaitsMarker() {
     return demand.needsMarker() && recordCount != markerRecordCount;

@@ -17,11 +17,16 @@ public final class RequestRule {
 
   private static final long INPUT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** After fewer records, a pause between heartbeats is normal. */
+  private static final int MIN_RECORD_COUNT = 100;
+
   private long snapshotNanos;
   private long busyNanos;
   private long inputPosition;
   private long snapshotInputPosition;
   private long inputNanos;
+  private long recordCount;
+  private long recordNanos;
 
   public RequestRule(long nowNanos) {
     snapshotNanos = nowNanos;
@@ -30,6 +35,7 @@ public final class RequestRule {
   public void recordSnapshot(long position, long nowNanos) {
     snapshotNanos = nowNanos;
     busyNanos = 0;
+    recordCount = 0;
     inputPosition = position;
     snapshotInputPosition = position;
   }
@@ -43,14 +49,23 @@ public final class RequestRule {
     }
   }
 
+  /** Takes the number of records that a source has sent since its snapshot, without heartbeats. */
+  public void updateRecordCount(long count, long nowNanos) {
+    if (count != recordCount) {
+      recordCount = count;
+      recordNanos = nowNanos;
+    }
+  }
+
   /** Returns the time until a request is due unless a slice intervenes, or {@link #NEVER}. */
   public long getRequestDelayNanos(long nowNanos) {
     long replayNanos = Math.min(REPLAY_TIME_PER_BUSY_TIME * busyNanos, nowNanos - snapshotNanos);
     if (replayNanos >= MAX_REPLAY_NANOS) {
       return 0;
     }
+    long lastNanos = recordCount >= MIN_RECORD_COUNT ? recordNanos : inputNanos;
     return inputPosition == snapshotInputPosition
         ? NEVER
-        : Math.max(0, inputNanos + INPUT_TIMEOUT_NANOS - nowNanos);
+        : Math.max(0, lastNanos + INPUT_TIMEOUT_NANOS - nowNanos);
   }
 }

@@ -130,8 +130,13 @@ final class TaskPacer {
   void finishSlice(long workNanos, long nowNanos) {
     requestRule.recordSlice(workNanos, getInputPosition(), nowNanos);
     long delayNanos = RequestRule.NEVER;
+    long recordCount = 0;
     for (PacedEdge paced : edges) {
       delayNanos = Math.min(delayNanos, paceEdge(paced, nowNanos));
+      recordCount += paced.rule().countRecordsSinceMarker();
+    }
+    if (chain.source != null) {
+      requestRule.updateRecordCount(recordCount, nowNanos);
     }
     if (!hasRequested()) {
       long requestDelayNanos = needsSnapshot() ? 0 : requestRule.getRequestDelayNanos(nowNanos);

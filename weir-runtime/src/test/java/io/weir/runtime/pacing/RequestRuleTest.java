@@ -22,6 +22,15 @@ final class RequestRuleTest {
     assertThat(nowMillis).isEqualTo(expectedMillis);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, 1000", "100, 100"})
+  void ignoresHeartbeatsAfterManyRecords(long recordCount, long expectedMillis) {
+    rule.updateRecordCount(recordCount, 0);
+    rule.recordSlice(0, 200, MILLISECONDS.toNanos(900));
+    assertThat(rule.getRequestDelayNanos(MILLISECONDS.toNanos(900)))
+        .isEqualTo(MILLISECONDS.toNanos(expectedMillis));
+  }
+
   @Test
   void requestsOneSecondAfterTheLastOffsetThatNoSnapshotCovers() {
     assertThat(rule.getRequestDelayNanos(0)).isEqualTo(RequestRule.NEVER);

@@ -28,13 +28,23 @@ final class DeltaLog {
   private static final int HEAP_SHARE_DIVISOR = 32;
   private static final long NOT_OBSOLETE = Long.MAX_VALUE;
 
+  /**
+   * Consecutive blobs up to this size are merged, since a restore needs a request for each blob.
+   */
+  private static final int SMALL_BLOB_BYTES = 512;
+
+  private static final int MERGE_BLOB_COUNT = 8;
+
+  /** A merged blob is merged again until it has this size. */
+  private static final int MERGED_BLOB_BYTES = 8 * 1024;
+
   /** Counts some of the blobs that a restore would read. */
   static final class Owner {
     int blobCount;
     long unpackedBytes;
 
     private void countDelta(Delta delta, int sign) {
-      blobCount += sign;
+      blobCount += sign * delta.partCount;
       unpackedBytes += sign * delta.unpackedBytes;
     }
   }
@@ -48,6 +58,9 @@ final class DeltaLog {
     /** The interval that made it obsolete. It is kept while a rollback can revert that interval. */
     long obsoleteInterval = NOT_OBSOLETE;
 
+    /** Merged blobs keep counting, so that a merge does not defer the next flush. */
+    int partCount = 1;
+
     Delta(Blob blob, @Nullable Owner owner, long unpackedBytes, long interval) {
       this.blob = blob;
       this.owner = owner;
@@ -56,7 +69,15 @@ final class DeltaLog {
     }
   }
 
+  /** A delta with its bytes, which its blob drops once it is stored. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record SmallDelta(Delta delta, byte[] bytes) {}
+
   private final StateResources resources;
+
+  /** The last elements of {@code deltas}, none of which has an owner. */
+  private final List<SmallDelta> smallDeltas = new ArrayList<>();
+
   private final List<Delta> deltas = new ArrayList<>();
   private final Owner total = new Owner();
   private final ByteWriter buffer = new ByteWriter();
@@ -106,6 +127,7 @@ final class DeltaLog {
     sealBuffer();
     removeDeltas(delta -> delta.obsoleteInterval < interval - KeyedStore.MAX_ROLLBACK_DEPTH)
         .forEach(Blob::releaseBlob);
+    mergeSmallDeltas();
     interval++;
     intervalBytes = 0;
   }
@@ -135,6 +157,11 @@ final class DeltaLog {
                 && (delta.owner == null || !keptOwners.contains(delta.owner)));
   }
 
+  /** Keeps the present blobs apart from later ones, as a flush of the former requires. */
+  void endMerging() {
+    smallDeltas.clear();
+  }
+
   /** Returns the number of the interval that the next change belongs to. */
   long getInterval() {
     return interval;
@@ -142,6 +169,7 @@ final class DeltaLog {
 
   /** Reverts the intervals from {@code firstInterval} on. */
   void truncateTo(long firstInterval) {
+    endMerging();
     removeDeltas(delta -> delta.interval >= firstInterval).forEach(Blob::releaseBlob);
     for (Delta delta : deltas) {
       if (delta.obsoleteInterval >= firstInterval && delta.obsoleteInterval != NOT_OBSOLETE) {
@@ -188,13 +216,50 @@ final class DeltaLog {
     if (buffer.getPosition() == 0) {
       return;
     }
-    Blob blob = resources.logBlobFactory().apply(buffer.toByteArray());
+    byte[] bytes = buffer.toByteArray();
+    Blob blob = resources.logBlobFactory().apply(bytes);
     addDelta(new Delta(blob, bufferOwner, blob.getLength() + savedBytes, interval));
+    if (bufferOwner == null && bytes.length <= SMALL_BLOB_BYTES) {
+      smallDeltas.add(new SmallDelta(deltas.getLast(), bytes));
+    } else {
+      endMerging();
+    }
     intervalBytes += blob.getLength();
     buffer.setPosition(0);
     savedBytes = 0;
     if (isSpilling() && intervalBytes >= BLOB_BYTES) {
       blob.spillBytes();
+    }
+  }
+
+  /** Concatenates the small deltas that no rollback can revert. */
+  private void mergeSmallDeltas() {
+    int count = smallDeltas.size();
+    while (count > 0
+        && smallDeltas.get(count - 1).delta().interval
+            >= interval - KeyedStore.MAX_ROLLBACK_DEPTH) {
+      count--;
+    }
+    if (count < MERGE_BLOB_COUNT) {
+      return;
+    }
+    List<SmallDelta> parts = smallDeltas.subList(0, count);
+    var output = new ByteWriter();
+    parts.forEach(part -> output.writeBytes(part.bytes(), 0, part.bytes().length));
+    byte[] bytes = output.toByteArray();
+    var merged =
+        new Delta(
+            resources.logBlobFactory().apply(bytes),
+            null,
+            parts.stream().mapToLong(part -> part.delta().unpackedBytes).sum(),
+            parts.getLast().delta().interval);
+    merged.partCount = parts.stream().mapToInt(part -> part.delta().partCount).sum();
+    int start = deltas.size() - smallDeltas.size();
+    deltas.subList(start, start + count).clear();
+    deltas.add(start, merged);
+    parts.clear();
+    if (bytes.length < MERGED_BLOB_BYTES) {
+      smallDeltas.addFirst(new SmallDelta(merged, bytes));
     }
   }
 

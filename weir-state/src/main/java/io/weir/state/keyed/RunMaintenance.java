@@ -110,6 +110,7 @@ final class RunMaintenance implements AutoCloseable {
   }
 
   private void freezeTables(long checkpointId) {
+    directory.log.endMerging();
     Predicate<Namespace> evictions = policy.selectEvictions();
     var inputs = new ArrayList<FlushTask.Input>();
     skippedOwners.clear();

@@ -12,7 +12,8 @@ import java.util.Map;
  * Checks P4 on the wire, apart from the runtime's accounting: sent bytes never exceed the grants.
  */
 final class CreditLedger {
-  private record Channel(int attempt, int edgeIndex, int sourceTask, int targetTask) {}
+  private record Channel(
+      long jobSequence, int attempt, int edgeIndex, int sourceTask, int targetTask) {}
 
   private static final class Account {
     long grantedBytes;
@@ -56,6 +57,7 @@ final class CreditLedger {
   private Account getAccount(byte[] frame) {
     return accounts.computeIfAbsent(
         new Channel(
+            Frames.getJobSequence(frame),
             Frames.getAttempt(frame),
             Frames.getEdgeIndex(frame),
             Frames.getSourceTask(frame),

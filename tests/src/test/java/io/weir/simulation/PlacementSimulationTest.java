@@ -42,7 +42,8 @@ final class PlacementSimulationTest {
           SimulatedCluster.COORDINATOR_IDS,
           (entry, _) -> {
             this.fenced |= entry instanceof LogEntry.Fence;
-            if (entry instanceof LogEntry.Put(JobRecord record)) {
+            if (entry instanceof LogEntry.PutRegions(List<JobRecord> regions)) {
+              JobRecord record = regions.getFirst();
               attempt = record.deployment().attempt();
               lastRecord = record;
             }

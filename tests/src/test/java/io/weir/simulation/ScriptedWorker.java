@@ -10,6 +10,7 @@ import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.SourceDirective;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
@@ -59,7 +60,8 @@ final class ScriptedWorker implements JobHost {
 
   void proposeCommit(long checkpointId) {
     session.proposeCommit(
-        new CommitProposal(deployment.job().id(), deployment.attempt(), checkpointId, false, null));
+        new CommitProposal(
+            deployment.job().id(), deployment.attempt(), checkpointId, false, null, List.of()));
   }
 
   int getTaskCount() {
@@ -111,6 +113,9 @@ final class ScriptedWorker implements JobHost {
   public void stopJob(String jobId, int attempt) {
     deployment = null;
   }
+
+  @Override
+  public void directSources(String jobId, int attempt, List<SourceDirective> directives) {}
 
   @Override
   public void notifyCommit(String jobId, long checkpointId) {}

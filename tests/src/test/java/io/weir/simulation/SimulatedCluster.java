@@ -164,8 +164,8 @@ final class SimulatedCluster {
           new StateBackend(
               store,
               getDisk(id).directory(),
-              16 * 1024 << random.nextInt(7),
-              (1L << 5 * random.nextInt(6)) - 1,
+              (16 * 1024) << random.nextInt(7),
+              (1L << (5 * random.nextInt(6))) - 1,
               node);
       workers.put(
           id,
@@ -175,7 +175,7 @@ final class SimulatedCluster {
               session,
               backend,
               _ -> job,
-              32 * 1024 << random.nextInt(8),
+              (32 * 1024) << random.nextInt(8),
               List.of(new SimulatedLogTransport(node, logBatches))));
       session.startSession(workers.get(id));
     } catch (IOException exception) {
@@ -196,7 +196,8 @@ final class SimulatedCluster {
   }
 
   private void checkEntry(LogEntry entry, ReplicatedState state) {
-    if (entry instanceof LogEntry.Put(JobRecord record)
+    JobRecord record = entry instanceof LogEntry.PutRegions put ? put.records().getFirst() : null;
+    if (record != null
         && (lastRecord == null
             || record.deployment().job().sequence() >= lastRecord.deployment().job().sequence())) {
       lastRecord = record;

@@ -5,6 +5,7 @@ import io.weir.api.graph.Input;
 import io.weir.api.graph.LogicalGraph;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
+import io.weir.api.graph.RegionDeclaration;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,12 +27,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Graph {
   private static final Pattern ID_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+  private static final Pattern REGION_PATTERN = Pattern.compile("[a-z][a-z0-9_-]{0,31}");
 
   private final List<Node> nodes = new ArrayList<>();
   private final Set<String> ids = new HashSet<>();
   private final Map<String, Integer> parallelismById = new TreeMap<>();
   private final Map<String, Map<String, String>> stateSettingsById = new TreeMap<>();
   private BiFunction<String, Operation, Operation> interceptor = (_, operation) -> operation;
+  private final List<Region> regions = new ArrayList<>();
   private @Nullable String subgraphTransport;
   private @Nullable Duration checkpointInterval;
 
@@ -88,10 +91,37 @@ public final class Graph {
 
   /** Sets the shortest time between checkpoints. A longer one costs less and delays output. */
   public void setCheckpointInterval(Duration interval) {
-    if (interval.toMillis() < 1) {
-      throw new IllegalArgumentException("checkpoint interval=" + interval + " is below 1 ms");
+    checkpointInterval = checkInterval(interval);
+  }
+
+  /**
+   * Puts sinks into a region of their own, so that their output waits for no checkpoint of the
+   * other sinks' state. The region reads the sources again, and runs the functions before the sinks
+   * a second time if other sinks need them too. Such shared operators must be sources without an
+   * idle timeout, stateless operators or temporal joins. At least one sink must stay in the main
+   * region.
+   */
+  public Region addRegion(String name, String... sinkIds) {
+    if (!REGION_PATTERN.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "region name=\"" + name + "\" does not match " + REGION_PATTERN);
     }
-    checkpointInterval = interval;
+    if (name.equals(RegionDeclaration.MAIN)
+        || listRegions().stream().anyMatch(region -> region.name().equals(name))) {
+      throw new IllegalArgumentException("region name=" + name + " is in use");
+    }
+    var freeSinkIds = new TreeSet<String>();
+    nodes.stream()
+        .filter(node -> node.operation() instanceof Operation.Write)
+        .forEach(node -> freeSinkIds.add(node.name()));
+    listRegions().forEach(region -> freeSinkIds.removeAll(region.sinkIds()));
+    if (sinkIds.length == 0 || !freeSinkIds.containsAll(List.of(sinkIds))) {
+      throw new IllegalArgumentException(
+          "sinkIds=%s of region %s must be some of the sinks %s, which have no region yet"
+              .formatted(List.of(sinkIds), name, freeSinkIds));
+    }
+    regions.add(new Region(name, List.of(sinkIds)));
+    return regions.getLast();
   }
 
   /**
@@ -108,7 +138,15 @@ public final class Graph {
         List.copyOf(nodes),
         Map.copyOf(parallelismById),
         Map.copyOf(stateSettingsById),
-        checkpointInterval);
+        checkpointInterval,
+        listRegions());
+  }
+
+  static Duration checkInterval(Duration interval) {
+    if (interval.toMillis() < 1) {
+      throw new IllegalArgumentException("checkpoint interval=" + interval + " is below 1 ms");
+    }
+    return interval;
   }
 
   Node addOperator(String id, Operation operation, List<Input> inputs) {
@@ -125,5 +163,9 @@ public final class Graph {
     var node = new Node(nodes.size(), name, operation, inputs, subgraphTransport);
     nodes.add(node);
     return node;
+  }
+
+  private List<RegionDeclaration> listRegions() {
+    return regions.stream().map(Region::toDeclaration).toList();
   }
 }

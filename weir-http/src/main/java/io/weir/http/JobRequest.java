@@ -44,6 +44,7 @@ public record JobRequest(
     var merged = new TreeMap<>(spec.parameters());
     merged.remove(RuntimeParameters.ALLOW_DROPPED_STATE);
     merged.remove(RuntimeParameters.ALLOW_DROPPED_OUTPUT);
+    merged.remove(RuntimeParameters.ALLOW_UNEQUAL_OFFSETS);
     merged.remove(RuntimeParameters.ALLOW_PARTIAL_RESULTS);
     merged.putAll(Objects.requireNonNullElse(parameters, Map.of()));
     var result =

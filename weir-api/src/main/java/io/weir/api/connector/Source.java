@@ -16,6 +16,11 @@ public interface Source<T> {
     return false;
   }
 
+  /** Returns true if each reader chooses its own end. Such a source can feed only one region. */
+  default boolean hasVariableEnd() {
+    return false;
+  }
+
   /**
    * Returns the decoder with which tombstones delete keys from temporal joins, or null to reject
    * them.

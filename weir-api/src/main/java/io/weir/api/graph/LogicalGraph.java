@@ -14,4 +14,5 @@ public record LogicalGraph(
     List<Node> nodes,
     Map<String, Integer> parallelismById,
     Map<String, Map<String, String>> stateSettingsById,
-    @Nullable Duration checkpointInterval) {}
+    @Nullable Duration checkpointInterval,
+    List<RegionDeclaration> regions) {}

@@ -70,11 +70,20 @@ public final class JobCommand {
             "Accept a new window, interval join or stored component, whose first results lack the earlier records.")
     boolean allowPartialResults;
 
+    @Option(
+        names = "--allow-unequal-offsets",
+        description =
+            "Change a job whose regions cannot reach equal offsets. Each applies the change from its own.")
+    boolean allowUnequalOffsets;
+
     byte[] createRequest(
         ApiClient client, @Nullable String name, @Nullable Path jar, @Nullable String savepoint)
         throws IOException {
       if (allowDroppedState) {
         parameters.put(RuntimeParameters.ALLOW_DROPPED_STATE, "true");
+      }
+      if (allowUnequalOffsets) {
+        parameters.put(RuntimeParameters.ALLOW_UNEQUAL_OFFSETS, "true");
       }
       if (allowPartialResults) {
         parameters.put(RuntimeParameters.ALLOW_PARTIAL_RESULTS, "true");

@@ -68,6 +68,11 @@ public final class KafkaSource<T> implements Source<T> {
   }
 
   @Override
+  public boolean hasVariableEnd() {
+    return bounded;
+  }
+
+  @Override
   public Class<T> getRecordType() {
     return type;
   }

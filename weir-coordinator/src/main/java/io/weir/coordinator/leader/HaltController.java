@@ -8,7 +8,6 @@ import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
-import io.weir.protocol.job.Repair;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,12 @@ final class HaltController {
     return pending != null;
   }
 
-  boolean isPublishing() {
+  /** Returns true if the request waits for an attempt that processes no records. */
+  boolean awaitsAuxiliaryAttempt() {
+    return isPublishing() || isInPhase(Phase.TESTING);
+  }
+
+  private boolean isPublishing() {
     return isInPhase(Phase.PUBLISHING);
   }
 
@@ -63,10 +67,7 @@ final class HaltController {
 
   /** The result is the checkpoint of a pin, and otherwise null. */
   CompletableFuture<Deployment.@Nullable Base> startRequest(HaltRequest request, JobPlan plan) {
-    if (pending != null) {
-      throw new RefusalException(
-          "job " + spec.name() + " is being changed or saved by another request");
-    }
+
     var started = new RequestProgress(request, plan, context.workers::getMillis);
     pending = started;
     notifyRoot();
@@ -119,7 +120,7 @@ final class HaltController {
   Successor planSuccessor(JobObservation job, Deployment.@Nullable Base base) {
     Successor requested = pending == null ? null : planRequest(pending, job, base);
     if (requested != null) {
-      return requested;
+      return requested.mode() == Deployment.Mode.PROCESS ? requested.asOutcome() : requested;
     }
     if (isPublishing()) {
       requireNonNull(pending).enterPhase(Phase.ALIGNING);
@@ -136,11 +137,9 @@ final class HaltController {
     }
   }
 
-  /** Refuses the pending request in favor of a cancellation, unless it is one. */
-  void yieldToCancellation() {
-    if (!isCancelling()) {
-      refuseRequest("is being cancelled");
-    }
+  /** Ends the pending request after another region has refused it. Not during a transition. */
+  void withdrawRequest() {
+    refuseRequest("continues unchanged");
   }
 
   private void checkSinks(RequestProgress progress, JobObservation job) {
@@ -156,9 +155,7 @@ final class HaltController {
   /** A repair stays pending after its request, if the job cannot commit it yet. */
   private void checkRepair(RequestProgress progress, JobObservation job) {
     JobRecord.RepairEntry entry = job.record().repairs().getLast();
-    if (entry.state() == JobRecord.RepairState.REFUSED) {
-      refuseRequest("refuses the repair, and continues without it: " + entry.reason());
-    } else if (entry.state() == JobRecord.RepairState.APPLIED
+    if (entry.state() != JobRecord.RepairState.PENDING
         || job.isStoppedOrFailing()
         || progress.isExpired()) {
       completeRequest();
@@ -176,13 +173,34 @@ final class HaltController {
           job.isStoppedOrFailing() || progress.isAlignedAt(base)
               ? planUpdate(change, job, base)
               : null;
-      case HaltRequest.ApplyRepair(Repair repair) ->
-          isInPhase(Phase.RESTARTING) || progress.isAlignedAt(base) || progress.isReady(job)
-              ? Successor.keepJob(job.record(), () -> enterPhase(Phase.REPAIRING))
-                  .withRepair(repair)
-              : null;
+      case HaltRequest.ApplyRepair request -> planRepair(request, progress, job, base);
       case HaltRequest.Pin _ -> null;
     };
+  }
+
+  private @Nullable Successor planRepair(
+      HaltRequest.ApplyRepair request,
+      RequestProgress progress,
+      JobObservation job,
+      Deployment.@Nullable Base base) {
+    boolean testing = isInPhase(Phase.TESTING);
+    if (!testing
+        && !isInPhase(Phase.RESTARTING)
+        && !progress.isAlignedAt(base)
+        && !progress.isReady(job)) {
+      return null;
+    }
+    if (testing && job.isStoppedOrFailing()) {
+      refuseRequest(
+          "refuses the repair, and continues without it: " + requireNonNull(job.error()).message());
+      return null;
+    }
+    Successor successor =
+        request.trial() && !(testing && job.started())
+            ? Successor.keepJob(job.record(), () -> enterPhase(Phase.TESTING))
+                .withMode(Deployment.Mode.TRIAL)
+            : Successor.keepJob(job.record(), () -> enterPhase(Phase.REPAIRING));
+    return successor.withRepair(request.repair());
   }
 
   /** A stopped job keeps unpublished output in its state, and a cancelled one cannot. */
@@ -279,7 +297,7 @@ final class HaltController {
   }
 
   /** Starts a new request id, which makes the root's earlier reports obsolete. */
-  private void notifyRoot() {
+  void notifyRoot() {
     changeCount++;
     changeListener.run();
   }

@@ -13,8 +13,11 @@ sealed interface HaltRequest {
   /** Ends the job once its committed output is published. */
   record Cancel() implements HaltRequest {}
 
-  /** Starts an attempt that applies {@code repair}. */
-  record ApplyRepair(Repair repair) implements HaltRequest {}
+  /**
+   * Starts an attempt that applies {@code repair}, after a {@code trial} in which no task refuses
+   * it.
+   */
+  record ApplyRepair(Repair repair, boolean trial) implements HaltRequest {}
 
   /** Runs the job with another spec and plan. */
   record Update(JobChange change) implements HaltRequest {}

@@ -1,23 +1,26 @@
 package io.weir.coordinator.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
-import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.RegionRole;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
-import io.weir.protocol.job.SavepointLink;
 import io.weir.protocol.job.WriteGroups;
 import io.weir.protocol.net.NodeAddress;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +45,9 @@ final class JobLauncher {
   CompletableFuture<PlannedJob> submitJob(JobSpec request) {
     return reserveName(
         request.name(),
-        () -> startJob(request, null, _ -> CompletableFuture.completedFuture(null)));
+        () ->
+            planJob(request, new RegionPlans(Map.of()))
+                .thenCompose(planned -> addJob(planned, Map.of())));
   }
 
   CompletableFuture<PlannedJob> restoreJob(
@@ -53,18 +58,19 @@ final class JobLauncher {
             savepoints
                 .readSavepoint(source)
                 .thenCompose(this::describeSavepoint)
-                .thenCompose(
-                    savepoint -> startFromSavepoint(request, source, savepoint, linkPrefix)));
+                .thenCompose(regions -> startFromSavepoint(request, source, regions, linkPrefix)));
   }
 
   /** A savepoint of format version 1 can be described only in the cluster that knows its job. */
-  private CompletableFuture<Savepoint> describeSavepoint(Savepoint savepoint) {
-    JobSupervisor origin = jobs.getJob(createJobId(savepoint.jobName(), savepoint.jobSequence()));
-    return origin == null
-        ? CompletableFuture.completedFuture(savepoint)
+  private CompletableFuture<Map<String, Savepoint>> describeSavepoint(
+      Map<String, Savepoint> regions) {
+    Savepoint main = requireNonNull(regions.get(RegionRole.MAIN.name()));
+    JobSupervisor origin = jobs.findRegion(createJobId(main.jobName(), main.jobSequence()));
+    return origin == null || regions.size() > 1
+        ? CompletableFuture.completedFuture(regions)
         : planning
-            .describePlan(savepoint.plan(), origin.getRecord().deployment())
-            .thenApply(savepoint::withPlan);
+            .describePlan(main.plan(), origin.getRecord().deployment())
+            .thenApply(plan -> Map.of(RegionRole.MAIN.name(), main.withPlan(plan)));
   }
 
   private static String createJobId(String name, long sequence) {
@@ -72,7 +78,11 @@ final class JobLauncher {
   }
 
   private CompletableFuture<PlannedJob> startFromSavepoint(
-      JobSpec request, ObjectStore source, Savepoint savepoint, @Nullable String linkPrefix) {
+      JobSpec request,
+      ObjectStore source,
+      Map<String, Savepoint> regions,
+      @Nullable String linkPrefix) {
+    Savepoint savepoint = requireNonNull(regions.get(RegionRole.MAIN.name()));
     boolean repetitionAllowed =
         "true".equals(request.parameters().get(RuntimeParameters.ALLOW_REPEATED_OUTPUT));
     if (!savepoint.jobStopped() && !repetitionAllowed) {
@@ -83,13 +93,20 @@ final class JobLauncher {
     }
     // Sinks fence by sequence, and the other cluster's clock may be ahead.
     jobs.raiseSequence(savepoint.jobSequence());
-    Deployment.Base base = savepoint.createBase();
-    SavepointLink link =
-        linkPrefix == null ? null : new SavepointLink(linkPrefix, base.checkpointId());
-    return startJob(
-        applyChannelDefaults(request, savepoint.channels()),
-        base,
-        jobId -> savepoints.importCheckpoint(source, base, jobId, link));
+    var restore = new SavepointImport(context, savepoints, source, regions);
+    Savepoint.Channels channels =
+        regions.values().stream()
+            .map(Savepoint::channels)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+    return planJob(applyChannelDefaults(request, channels), restore.getPlans())
+        .thenApply(restore::adaptRegions)
+        .thenCompose(
+            planned ->
+                restore
+                    .importState(planned, linkPrefix)
+                    .thenCompose(bases -> addJob(planned, bases)));
   }
 
   private static JobSpec applyChannelDefaults(
@@ -104,21 +121,6 @@ final class JobLauncher {
         : spec;
   }
 
-  /** Refuses a plan that would lose the savepoint's channel state or unpublished output. */
-  private static PlannedJob adaptToBase(JobSpec spec, PlannedJob planned, Deployment.Base base) {
-    var change = new JobChange(spec, planned.plan(), base.plan());
-    JobChange adapted = change.adaptToBase(base, base.plan());
-    if (adapted == null) {
-      throw new RefusalException(
-          "the savepoint has records in its channels, so the job must keep its sources, keyed operators, sinks, state types, parallelism and transports: change them with job update once it runs");
-    }
-    String droppedOutput = change.findDroppedOutput(base);
-    if (droppedOutput != null) {
-      throw new RefusalException("the savepoint " + droppedOutput);
-    }
-    return new PlannedJob(planned.jobId(), adapted.plan(), planned.readParameterNames());
-  }
-
   private CompletableFuture<PlannedJob> reserveName(
       String name, Supplier<CompletableFuture<PlannedJob>> submission) {
     if (!NAME_PATTERN.matcher(name).matches()) {
@@ -131,14 +133,7 @@ final class JobLauncher {
     return submission.get().whenCompleteAsync((_, _) -> reservedNames.remove(name), context);
   }
 
-  /**
-   * The first attempt follows that of {@code base}, so that the job's checkpoint ids are above all
-   * that the base refers to. {@code importState} takes the job's id.
-   */
-  private CompletableFuture<PlannedJob> startJob(
-      JobSpec request,
-      Deployment.@Nullable Base base,
-      Function<String, CompletableFuture<?>> importState) {
+  private CompletableFuture<PlannedRegions> planJob(JobSpec request, RegionPlans previous) {
     long sequence = jobs.createSequence();
     JobSpec spec =
         planning.resolveParallelism(
@@ -150,31 +145,48 @@ final class JobLauncher {
                 request.parameters(),
                 request.transportOverrides(),
                 request.parallelism()));
-    return planning
-        .planJob(spec, base == null ? null : base.plan())
-        .thenApply(planned -> base == null ? planned : adaptToBase(spec, planned, base))
-        .thenCompose(planned -> importState.apply(spec.id()).thenApply(_ -> planned))
-        .thenCompose(planned -> addJob(spec, planned, base));
+    return PlannedRegions.planRegions(
+        planning, spec, previous, name -> spec.createRegionId(name, 1));
   }
 
+  /**
+   * A region's first attempt follows that of its base, so that its checkpoint ids are above all
+   * that the base refers to.
+   */
   private CompletableFuture<PlannedJob> addJob(
-      JobSpec spec, PlannedJob planned, Deployment.@Nullable Base base) {
-    JobPlan plan = planned.plan();
-    List<NodeAddress> workers = Placer.selectWorkers(plan, context.listAvailableWorkers());
+      PlannedRegions planned, Map<String, Deployment.Base> bases) {
+    var records = new ArrayList<JobRecord>();
+    for (JobChange region : planned.regions()) {
+      Deployment.Base base = bases.get(region.spec().region().name());
+      records.add(
+          createFirstRecord(
+              context,
+              region,
+              base,
+              base == null ? 1 : CheckpointIds.getAttempt(base.checkpointId()) + 1));
+    }
+    var result = new CompletableFuture<PlannedJob>();
+    context.continueAfter(
+        context.saveRecords(records),
+        _ -> {
+          records.forEach(record -> jobs.addJob(record, 0));
+          result.complete(planned.describeJob());
+        });
+    return result;
+  }
+
+  static JobRecord createFirstRecord(
+      LeaderContext context, JobChange region, Deployment.@Nullable Base base, int attempt) {
+    List<NodeAddress> workers = Placer.selectWorkers(region.plan(), context.listAvailableWorkers());
     if (workers.isEmpty()) {
       throw new RefusalException("no worker is available");
     }
-    int attempt = base == null ? 1 : CheckpointIds.getAttempt(base.checkpointId()) + 1;
-    Placement placement = WriteGroups.assignObjects(Placer.placeTasks(plan, workers, null), spec);
-    var deployment = new Deployment(spec, attempt, plan, placement, base);
-    var record = new JobRecord(1, JobRecord.State.RUNNING, deployment, List.of());
-    var result = new CompletableFuture<PlannedJob>();
-    context.continueAfter(
-        context.saveRecord(record),
-        _ -> {
-          jobs.addJob(record, 0);
-          result.complete(planned);
-        });
-    return result;
+    Placement placement =
+        WriteGroups.assignObjects(Placer.placeTasks(region.plan(), workers, null), region.spec());
+    return new JobRecord(
+        1,
+        JobRecord.State.RUNNING,
+        new Deployment(region.spec(), attempt, region.plan(), placement, base),
+        List.of());
   }
 }

@@ -11,7 +11,9 @@ import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.RegionRole;
 import io.weir.protocol.job.Repair;
+import io.weir.protocol.job.SourceDirective;
 import io.weir.protocol.net.NodeAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,9 +24,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one job in its desired state. Every transition fences the attempt in the log, finds the
- * newest durable checkpoint in the store, writes the next record to the store and the log, and only
- * then acts.
+ * Keeps one region of a job in its desired state. Every transition fences the attempt in the log,
+ * finds the newest durable checkpoint in the store, writes the next record to the store and the
+ * log, and only then acts.
  */
 final class JobSupervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobSupervisor.class);
@@ -40,7 +42,8 @@ final class JobSupervisor {
   private final LeaderContext context;
   private final JobPlanning planning;
   private final String jobId;
-  private final HaltController halts;
+  private final RegionGroup group;
+  final HaltController halts;
   private final CommitProgress progress;
 
   /** See {@link RecordAdoption.Adopted}. */
@@ -55,11 +58,21 @@ final class JobSupervisor {
   private long proposedCheckpointId;
   private long restartMillis;
 
+  /** The attempt's latest proposal that has committed. */
+  private @Nullable CommitProposal committedProposal;
+
+  private List<SourceDirective> sentDirectives = List.of();
+
   /** Why the attempt must be replaced. */
   private JobRecord.@Nullable Failure failure;
 
   JobSupervisor(
-      LeaderContext context, JobPlanning planning, JobRecord record, long durableCheckpointId) {
+      LeaderContext context,
+      JobPlanning planning,
+      RegionGroup group,
+      JobRecord record,
+      long durableCheckpointId) {
+    this.group = group;
     this.durableCheckpointId = durableCheckpointId;
     this.planning = planning;
     this.context = context;
@@ -76,8 +89,34 @@ final class JobSupervisor {
     return record;
   }
 
-  String getName() {
-    return record.deployment().job().name();
+  RegionRole getRole() {
+    return record.deployment().job().region();
+  }
+
+  SharedSources.Copy describeCopy() {
+    return new SharedSources.Copy(getRole(), committedProposal);
+  }
+
+  boolean isStoppedOrFailing() {
+    return record.state() != JobRecord.State.RUNNING
+        || (failure != null && failure.error().causedByJob());
+  }
+
+  /** Returns the checkpoint at which the attempt has halted for the pending request, or null. */
+  CommitProposal.@Nullable Aligned findAligned() {
+    if (committedProposal == null || inTransition || !halts.requiresHalt()) {
+      return null;
+    }
+    long requestId = halts.getRequestId(record.version());
+    CommitProposal.Aligned aligned =
+        committedProposal.finished()
+            ? new CommitProposal.Aligned(requestId, committedProposal.checkpointId(), true)
+            : committedProposal.aligned();
+    return aligned != null && aligned.requestId() == requestId ? aligned : null;
+  }
+
+  private String getName() {
+    return getRole().qualifyName(record.deployment().job().name());
   }
 
   /**
@@ -132,13 +171,14 @@ final class JobSupervisor {
     } else if (status.attempt() == deployment.attempt() && !inTransition) {
       if (status.failure() != null && failure == null) {
         recordFailure(status.failure());
+        group.advanceRequest();
         reconcileJob();
       } else if (status.proposal() != null) {
-        if (isUpToDate(sender)) {
+        if (isUpToDate(sender) || hasFinished()) {
           progress.recordUpToDate(context.workers.getMillis());
         }
         handleProposal(status.proposal());
-      } else if (deployment.mode() == Deployment.Mode.PUBLISH && deployer.isRunningOnAllMembers()) {
+      } else if (deployment.mode() != Deployment.Mode.PROCESS && deployer.isRunningOnAllMembers()) {
         reconcileJob();
       }
     }
@@ -159,36 +199,78 @@ final class JobSupervisor {
 
   /** The result is the checkpoint of a pin, and otherwise null. */
   CompletableFuture<Deployment.@Nullable Base> requestHalt(HaltRequest request) {
-    if (!record.isActive()) {
-      throw new RefusalException("job " + getName() + " is " + record.state());
-    }
-    var result = halts.startRequest(request, record.deployment().plan());
     restartMillis = context.workers.getMillis();
-    reconcileJob();
-    return result;
+    return halts.startRequest(request, record.deployment().plan());
+  }
+
+  /** Ends the pending request, unless a transition may still need it. */
+  void withdrawRequest() {
+    if (!inTransition) {
+      halts.withdrawRequest();
+    }
+  }
+
+  /** Finishes the transition that has led to {@code outcome} as if there had been no request. */
+  void discardOutcome(JointRequest.Outcome outcome) {
+    saveOutcome(
+        new JointRequest.Outcome(this, Successor.keepJob(record, () -> {}), outcome.base(), false));
+    halts.withdrawRequest();
   }
 
   /**
    * Defers rebalancing until {@code update} completes, since it places the tasks anew. It must
    * complete in the mailbox.
    */
-  <T> CompletableFuture<T> trackUpdate(CompletableFuture<T> update) {
+  void trackUpdate(CompletableFuture<?> update) {
     updateCount++;
-    return update.whenComplete((_, _) -> updateCount--);
+    var _ = update.whenComplete((_, _) -> updateCount--);
   }
 
-  /** The result is false if another operation is in progress, so that the caller must try again. */
-  CompletableFuture<Boolean> cancelJob(boolean allowDroppedOutput) {
+  /**
+   * Ends an active region, unless it is in a transition. Its checkpoints are deleted, so only its
+   * record can keep the id of the last one.
+   */
+  void endJob(JobRecord.State state) {
     if (record.isActive() && !inTransition) {
-      halts.yieldToCancellation();
-      if (allowDroppedOutput) {
-        LOGGER.warn("job={} is cancelled without waiting for its output", getName());
-        endJob(JobRecord.State.CANCELLED);
-      } else if (!halts.hasRequest()) {
-        return requestHalt(new HaltRequest.Cancel()).thenApply(_ -> true);
-      }
+      startTransition()
+          .fenceAttempt(
+              () ->
+                  group.saveRecords(
+                      List.of(
+                          buildRecord(
+                              state, record.deployment().withBase(findLastCheckpoint()), null)),
+                      () -> halts.handleEnd(state)));
     }
-    return CompletableFuture.completedFuture(!record.isActive());
+  }
+
+  /** Returns the next record. Throws a RefusalException if it needs a worker and none is left. */
+  JobRecord createRecord(JointRequest.Outcome outcome, int attempt) {
+    Successor successor = outcome.successor();
+    Deployment next =
+        new TransitionSteps(context, record.deployment())
+            .createDeployment(successor, outcome.base(), outcome.rebalance(), attempt);
+    if (next == null) {
+      throw new RefusalException("no worker is available");
+    }
+    return buildRecord(
+        successor.state(),
+        next,
+        successor.repair() == null ? null : successor.repair().withId(attempt));
+  }
+
+  /** Puts a stored record into effect. */
+  void finishTransition(JobRecord next) {
+    LOGGER.info(
+        "job={} is {} at attempt={} on workerCount={}",
+        getName(),
+        next.state(),
+        next.deployment().attempt(),
+        next.deployment().placement().workers().size());
+    List<NodeAddress> formerWorkers = record.deployment().placement().workers();
+    activateRecord(next);
+    if (next.state() == JobRecord.State.RUNNING) {
+      deployer.notifyFormerMembers(formerWorkers);
+    }
   }
 
   /** Returns the record with the failure and the repairs' states since it was stored. */
@@ -222,12 +304,12 @@ final class JobSupervisor {
         readReports());
   }
 
-  private TaskReports readReports() {
+  TaskReports readReports() {
     return new TaskReports(
         record.deployment().plan(), context.workers.listReports(record.deployment()));
   }
 
-  private Deployment.@Nullable Base findLastCheckpoint() {
+  Deployment.@Nullable Base findLastCheckpoint() {
     Deployment deployment = record.deployment();
     long checkpointId = getReportedCheckpointId();
     return checkpointId >= CheckpointIds.getFirstId(deployment.attempt())
@@ -276,8 +358,8 @@ final class JobSupervisor {
       if (context.workers.getMillis() >= restartMillis && migration.hasEnoughWorkers()) {
         replaceAttempt(false);
       }
-    } else if (record.deployment().mode() == Deployment.Mode.PUBLISH
-        && !halts.isPublishing()
+    } else if (record.deployment().mode() != Deployment.Mode.PROCESS
+        && !halts.awaitsAuxiliaryAttempt()
         && migration.hasEnoughWorkers()) {
       // The request has ended with an earlier leader.
       replaceAttempt(false);
@@ -303,36 +385,48 @@ final class JobSupervisor {
   }
 
   private void handleProposal(CommitProposal proposal) {
-    CommitProposal.Aligned aligned = proposal.aligned();
     if (proposal.checkpointId() > proposedCheckpointId) {
       proposedCheckpointId = proposal.checkpointId();
       context.continueAfter(
           context.services.log().appendEntry(new LogEntry.Commit(jobId, proposal.checkpointId())),
           _ -> {
             progress.recordCommit(context.workers.getMillis());
-            sendDirective();
-            // The root repeats its last proposal only with its next heartbeat.
-            if (proposal.finished()
-                && proposal.checkpointId() == proposedCheckpointId
-                && !inTransition) {
-              handleProposal(proposal);
-            }
+            answerProposal(proposal);
           });
-    } else if (proposal.finished()
-        && getState().committedCheckpointId() == proposal.checkpointId()) {
-      endJob(JobRecord.State.FINISHED);
-    } else if (halts.hasRequest()
-        && aligned != null
-        && aligned.requestId() == halts.getRequestId(record.version())) {
-      halts.handleAligned(aligned);
-      reconcileJob();
     } else {
-      sendDirective();
+      answerProposal(proposal);
     }
+  }
+
+  private void answerProposal(CommitProposal proposal) {
+    if (hasCommitted() && getState().committedCheckpointId() == proposal.checkpointId()) {
+      committedProposal = proposal;
+    }
+    sendDirective();
+    for (JobSupervisor region : group.listRegions()) {
+      if (!region.equals(this)
+          && !region.sentDirectives.equals(group.createDirectives(region.getRole()))) {
+        region.sendDirective();
+      }
+    }
+    CommitProposal.Aligned aligned = findAligned();
+    if (group.listRegions().stream().allMatch(JobSupervisor::hasFinished)) {
+      group.listRegions().forEach(region -> region.endJob(JobRecord.State.FINISHED));
+    } else if (aligned != null) {
+      if (!group.isSearchingCut()) {
+        halts.handleAligned(aligned);
+      }
+      group.reconcileRegions();
+    }
+  }
+
+  private boolean hasFinished() {
+    return !inTransition && committedProposal != null && committedProposal.finished();
   }
 
   private void sendDirective() {
     if (record.state() == JobRecord.State.RUNNING) {
+      sentDirectives = group.createDirectives(getRole());
       context.sendMessage(
           record.deployment().placement().workers().getFirst(),
           new ControlMessage.Directive(
@@ -340,7 +434,8 @@ final class JobSupervisor {
                   record.deployment().attempt(),
                   Math.min(getState().committedCheckpointId(), halts.getMaxNotifiedCheckpointId()),
                   halts.getRequestId(record.version()),
-                  halts.requiresHalt())
+                  halts.requiresHalt(),
+                  sentDirectives)
               .encodeMessage());
     }
   }
@@ -357,15 +452,6 @@ final class JobSupervisor {
                 error.causedByJob(), migration.getAttemptMillis(), proposedCheckpointId != 0);
   }
 
-  /** An ended job's checkpoints are deleted, so only its record can keep the id of the last one. */
-  private void endJob(JobRecord.State state) {
-    startTransition()
-        .fenceAttempt(
-            () ->
-                saveRecord(
-                    state, record.deployment().withBase(findLastCheckpoint()), null, () -> {}));
-  }
-
   /** Ends the attempt, and continues as the pending request demands. */
   private void replaceAttempt(boolean rebalance) {
     JobObservation job = observeJob();
@@ -376,14 +462,24 @@ final class JobSupervisor {
                 getState().committedCheckpointId(),
                 found -> {
                   Deployment.Base base = halts.describeCheckpoint(found, job);
-                  Successor successor = halts.planSuccessor(job, base);
-                  Deployment next = steps.createDeployment(successor, base, rebalance);
-                  if (next == null) {
-                    context.endPeriod("no worker is available");
+                  var outcome =
+                      new JointRequest.Outcome(
+                          this, halts.planSuccessor(job, base), base, rebalance);
+                  if (outcome.successor().outcome()) {
+                    requireNonNull(group.findRequest()).addOutcome(outcome);
                   } else {
-                    saveRecord(successor.state(), next, successor.repair(), successor.listener());
+                    saveOutcome(outcome);
                   }
                 }));
+  }
+
+  private void saveOutcome(JointRequest.Outcome outcome) {
+    try {
+      group.saveRecords(
+          List.of(createRecord(outcome, group.getNextAttempt())), outcome.successor().listener());
+    } catch (RefusalException exception) {
+      context.endPeriod(String.valueOf(exception.getMessage()));
+    }
   }
 
   private TransitionSteps startTransition() {
@@ -391,46 +487,29 @@ final class JobSupervisor {
     return new TransitionSteps(context, record.deployment());
   }
 
-  private void saveRecord(
-      JobRecord.State state, Deployment deployment, @Nullable Repair repair, Runnable listener) {
+  private JobRecord buildRecord(
+      JobRecord.State state, Deployment deployment, @Nullable Repair repair) {
     Deployment.Base base = deployment.base();
     RepairLog repairs =
         new RepairLog(record).applyCheckpoint(base == null ? 0 : base.checkpointId());
     if (failure != null) {
       repairs.applyError(failure.error());
     }
-    if (repair != null) {
+    List<Repair> pending =
+        Stream.concat(repairs.listPending().stream(), Stream.ofNullable(repair)).toList();
+    if (repair != null && deployment.mode() != Deployment.Mode.TRIAL) {
       repairs.addRepair(repair, context.services.scheduler().getEpochMillis());
     }
-    var next =
-        new JobRecord(
-            record.version() + 1,
-            state,
-            deployment.withRepairs(repairs.listPending()),
-            listErrors(),
-            repairs.listEntries());
-    context.continueAfter(
-        context.saveRecord(next),
-        _ -> {
-          LOGGER.info(
-              "job={} is {} at attempt={} on workerCount={}",
-              getName(),
-              state,
-              deployment.attempt(),
-              deployment.placement().workers().size());
-          List<NodeAddress> formerWorkers = record.deployment().placement().workers();
-          activateRecord(next);
-          if (state == JobRecord.State.RUNNING) {
-            deployer.notifyFormerMembers(formerWorkers);
-          }
-          listener.run();
-          if (!next.isActive()) {
-            halts.handleEnd(state);
-          }
-        });
+    return new JobRecord(
+        record.version(),
+        state,
+        deployment.withRepairs(pending),
+        listErrors(),
+        repairs.listEntries());
   }
 
   private void activateRecord(JobRecord next) {
+    committedProposal = null;
     record = next;
     migration = new MigrationPolicy(context, next.deployment());
     deployer = new Deployer(context, next.deployment());

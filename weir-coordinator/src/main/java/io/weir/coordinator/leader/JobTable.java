@@ -1,15 +1,17 @@
 package io.weir.coordinator.leader;
 
 import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.JobSpec;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs of one leadership period, in the order of their sequences. */
 final class JobTable {
   private final LeaderContext context;
   private final JobPlanning planning;
-  private final LinkedHashMap<String, JobSupervisor> jobsById = new LinkedHashMap<>();
+  private final LinkedHashMap<String, RegionGroup> jobsById = new LinkedHashMap<>();
   private long lastSequence;
 
   JobTable(LeaderContext context, JobPlanning planning) {
@@ -19,30 +21,43 @@ final class JobTable {
 
   void addJob(JobRecord record, long durableCheckpointId) {
     raiseSequence(record.deployment().job().sequence());
-    jobsById.put(
-        record.getJobId(), new JobSupervisor(context, planning, record, durableCheckpointId));
+    jobsById
+        .computeIfAbsent(
+            record.deployment().job().getSubmissionId(), _ -> new RegionGroup(context, planning))
+        .addRegion(record, durableCheckpointId);
   }
 
-  Collection<JobSupervisor> listJobs() {
+  Collection<RegionGroup> listJobs() {
     return jobsById.values();
   }
 
-  @Nullable JobSupervisor getJob(String jobId) {
-    return jobsById.get(jobId);
+  /** Returns the region with this {@link JobSpec#id}, or null. */
+  @Nullable JobSupervisor findRegion(String regionId) {
+    RegionGroup job = jobsById.get(regionId);
+    return job != null
+        ? job.getMainRegion()
+        : listJobs().stream()
+            .map(other -> other.findRegion(regionId))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
   }
 
   /** Returns the job with this id, or the latest with this name. */
-  JobSupervisor findJob(String nameOrId) {
+  RegionGroup findJob(String nameOrId) {
     return jobsById.sequencedValues().reversed().stream()
-        .filter(
-            job -> job.getRecord().getJobId().equals(nameOrId) || job.getName().equals(nameOrId))
+        .filter(job -> job.getSpec().id().equals(nameOrId) || job.getName().equals(nameOrId))
         .findFirst()
         .orElseThrow(() -> new RefusalException("there is no job " + nameOrId));
   }
 
   boolean hasActiveJob(String name) {
     return listJobs().stream()
-        .anyMatch(job -> job.getRecord().isActive() && job.getName().equals(name));
+        .anyMatch(
+            job ->
+                job.getName().equals(name)
+                    && job.listRegions().stream()
+                        .allMatch(region -> region.getRecord().isActive()));
   }
 
   long createSequence() {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param commitAgeMillis the time since this leader last committed, or since it took over
  * @param stallCause why a job that should run makes no progress, or null
  * @param reports by worker index; null where none has arrived
+ * @param regions empty unless the job has several; {@code record} and {@code reports} are then
+ *     those of the main one
  */
 public record JobView(
     JobRecord record,
@@ -19,4 +21,43 @@ public record JobView(
     long committedCheckpointId,
     long commitAgeMillis,
     @Nullable String stallCause,
-    List<@Nullable AttemptReport> reports) {}
+    List<@Nullable AttemptReport> reports,
+    List<JobView> regions) {
+  /** Creates the view of one region. */
+  public JobView(
+      JobRecord record,
+      boolean running,
+      long committedCheckpointId,
+      long commitAgeMillis,
+      @Nullable String stallCause,
+      List<@Nullable AttemptReport> reports) {
+    this(record, running, committedCheckpointId, commitAgeMillis, stallCause, reports, List.of());
+  }
+
+  /** Returns the views of the regions, the main one first. */
+  public List<JobView> listRegions() {
+    return regions.isEmpty() ? List.of(this) : regions;
+  }
+
+  public String getRegionName() {
+    return record.deployment().job().region().name();
+  }
+
+  static JobView combineRegions(List<JobView> regions) {
+    JobView main = regions.getFirst();
+    return regions.size() == 1
+        ? main
+        : new JobView(
+            main.record,
+            regions.stream().allMatch(JobView::running),
+            regions.stream().mapToLong(JobView::committedCheckpointId).max().orElseThrow(),
+            regions.stream().mapToLong(JobView::commitAgeMillis).max().orElseThrow(),
+            regions.stream()
+                .filter(region -> region.stallCause != null)
+                .map(region -> "region " + region.getRegionName() + ": " + region.stallCause)
+                .findFirst()
+                .orElse(null),
+            main.reports,
+            regions);
+  }
+}

@@ -4,8 +4,6 @@ import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.session.ControlMessage;
 import io.weir.coordinator.session.Exclusion;
 import io.weir.coordinator.state.JobRecord;
-import io.weir.protocol.job.Deployment;
-import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Repair;
@@ -43,7 +41,7 @@ public final class Leader {
   }
 
   public List<JobView> listJobs() {
-    return jobs.listJobs().stream().map(JobSupervisor::createView).toList();
+    return jobs.listJobs().stream().map(RegionGroup::createView).toList();
   }
 
   public List<NodeAddress> listWorkers() {
@@ -92,24 +90,20 @@ public final class Leader {
    * An incompatible one leaves it untouched.
    */
   public CompletableFuture<PlannedJob> updateJob(String nameOrId, UnaryOperator<JobSpec> update) {
-    JobSupervisor job = jobs.findJob(nameOrId);
-    Deployment deployment = job.getRecord().deployment();
-    JobSpec spec = planning.resolveParallelism(update.apply(deployment.job()));
-    JobPlan statePlan = job.getStatePlan();
-    return job.trackUpdate(
-        statePlan == null
-            ? applyUpdate(job, deployment, spec, null)
-            : planning
-                .describePlan(statePlan, deployment)
-                .thenCompose(described -> applyUpdate(job, deployment, spec, described)));
+    RegionGroup job = jobs.findJob(nameOrId);
+    return new JobUpdate(
+            context, planning, job, planning.resolveParallelism(update.apply(job.getSpec())))
+        .runUpdate();
   }
 
   /** Stops a job. It keeps its state, with the records and output that it could not drain. */
   public CompletableFuture<JobRecord> stopJob(String nameOrId) {
-    JobSupervisor job = jobs.findJob(nameOrId);
-    return job.getRecord().state() == JobRecord.State.STOPPED
-        ? CompletableFuture.completedFuture(job.getRecord())
-        : job.requestHalt(new HaltRequest.Stop()).thenApply(_ -> job.getRecord());
+    RegionGroup job = jobs.findJob(nameOrId);
+    JobSupervisor main = job.getMainRegion();
+    return main.getRecord().state() == JobRecord.State.STOPPED
+        ? CompletableFuture.completedFuture(main.getRecord())
+        : job.requestHalt(new HaltRequest.Stop(), JointRequest.Cut.PREFERRED)
+            .thenApply(_ -> main.getRecord());
   }
 
   /**
@@ -117,14 +111,9 @@ public final class Leader {
    * pending if the job cannot commit a checkpoint now.
    */
   public CompletableFuture<JobRecord.RepairEntry> repairJob(String nameOrId, Repair repair) {
-    JobSupervisor job = jobs.findJob(nameOrId);
-    try {
-      repair.checkArguments(job.getRecord().deployment().plan());
-    } catch (IllegalArgumentException exception) {
-      throw new RefusalException(String.valueOf(exception.getMessage()));
-    }
-    return job.requestHalt(new HaltRequest.ApplyRepair(repair))
-        .thenApply(_ -> job.createCurrentRecord().repairs().getLast());
+    return JobRepairs.repairJob(
+        jobs.findJob(nameOrId),
+        repair.withDefaultTime(context.services.scheduler().getEpochMillis()));
   }
 
   /**
@@ -153,13 +142,16 @@ public final class Leader {
   }
 
   void reconcileJobs() {
-    prober.advanceRound(jobs.listJobs().stream().anyMatch(JobSupervisor::isStalled));
-    jobs.listJobs().forEach(JobSupervisor::reconcileJob);
+    prober.advanceRound(
+        jobs.listJobs().stream()
+            .flatMap(job -> job.listRegions().stream())
+            .anyMatch(JobSupervisor::isStalled));
+    jobs.listJobs().forEach(RegionGroup::reconcileRegions);
   }
 
   void handleHeartbeat(NodeAddress sender, ControlMessage.Heartbeat heartbeat) {
     for (ControlMessage.AttemptStatus status : heartbeat.attempts()) {
-      JobSupervisor job = jobs.getJob(status.jobId());
+      JobSupervisor job = jobs.findRegion(status.jobId());
       if (job != null) {
         job.handleStatus(sender, status);
       }
@@ -168,27 +160,6 @@ public final class Leader {
 
   void handlePlanResponse(ControlMessage.PlanResponse response) {
     planning.handleResponse(response);
-  }
-
-  private CompletableFuture<PlannedJob> applyUpdate(
-      JobSupervisor job, Deployment deployment, JobSpec spec, @Nullable JobPlan statePlan) {
-    return planning
-        .planJob(spec, statePlan)
-        .thenCompose(
-            planned ->
-                planning.warmUpWorkers(spec, planned.plan(), deployment).thenApply(_ -> planned))
-        .thenCompose(
-            planned -> {
-              Deployment current = job.getRecord().deployment();
-              if (!current.plan().equals(deployment.plan())
-                  || !current.job().equals(deployment.job())) {
-                throw new RefusalException(
-                    "job " + spec.name() + " was changed by another request");
-              }
-              return job.requestHalt(
-                      new HaltRequest.Update(new JobChange(spec, planned.plan(), statePlan)))
-                  .thenApply(_ -> planned);
-            });
   }
 
   private void startLeading(List<RecordAdoption.Adopted> adopted) {

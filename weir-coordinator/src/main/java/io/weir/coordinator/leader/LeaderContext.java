@@ -104,13 +104,13 @@ final class LeaderContext implements Executor {
         });
   }
 
-  /** Writes a record to the store and then to the log, without waiting for the clean-up. */
-  CompletableFuture<?> saveRecord(JobRecord record) {
-    return callStore(() -> services.store().putRecord(record))
+  /** Writes a job's record to the store and then to the log, without waiting for the clean-up. */
+  CompletableFuture<?> saveRecords(List<JobRecord> regions) {
+    return callStore(() -> services.store().putRecord(regions.toArray(JobRecord[]::new)))
         .thenCompose(
             earlierVersions -> {
               var _ = runInStore(() -> services.store().deleteVersions(earlierVersions));
-              return services.log().appendEntry(new LogEntry.Put(record));
+              return services.log().appendEntry(new LogEntry.PutRegions(regions));
             });
   }
 

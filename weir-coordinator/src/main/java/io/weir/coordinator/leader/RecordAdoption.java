@@ -4,10 +4,10 @@ import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.job.Deployment;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The start of a leadership period: brings the log up to date with the store's job records. */
 final class RecordAdoption {
@@ -32,15 +32,8 @@ final class RecordAdoption {
         context.callStore(() -> context.services.store().readRecords(known)),
         stored -> {
           List<CompletableFuture<Adopted>> adoptions =
-              stored.stream()
-                  .map(RecordAdoption::raiseActiveVersion)
-                  .sorted(Comparator.comparingLong(record -> record.deployment().job().sequence()))
-                  .map(
-                      record ->
-                          adoptRecord(context, record)
-                              .thenCombine(
-                                  findDurableCheckpoint(context, record),
-                                  (_, id) -> new Adopted(record, id)))
+              JobRecord.groupByJob(stored).stream()
+                  .flatMap(regions -> adoptJob(context, regions))
                   .toList();
           context.continueAfter(
               CompletableFuture.allOf(adoptions.toArray(CompletableFuture<?>[]::new)),
@@ -59,15 +52,23 @@ final class RecordAdoption {
         () -> context.services.store().findDurableCheckpoint(record.deployment(), committedId));
   }
 
-  private static JobRecord raiseActiveVersion(JobRecord record) {
-    return record.isActive()
-        ? new JobRecord(
-            record.version() + 1,
-            record.state(),
-            markRollbackBase(record),
-            record.errors(),
-            record.repairs())
-        : record;
+  private static Stream<CompletableFuture<Adopted>> adoptJob(
+      LeaderContext context, List<JobRecord> stored) {
+    long version = JobRecord.findMaxVersion(stored) + 1;
+    List<JobRecord> regions =
+        stored.stream()
+            .map(
+                record ->
+                    record.isActive()
+                        ? record.withVersion(version).withDeployment(markRollbackBase(record))
+                        : record)
+            .toList();
+    CompletableFuture<?> saved = saveRegions(context, regions);
+    return regions.stream()
+        .map(
+            record ->
+                saved.thenCombine(
+                    findDurableCheckpoint(context, record), (_, id) -> new Adopted(record, id)));
   }
 
   /**
@@ -85,13 +86,19 @@ final class RecordAdoption {
         : deployment;
   }
 
-  private static CompletableFuture<?> adoptRecord(LeaderContext context, JobRecord record) {
-    if (record.isActive()) {
-      return context.saveRecord(record);
+  private static CompletableFuture<?> saveRegions(LeaderContext context, List<JobRecord> regions) {
+    if (regions.stream().anyMatch(JobRecord::isActive)) {
+      return context.saveRecords(regions);
     }
-    ReplicatedState.Job known = context.services.state().getJob(record.getJobId());
-    return known != null && known.record().version() == record.version()
+    boolean known =
+        regions.stream()
+            .allMatch(
+                record -> {
+                  ReplicatedState.Job job = context.services.state().getJob(record.getJobId());
+                  return job != null && job.record().version() == record.version();
+                });
+    return known
         ? CompletableFuture.completedFuture(null)
-        : context.services.log().appendEntry(new LogEntry.Put(record));
+        : context.services.log().appendEntry(new LogEntry.PutRegions(regions));
   }
 }

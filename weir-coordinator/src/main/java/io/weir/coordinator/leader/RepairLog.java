@@ -22,6 +22,8 @@ final class RepairLog {
     this.record = record;
     pending = new ArrayList<>(record.deployment().repairs());
     entries = new ArrayList<>(record.repairs());
+    // The repair of a trial has no entry.
+    pending.removeIf(repair -> entries.stream().noneMatch(entry -> entry.repair().equals(repair)));
   }
 
   /** Marks the pending repairs as applied if the record's attempt wrote the checkpoint. */
@@ -39,8 +41,7 @@ final class RepairLog {
   }
 
   /** Its id is the next attempt's number, which increases across savepoints too. */
-  void addRepair(Repair request, long epochMillis) {
-    Repair repair = request.withId(record.deployment().attempt() + 1).withDefaultTime(epochMillis);
+  void addRepair(Repair repair, long epochMillis) {
     String jobName = record.deployment().job().name();
     LOGGER.warn("job={} gets repair={}: {}", jobName, repair.id(), repair.formatCommand(jobName));
     pending.add(repair);

@@ -33,6 +33,8 @@ final class RequestProgress {
     PINNING,
     /** The end of the current attempt. */
     RESTARTING,
+    /** An attempt in {@link Deployment.Mode#TRIAL}. */
+    TESTING,
     /** The first commit with a repair. */
     REPAIRING
   }
@@ -59,7 +61,7 @@ final class RequestProgress {
               needsPublication(plan) ? Phase.AWAITING_SINKS : Phase.ALIGNING;
           case HaltRequest.Cancel _ -> Phase.AWAITING_SINKS;
           // Frames in the channels would carry the time from before a reset.
-          case HaltRequest.ApplyRepair(Repair repair) ->
+          case HaltRequest.ApplyRepair(Repair repair, _) ->
               repair.action() == Repair.Action.RESET_TIME ? Phase.ALIGNING : Phase.RESTARTING;
         };
   }
@@ -110,6 +112,7 @@ final class RequestProgress {
       case PUBLISHING ->
           isAlignedOutputPublished() || job.hasPublishedBase() || hasPublicationFailed(job);
       case RESTARTING -> job.hasWorkers() || job.isStopped();
+      case TESTING -> job.hasWorkers() && (job.started() || job.isStoppedOrFailing());
       case AWAITING_SINKS, PINNING, REPAIRING -> false;
     };
   }

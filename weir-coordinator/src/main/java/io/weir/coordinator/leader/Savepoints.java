@@ -14,6 +14,9 @@ import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.CheckpointReferences;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
@@ -56,28 +59,32 @@ final class Savepoints {
   }
 
   /** Writes a savepoint of {@code job} to the empty store {@code target}. */
-  CompletableFuture<Savepoint> createSavepoint(JobSupervisor job, ObjectStore target, long pinId) {
+  CompletableFuture<Savepoint> createSavepoint(RegionGroup job, ObjectStore target, long pinId) {
+    var regionIds = new ArrayList<String>();
     return CompletableFuture.allOf(cleanup, context.runInStore(() -> checkEmpty(target)))
-        .thenComposeAsync(_ -> job.requestHalt(new HaltRequest.Pin(pinId)), context)
-        .thenCompose(
-            pinned -> {
-              JobRecord record = job.getRecord();
-              Deployment.Base base = requireNonNull(pinned);
-              // A savepoint does not depend on a worker.
-              return planning
-                  .describePlan(base.plan(), record.deployment())
-                  .exceptionally(_ -> base.plan())
-                  .thenCompose(
-                      plan -> exportCheckpoint(record, base.withPlan(plan), target, pinId));
-            });
+        .thenComposeAsync(
+            _ -> {
+              job.listRegions().forEach(region -> regionIds.add(region.getRecord().getJobId()));
+              return job.requestHalt(new HaltRequest.Pin(pinId), JointRequest.Cut.PREFERRED);
+            },
+            context)
+        .thenCompose(pins -> exportRegions(job, pins, target))
+        .whenCompleteAsync(
+            (_, _) -> {
+              for (String regionId : regionIds) {
+                var _ = context.runInStore(() -> jobStore.deletePin(regionId, pinId));
+              }
+            },
+            context);
   }
 
-  CompletableFuture<Savepoint> readSavepoint(ObjectStore source) {
+  /** Returns the descriptions by region name. */
+  CompletableFuture<Map<String, Savepoint>> readSavepoint(ObjectStore source) {
     return context
         .callStore(
             () -> {
               try {
-                return Savepoint.readFrom(source);
+                return Savepoint.readRegions(source);
               } catch (NoSuchFileException _) {
                 throw new RefusalException("the location holds no savepoint, or an unfinished one");
               } catch (IllegalStateException exception) {
@@ -88,30 +95,59 @@ final class Savepoints {
   }
 
   /**
-   * Makes the savepoint's checkpoint one of the new job {@code jobId}. Without a {@code link}, the
-   * job is then independent of {@code source}.
+   * Makes the savepoint's checkpoint of a region one of that region in the new job {@code spec}.
+   * Without a {@code link}, the job is then independent of {@code source}.
    */
   CompletableFuture<?> importCheckpoint(
-      ObjectStore source, Deployment.Base base, String jobId, @Nullable SavepointLink link) {
+      ObjectStore source, Deployment.Base base, JobSpec spec, @Nullable SavepointLink link) {
+    String jobId = spec.id();
     var target = new Location(jobStore.getObjectStore(), jobId);
     CompletableFuture<?> linked =
         link == null
             ? CompletableFuture.completedFuture(null)
             : context.runInStore(() -> link.writeTo(target.store(), jobId));
-    return linked
+    return linked.thenCompose(
+        _ ->
+            copyCheckpoint(
+                new Location(source, Savepoint.getRegionId(spec.region().name())),
+                base,
+                target,
+                link));
+  }
+
+  /** The main region is the last, since its description completes the savepoint. */
+  private CompletableFuture<Savepoint> exportRegions(
+      RegionGroup job, Map<JobSupervisor, Deployment.Base> pins, ObjectStore target) {
+    List<JobSupervisor> declared = job.listRegions().stream().skip(1).toList();
+    List<String> names = declared.stream().map(region -> region.getRole().name()).toList();
+    CompletableFuture<?> exported =
+        CompletableFuture.allOf(
+            declared.stream()
+                .map(
+                    region ->
+                        exportCheckpoint(
+                            region.getRecord(),
+                            requireNonNull(pins.get(region)),
+                            target,
+                            List.of()))
+                .toArray(CompletableFuture<?>[]::new));
+    JobRecord record = job.getMainRegion().getRecord();
+    Deployment.Base base = requireNonNull(pins.get(job.getMainRegion()));
+    // A savepoint does not depend on a worker.
+    return planning
+        .describePlan(base.plan(), record.deployment())
+        .exceptionally(_ -> base.plan())
         .thenCompose(
-            _ -> copyCheckpoint(new Location(source, Savepoint.JOB_ID), base, target, link))
-        .whenCompleteAsync(
-            (_, failure) -> {
-              if (failure != null) {
-                var _ = context.runInStore(() -> jobStore.deleteState(jobId));
-              }
-            },
-            context);
+            plan ->
+                exported.thenCompose(
+                    _ -> exportCheckpoint(record, base.withPlan(plan), target, names)));
   }
 
   private CompletableFuture<Savepoint> exportCheckpoint(
-      JobRecord record, Deployment.Base base, ObjectStore target, long pinId) {
+      JobRecord record,
+      Deployment.Base base,
+      ObjectStore target,
+      List<String> declaredRegionNames) {
     JobSpec spec = record.deployment().job();
     var savepoint =
         new Savepoint(
@@ -132,19 +168,16 @@ final class Savepoints {
                     !base.unpublished()),
             base.unaligned()
                 ? new Savepoint.Channels(spec.parallelism(), spec.transportOverrides())
-                : null);
+                : null,
+            base.unequalOffsets() ? spec.computeCodeDigest() : null,
+            declaredRegionNames);
     return copyCheckpoint(
             new Location(jobStore.getObjectStore(), spec.id()),
             base,
-            new Location(target, Savepoint.JOB_ID),
+            new Location(target, Savepoint.getRegionId(spec.region().name())),
             null)
-        .thenCompose(_ -> context.runInStore(() -> savepoint.writeTo(target)))
-        .thenApply(_ -> savepoint)
-        .whenCompleteAsync(
-            (_, _) -> {
-              var _ = context.runInStore(() -> jobStore.deletePin(spec.id(), base, pinId));
-            },
-            context);
+        .thenCompose(_ -> context.runInStore(() -> savepoint.writeTo(target, spec.region().name())))
+        .thenApply(_ -> savepoint);
   }
 
   /** Skips the files that the target reads through {@code targetLink}. */

@@ -38,11 +38,11 @@ record TaskReports(JobPlan plan, List<@Nullable AttemptReport> reports) {
     return streamTasks().filter(task -> getVertex(task).kind() == JobPlan.VertexKind.SINK);
   }
 
-  private Stream<AttemptReport.TaskReport> streamTasks() {
+  Stream<AttemptReport.TaskReport> streamTasks() {
     return reports.stream().filter(Objects::nonNull).flatMap(report -> report.tasks().stream());
   }
 
-  private JobPlan.Vertex getVertex(AttemptReport.TaskReport task) {
+  JobPlan.Vertex getVertex(AttemptReport.TaskReport task) {
     return plan.vertices().get(task.vertexIndex());
   }
 }

@@ -44,20 +44,19 @@ final class TransitionSteps {
 
   /** Returns null if no worker is available. */
   @Nullable Deployment createDeployment(
-      Successor successor, Deployment.@Nullable Base base, boolean rebalance) {
+      Successor successor, Deployment.@Nullable Base base, boolean rebalance, int attempt) {
     return switch (successor.state()) {
       case RUNNING -> {
-        Deployment placed = placeNextAttempt(successor.change(), base, rebalance);
+        Deployment placed = placeNextAttempt(successor.change(), base, rebalance, attempt);
         yield placed == null ? null : placed.withMode(successor.mode());
       }
-      case STOPPED ->
-          new Deployment(old.job(), old.attempt() + 1, old.plan(), old.placement(), base);
+      case STOPPED -> new Deployment(old.job(), attempt, old.plan(), old.placement(), base);
       case FINISHED, CANCELLED -> old.withBase(base);
     };
   }
 
   private @Nullable Deployment placeNextAttempt(
-      JobChange target, Deployment.@Nullable Base base, boolean rebalance) {
+      JobChange target, Deployment.@Nullable Base base, boolean rebalance, int attempt) {
     List<NodeAddress> workers = Placer.selectWorkers(target.plan(), context.listAvailableWorkers());
     if (workers.isEmpty()) {
       return null;
@@ -68,7 +67,7 @@ final class TransitionSteps {
             : Placer.placeTasks(target.plan(), workers, old.placement());
     return new Deployment(
         target.spec(),
-        old.attempt() + 1,
+        attempt,
         target.plan(),
         WriteGroups.assignObjects(placement, target.spec()),
         base == null ? null : base.withPlan(base.plan().adoptDescriptions(target.statePlan())));

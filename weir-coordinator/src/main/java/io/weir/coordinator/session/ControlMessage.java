@@ -11,6 +11,7 @@ import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.SourceDirective;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
 import java.util.List;
@@ -57,7 +58,12 @@ public sealed interface ControlMessage {
 
   /** Sent to a root. If {@code halt} is false, no request up to {@code requestId} is in force. */
   record Directive(
-      String jobId, int attempt, long committedCheckpointId, long requestId, boolean halt)
+      String jobId,
+      int attempt,
+      long committedCheckpointId,
+      long requestId,
+      boolean halt,
+      List<SourceDirective> sources)
       implements ControlMessage {}
 
   /** Sent to a root whose attempt is about to be replaced. */

@@ -193,6 +193,9 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
       }
       case ControlMessage.Directive directive -> {
         jobHost.notifyCommit(directive.jobId(), directive.committedCheckpointId());
+        if (!directive.sources().isEmpty()) {
+          jobHost.directSources(directive.jobId(), directive.attempt(), directive.sources());
+        }
         if (directive.halt()) {
           jobHost.requestAlignedCheckpoint(
               directive.jobId(), directive.attempt(), directive.requestId());

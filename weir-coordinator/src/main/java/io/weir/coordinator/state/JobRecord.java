@@ -3,11 +3,15 @@ package io.weir.coordinator.state;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.Repair;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
- * A job's desired state and its latest attempt. Every version reaches the store before anyone acts
- * on it.
+ * The desired state and the latest attempt of a job, or of one of its regions. Every version
+ * reaches the store before anyone acts on it.
  *
  * @param errors the most recent failures, newest last
  * @param repairs the most recent ones, newest last
@@ -42,7 +46,39 @@ public record JobRecord(
   }
 
   /** A requested repair. {@code reason} is that of a refusal, or empty. */
-  public record RepairEntry(Repair repair, long epochMillis, RepairState state, String reason) {}
+  public record RepairEntry(Repair repair, long epochMillis, RepairState state, String reason) {
+    /** Combines the entries of two regions: refused if both refuse, and pending if one is. */
+    public RepairEntry mergeWith(RepairEntry other) {
+      return state == RepairState.REFUSED || other.state == RepairState.PENDING ? other : this;
+    }
+  }
+
+  /** Returns the version of the stored record that consists of {@code regions}, or 0 for none. */
+  public static long findMaxVersion(Collection<JobRecord> regions) {
+    return regions.stream().mapToLong(JobRecord::version).max().orElse(0);
+  }
+
+  /** Returns the records of each job's regions, in the order of the jobs' sequences. */
+  public static Collection<List<JobRecord>> groupByJob(List<JobRecord> records) {
+    return records.stream()
+        .sorted(Comparator.comparing(JobRecord::getJobId))
+        .collect(
+            Collectors.groupingBy(
+                record -> record.deployment.job().sequence(), TreeMap::new, Collectors.toList()))
+        .values();
+  }
+
+  public JobRecord withVersion(long replacement) {
+    return new JobRecord(replacement, state, deployment, errors, repairs);
+  }
+
+  public JobRecord withDeployment(Deployment replacement) {
+    return new JobRecord(version, state, replacement, errors, repairs);
+  }
+
+  public boolean isRemovedRegion() {
+    return deployment.job().region().isDeclared() && deployment.plan().vertices().isEmpty();
+  }
 
   public String getJobId() {
     return deployment.job().id();

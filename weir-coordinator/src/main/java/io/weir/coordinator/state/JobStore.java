@@ -26,6 +26,9 @@ public final class JobStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobStore.class);
   private static final String RECORD_PREFIX = "coordinator/jobs/";
 
+  /** The stored form of a job. Format version 1 has a single {@link JobRecord} instead. */
+  record StoredJob(List<JobRecord> regions) {}
+
   private final ObjectStore store;
 
   public JobStore(ObjectStore store) {
@@ -33,14 +36,15 @@ public final class JobStore {
   }
 
   /**
-   * Stores the next version of a record, and fails if another leader has stored that version.
+   * Stores the next version of a job's record, with all of its {@code regions}, and fails if
+   * another leader has stored that version.
    *
    * @return the objects of the earlier versions, for {@link #deleteVersions}
    */
-  public List<String> putRecord(JobRecord record) throws IOException {
-    String prefix = RECORD_PREFIX + record.getJobId() + "/";
-    String name = getRecordName(record);
-    byte[] bytes = StoredFormat.encodeValue(JobRecord.class, record);
+  public List<String> putRecord(JobRecord... regions) throws IOException {
+    String name = getRecordName(List.of(regions));
+    String prefix = name.substring(0, name.lastIndexOf('/') + 1);
+    byte[] bytes = StoredFormat.encodeValue(StoredJob.class, new StoredJob(List.of(regions)));
     if (!store.putIfAbsent(name, bytes) && !Arrays.equals(store.readObject(name), bytes)) {
       throw new IOException("another leader has written " + name);
     }
@@ -71,14 +75,15 @@ public final class JobStore {
             object ->
                 latestNames.put(
                     object.name().substring(0, object.name().lastIndexOf('/')), object.name()));
-    Map<String, JobRecord> knownByName =
-        known.stream().collect(Collectors.toMap(JobStore::getRecordName, record -> record));
+    Map<String, List<JobRecord>> knownByName =
+        JobRecord.groupByJob(known).stream()
+            .collect(Collectors.toMap(JobStore::getRecordName, regions -> regions));
     var records = new ArrayList<JobRecord>();
     for (String name : latestNames.values()) {
-      records.add(
+      records.addAll(
           knownByName.containsKey(name)
               ? knownByName.get(name)
-              : StoredFormat.decodeValue(JobRecord.class, store.readObject(name)));
+              : decodeRegions(store.readObject(name)));
     }
     return records;
   }
@@ -122,6 +127,7 @@ public final class JobStore {
         .filter(
             count ->
                 CheckpointIds.getAttempt(count.getKey()) == deployment.attempt()
+                    && !CheckpointIds.isAssembled(count.getKey())
                     && count.getValue() == requiredCount)
         .mapToLong(Map.Entry::getKey)
         .findFirst()
@@ -136,8 +142,12 @@ public final class JobStore {
     store.putObject(getPinName(jobId, checkpoint, pinId), ObjectContent.wrapBytes(new byte[0]));
   }
 
-  public void deletePin(String jobId, Deployment.Base checkpoint, long pinId) throws IOException {
-    store.deleteObjects(List.of(getPinName(jobId, checkpoint, pinId)));
+  public void deletePin(String jobId, long pinId) throws IOException {
+    store.deleteObjects(
+        store.listObjects(StoreLayout.getPinPrefix(jobId), "").stream()
+            .map(ObjectInfo::name)
+            .filter(name -> name.matches(".*-" + pinId + "-[0-9]+"))
+            .toList());
   }
 
   public void deletePins(String jobId) throws IOException {
@@ -152,8 +162,17 @@ public final class JobStore {
     store.deleteObjects(store.listObjects(prefix, "").stream().map(ObjectInfo::name).toList());
   }
 
-  private static String getRecordName(JobRecord record) {
-    return RECORD_PREFIX + record.getJobId() + "/" + StoreLayout.formatId(record.version());
+  private static List<JobRecord> decodeRegions(byte[] bytes) {
+    return StoredFormat.isVersion1(bytes)
+        ? List.of(StoredFormat.decodeValue(JobRecord.class, bytes))
+        : StoredFormat.decodeValue(StoredJob.class, bytes).regions();
+  }
+
+  private static String getRecordName(List<JobRecord> regions) {
+    return RECORD_PREFIX
+        + regions.getFirst().deployment().job().getSubmissionId()
+        + "/"
+        + StoreLayout.formatId(JobRecord.findMaxVersion(regions));
   }
 
   private static String getPinName(String jobId, Deployment.Base checkpoint, long pinId) {

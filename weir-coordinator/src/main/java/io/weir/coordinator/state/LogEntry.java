@@ -1,11 +1,16 @@
 package io.weir.coordinator.state;
 
+import java.util.List;
+
 /** An entry of the replicated log. */
 public sealed interface LogEntry {
   /**
    * Replaces an older version of a job's record. A new attempt thereby commits its base checkpoint.
    */
   record Put(JobRecord record) implements LogEntry {}
+
+  /** A {@link Put} for each region of one job. */
+  record PutRegions(List<JobRecord> records) implements LogEntry {}
 
   /** Ends the commits of an attempt. */
   record Fence(String jobId, int attempt) implements LogEntry {}

@@ -33,6 +33,8 @@ public final class ReplicatedState {
     switch (entry) {
       case LogEntry.Put(JobRecord record) ->
           jobs.compute(record.getJobId(), (_, job) -> applyRecord(job, record));
+      case LogEntry.PutRegions(List<JobRecord> records) ->
+          records.forEach(record -> applyEntry(new LogEntry.Put(record)));
       case LogEntry.Fence fence ->
           jobs.computeIfPresent(
               fence.jobId(),

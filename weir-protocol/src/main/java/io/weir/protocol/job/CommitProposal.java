@@ -1,5 +1,6 @@
 package io.weir.protocol.job;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,9 +9,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param finished true if all input has ended and all output is published
  * @param aligned the latest requested aligned checkpoint, once it has committed
+ * @param positions those of the sources that other regions read too
  */
 public record CommitProposal(
-    String jobId, int attempt, long checkpointId, boolean finished, @Nullable Aligned aligned) {
+    String jobId,
+    int attempt,
+    long checkpointId,
+    boolean finished,
+    @Nullable Aligned aligned,
+    List<SharedPosition> positions) {
   /**
    * The result of {@link JobHost#requestAlignedCheckpoint}. {@code published} refers to its output.
    */

@@ -31,7 +31,9 @@ public record Deployment(
      * Only the sinks start, and no checkpoint does. A worker reports the attempt as running once
      * its sinks have published the output of the base.
      */
-    PUBLISH
+    PUBLISH,
+    /** The tasks restore their state, which tests the repairs, and stop. No checkpoint starts. */
+    TRIAL
   }
 
   /**
@@ -51,6 +53,7 @@ public record Deployment(
    * @param unaligned true if it may have channel state, which needs a plan that {@link
    *     JobPlan#keepsChannelsOf} {@code plan}
    * @param unpublished true if the destinations may lack some of its output
+   * @param unequalOffsets true if another region's base may be at other offsets of a shared source
    */
   public record Base(
       long checkpointId,
@@ -59,23 +62,38 @@ public record Deployment(
       boolean savepoint,
       @Nullable Origin origin,
       boolean unaligned,
-      boolean unpublished) {
+      boolean unpublished,
+      boolean unequalOffsets) {
     /** Creates a base with empty channels and published output. */
     public Base(long checkpointId, JobPlan plan, Placement placement, boolean savepoint) {
-      this(checkpointId, plan, placement, savepoint, null, false, false);
+      this(checkpointId, plan, placement, savepoint, null, false, false, false);
     }
 
     public Base withPlan(JobPlan replacement) {
       return new Base(
-          checkpointId, replacement, placement, savepoint, origin, unaligned, unpublished);
+          checkpointId,
+          replacement,
+          placement,
+          savepoint,
+          origin,
+          unaligned,
+          unpublished,
+          unequalOffsets);
     }
 
     public Base withUnaligned(boolean value) {
-      return new Base(checkpointId, plan, placement, savepoint, origin, value, unpublished);
+      return new Base(
+          checkpointId, plan, placement, savepoint, origin, value, unpublished, unequalOffsets);
     }
 
     public Base withUnpublished(boolean value) {
-      return new Base(checkpointId, plan, placement, savepoint, origin, unaligned, value);
+      return new Base(
+          checkpointId, plan, placement, savepoint, origin, unaligned, value, unequalOffsets);
+    }
+
+    public Base withUnequalOffsets(boolean value) {
+      return new Base(
+          checkpointId, plan, placement, savepoint, origin, unaligned, unpublished, value);
     }
   }
 
@@ -121,7 +139,15 @@ public record Deployment(
 
   /** Returns a checkpoint of this attempt as a base. */
   public Base createBase(long checkpointId) {
-    return new Base(checkpointId, plan, placement, false, null, true, true);
+    return new Base(
+        checkpointId,
+        plan,
+        placement,
+        false,
+        null,
+        true,
+        true,
+        !job.region().sharedSourceIds().isEmpty());
   }
 
   public boolean startsFromSavepoint() {

@@ -41,6 +41,9 @@ public interface JobHost {
   /** Tells the root that a proposal has committed. */
   void notifyCommit(String jobId, long checkpointId);
 
+  /** Has the root pass {@code directives} to the tasks of their sources. */
+  void directSources(String jobId, int attempt, List<SourceDirective> directives);
+
   /**
    * Asks the root for a last checkpoint with empty channels. The root proposes it again as aligned
    * once it has committed, and once its output is published.

@@ -2,8 +2,12 @@ package io.weir.protocol.job;
 
 import io.weir.codec.DefaultFor;
 import io.weir.protocol.net.TransportScope;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +96,22 @@ public record JobPlan(
     return new JobPlan(kept, keptEdges, checkpointIntervalMillis).hasSameTasks(earlier);
   }
 
+  /** Returns the ids of the operators that have state, each vertex's own before any other. */
+  public Set<String> listOperatorIds() {
+    var ids = new LinkedHashSet<String>();
+    vertices.forEach(vertex -> ids.add(vertex.id));
+    vertices.forEach(vertex -> ids.addAll(vertex.listOperatorIds()));
+    return ids;
+  }
+
+  /** Returns the index of the first vertex with the state of {@code operatorId}, or -1. */
+  public int findStateVertex(String operatorId) {
+    return IntStream.range(0, vertices.size())
+        .filter(index -> vertices.get(index).listOperatorIds().contains(operatorId))
+        .findFirst()
+        .orElse(-1);
+  }
+
   /** Returns the index of the vertex {@code id}, or -1. */
   public int findVertex(String id) {
     return vertices.stream().map(Vertex::id).toList().indexOf(id);
@@ -139,6 +159,14 @@ public record JobPlan(
       int partitionCount,
       List<String> operatorNames,
       List<StateSchema> states) {
+    /** Returns {@code id}, and that of a broadcast join in this vertex. */
+    public List<String> listOperatorIds() {
+      return Stream.concat(
+              Stream.of(id), states.stream().map(StateSchema::findJoinId).filter(Objects::nonNull))
+          .distinct()
+          .toList();
+    }
+
     private boolean hasSameTasks(Vertex other) {
       return id.equals(other.id)
           && kind == other.kind
@@ -180,5 +208,10 @@ public record JobPlan(
    * @param layout what must stay equal in an upgrade, such as the kind of state and its key type
    * @param valueSchemas every value schema that has been used, oldest first
    */
-  public record StateSchema(String name, String layout, List<String> valueSchemas) {}
+  public record StateSchema(String name, String layout, List<String> valueSchemas) {
+    /** Returns the id of the temporal join whose input this describes, or null. */
+    public @Nullable String findJoinId() {
+      return layout.startsWith("temporal join ") ? name.substring(0, name.indexOf('/')) : null;
+    }
+  }
 }

@@ -3,6 +3,7 @@ package io.weir.protocol.job;
 import io.weir.protocol.net.NodeAddress;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -17,6 +18,16 @@ public record Placement(
   /** Creates a placement in which each worker writes an object of its own. */
   public Placement(List<NodeAddress> workers, List<List<Integer>> workerIndexes) {
     this(workers, workerIndexes, IntStream.range(0, workers.size()).boxed().toList());
+  }
+
+  /** Returns the inverse of {@link #listTaskObjects}, on workers that no cluster has. */
+  public static Placement ofObjects(List<List<Integer>> taskObjects) {
+    int maxIndex = taskObjects.stream().flatMap(List::stream).reduce(-1, Math::max);
+    return new Placement(
+        IntStream.rangeClosed(0, maxIndex)
+            .mapToObj(index -> new NodeAddress(Savepoint.JOB_ID + "/" + index, 0, "", Map.of()))
+            .toList(),
+        taskObjects);
   }
 
   public int getWorkerIndex(int vertexIndex, int taskIndex) {

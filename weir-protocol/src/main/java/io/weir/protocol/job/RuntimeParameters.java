@@ -25,6 +25,9 @@ public final class RuntimeParameters {
   /** The lateness under which release 0.1.0 wrote the state, as {@code SOURCE_ID:MILLISECONDS}. */
   public static final String PREVIOUS_LATENESS = "weir.previous-lateness-ms";
 
+  /** Lets one change of a job's code take effect at other offsets in each of its regions. */
+  public static final String ALLOW_UNEQUAL_OFFSETS = "weir.allow-unequal-offsets";
+
   /** Lets a new job read its savepoint's state files instead of copying them. */
   public static final String LINK_SAVEPOINT = "weir.link-savepoint";
 
@@ -45,6 +48,7 @@ public final class RuntimeParameters {
           ALLOW_DROPPED_STATE,
           ALLOW_PARTIAL_RESULTS,
           ALLOW_REPEATED_OUTPUT,
+          ALLOW_UNEQUAL_OFFSETS,
           InputRules.CONFIRM_TIME_JUMPS,
           InputRules.DETECT_TOMBSTONES,
           LINK_SAVEPOINT,
@@ -85,6 +89,12 @@ public final class RuntimeParameters {
                     + name
                     + suggestName(name, knownNames))
         .toList();
+  }
+
+  static boolean affectsResults(String name) {
+    return !name.startsWith("weir.")
+        || name.equals(InputRules.CONFIRM_TIME_JUMPS)
+        || name.equals(InputRules.DETECT_TOMBSTONES);
   }
 
   private static String suggestName(String name, Collection<String> knownNames) {

@@ -2,16 +2,15 @@ package io.weir.protocol.job;
 
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
-import io.weir.protocol.net.NodeAddress;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Describes a store that holds one checkpoint under the job id {@link #JOB_ID}. It is written last,
- * so a store without it holds no savepoint.
+ * so a store without it holds no savepoint. Each declared region has a further one.
  *
  * @param jobSequence that of the job that wrote it, or 0
  * @param jobStopped true if that job published nothing after the checkpoint
@@ -19,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param workerIndexes the checkpoint object of each task, by vertex index and then by task index
  * @param origin null in format version 1 and in a built savepoint
  * @param channels null if all channels are empty
+ * @param codeDigest the job's {@link JobSpec#computeCodeDigest} if its regions are at unequal
+ *     offsets, or else null
+ * @param declaredRegionNames empty, except in the description of the main region
  */
 public record Savepoint(
     String jobName,
@@ -29,9 +31,11 @@ public record Savepoint(
     JobPlan plan,
     List<List<Integer>> workerIndexes,
     Deployment.@Nullable Origin origin,
-    @Nullable Channels channels) {
+    @Nullable Channels channels,
+    @Nullable String codeDigest,
+    List<String> declaredRegionNames) {
   public static final String JOB_ID = "savepoint";
-  private static final String OBJECT_NAME = "savepoint";
+  private static final String OBJECT_NAME = JOB_ID;
 
   /** The settings under which the checkpoint's channel state can be restored. */
   public record Channels(int parallelism, List<String> transportOverrides) {}
@@ -54,7 +58,9 @@ public record Savepoint(
         plan,
         workerIndexes,
         null,
-        null);
+        null,
+        null,
+        List.of());
   }
 
   public static boolean existsIn(ObjectStore store) throws IOException {
@@ -64,6 +70,22 @@ public record Savepoint(
 
   public static Savepoint readFrom(ObjectStore store) throws IOException {
     return StoredFormat.decodeValue(Savepoint.class, store.readObject(OBJECT_NAME));
+  }
+
+  /** Returns the descriptions of all regions by name. */
+  public static Map<String, Savepoint> readRegions(ObjectStore store) throws IOException {
+    Savepoint main = readFrom(store);
+    var regions = new TreeMap<>(Map.of(RegionRole.MAIN.name(), main));
+    for (String name : main.declaredRegionNames) {
+      regions.put(
+          name, StoredFormat.decodeValue(Savepoint.class, store.readObject(getRegionId(name))));
+    }
+    return regions;
+  }
+
+  /** Returns the job id of a region's objects, which is also the name of its description. */
+  public static String getRegionId(String regionName) {
+    return new RegionRole(regionName, List.of()).qualifyName(JOB_ID);
   }
 
   public Savepoint withPlan(JobPlan replacement) {
@@ -76,12 +98,19 @@ public record Savepoint(
         replacement,
         workerIndexes,
         origin,
-        channels);
+        channels,
+        codeDigest,
+        declaredRegionNames);
   }
 
   public void writeTo(ObjectStore store) throws IOException {
+    writeTo(store, RegionRole.MAIN.name());
+  }
+
+  public void writeTo(ObjectStore store, String regionName) throws IOException {
     store.putObject(
-        OBJECT_NAME, ObjectContent.wrapBytes(StoredFormat.encodeValue(Savepoint.class, this)));
+        getRegionId(regionName),
+        ObjectContent.wrapBytes(StoredFormat.encodeValue(Savepoint.class, this)));
   }
 
   /**
@@ -90,11 +119,7 @@ public record Savepoint(
    * output are on their way there.
    */
   public Deployment.Base createBase() {
-    int maxWorkerIndex = workerIndexes.stream().flatMap(List::stream).reduce(-1, Math::max);
-    List<NodeAddress> workers =
-        IntStream.rangeClosed(0, maxWorkerIndex)
-            .mapToObj(index -> new NodeAddress(JOB_ID + "/" + index, 0, "", Map.of()))
-            .toList();
+
     boolean unpublished = origin != null && !origin.published();
     JobPlan statePlan =
         unpublished || channels != null
@@ -106,11 +131,12 @@ public record Savepoint(
     return new Deployment.Base(
         checkpointId,
         statePlan,
-        new Placement(workers, workerIndexes),
+        Placement.ofObjects(workerIndexes),
         true,
         findOrigin(),
         channels != null,
-        unpublished);
+        unpublished,
+        codeDigest != null);
   }
 
   private Deployment.@Nullable Origin findOrigin() {

@@ -38,6 +38,10 @@ public final class StoredFormat {
     return output.toByteArray();
   }
 
+  public static boolean isVersion1(byte[] bytes) {
+    return bytes.length > 0 && bytes[0] == 1;
+  }
+
   /** Throws an IllegalStateException for another version or for damaged {@code bytes}. */
   public static <T> T decodeValue(Class<T> type, byte[] bytes) {
     if (bytes.length > 0 && (bytes[0] < 1 || bytes[0] > FORMAT_VERSION)) {
@@ -53,7 +57,7 @@ public final class StoredFormat {
           "a stored %s of %d bytes has an invalid checksum"
               .formatted(type.getSimpleName(), bytes.length));
     }
-    Codec<?> codec = bytes[0] == 1 ? VERSION_1_CODECS.get(type) : Codecs.forType(type);
+    Codec<?> codec = isVersion1(bytes) ? VERSION_1_CODECS.get(type) : Codecs.forType(type);
     return type.cast(codec.readValue(new ByteReader().wrapRange(bytes, 1, checksumOffset - 1)));
   }
 

@@ -6,10 +6,13 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.Codec;
 import io.weir.codec.Codecs;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.SharedPosition;
+import io.weir.protocol.job.SourceDirective;
 import io.weir.protocol.net.Link;
 import io.weir.runtime.channel.ChannelId;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.channel.Marker;
+import io.weir.runtime.operator.source.SharedSource;
 import io.weir.state.TaskSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +31,8 @@ public final class CheckpointNode {
   /** The worker's tasks. */
   public interface LocalTasks {
     int getTaskCount();
+
+    void directSource(SourceDirective directive);
 
     void triggerCheckpoint(Marker marker, BacklogLimits limits);
 
@@ -65,6 +70,7 @@ public final class CheckpointNode {
   private final List<TaskSnapshot> snapshots = new ArrayList<>();
   private final Map<Long, Integer> confirmationCounts = new HashMap<>();
   private CheckpointSummary summary = CheckpointSummary.EMPTY;
+  private final List<SharedPosition> positions = new ArrayList<>();
   private int durableCount;
   private long triggerNanos;
   private long confirmedId;
@@ -98,6 +104,7 @@ public final class CheckpointNode {
   public void acceptSnapshot(
       long checkpointId, TaskSnapshot snapshot, CheckpointSummary taskSummary) {
     snapshots.add(snapshot);
+    positions.addAll(SharedSource.readPositions(context.deployment(), snapshot));
     summary = summary.mergeWith(taskSummary);
     if (snapshots.size() == tasks.getTaskCount()) {
       startWrite(checkpointId, List.copyOf(snapshots));
@@ -139,6 +146,10 @@ public final class CheckpointNode {
             () -> context.mailbox().execute(() -> countPublished(commit.checkpointId()));
         tasks.handleCommit(commit.checkpointId(), commit.confirmPublication() ? listener : null);
       }
+      case TreeMessage.Source source -> {
+        sendMessage(children.stream().filter(child -> !child.passive()).toList(), message);
+        tasks.directSource(source.directive());
+      }
       case TreeMessage.Published published -> countPublished(published.checkpointId());
       case TreeMessage.PartFragment fragment -> writer.handleFragment(fragment);
       case TreeMessage.PartStored stored -> writer.handleStored(stored);
@@ -157,18 +168,23 @@ public final class CheckpointNode {
                     checkpointId,
                     CheckpointSummary.describeWrite(
                         sizeBytes, snapshotNanos, context.scheduler().getNanoTime() - startNanos),
-                    false)));
+                    false,
+                    List.of())));
   }
 
   /** Counts this worker's write or one child's subtree. */
   private void countDurable(TreeMessage.Durable durable) {
     summary = summary.mergeWith(durable.summary());
+    positions.addAll(durable.positions());
     if (durable.requested()) {
       requestCheckpoint(durable.checkpointId());
     }
     if (++durableCount > children.size()) {
       confirmedId = durable.checkpointId();
-      var merged = new TreeMessage.Durable(confirmedId, summary, requestedAfterId == confirmedId);
+      var merged =
+          new TreeMessage.Durable(
+              confirmedId, summary, requestedAfterId == confirmedId, List.copyOf(positions));
+      positions.clear();
       summary = CheckpointSummary.EMPTY;
       durableCount = 0;
       triggerNanos = 0;
@@ -213,7 +229,7 @@ public final class CheckpointNode {
       byte[] body = CODEC.toBytes(message);
       var id =
           new ChannelId(
-              context.deployment().job().sequence(), context.deployment().attempt(), 0, 0, 0);
+              context.deployment().job().getFrameKey(), context.deployment().attempt(), 0, 0, 0);
       byte[] frame = Frames.createFrame(id, Frames.CONTROL, Frames.BODY + body.length);
       System.arraycopy(body, 0, frame, Frames.BODY, body.length);
       for (Neighbor receiver : receivers) {

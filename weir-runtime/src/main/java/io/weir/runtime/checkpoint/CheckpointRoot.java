@@ -4,6 +4,9 @@ import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobHost;
+import io.weir.protocol.job.SharedPosition;
+import io.weir.protocol.job.SourceDirective;
 import io.weir.runtime.channel.Marker;
 import io.weir.runtime.pacing.ByteBudget;
 import io.weir.runtime.pacing.IntervalRule;
@@ -54,6 +57,8 @@ public final class CheckpointRoot {
   private BacklogLimits limits = BacklogLimits.NONE;
   private volatile long durableId;
   private volatile long committedId;
+  private List<SharedPosition> durablePositions = List.of();
+  private List<SourceDirective> directives = List.of();
   private long triggerNanos;
   private long previousTriggerNanos;
   private long oldestProposalNanos;
@@ -135,6 +140,14 @@ public final class CheckpointRoot {
     }
   }
 
+  /** Passes on the directives that have changed, and those whose limits expire unless repeated. */
+  public void directSources(List<SourceDirective> next) {
+    next.stream()
+        .filter(directive -> directive.offsetLimits() != null || !directives.contains(directive))
+        .forEach(directive -> tree.accept(new TreeMessage.Source(directive)));
+    directives = next;
+  }
+
   /** See {@link JobHost#suspendCheckpoints}. */
   public void suspendCheckpoints() {
     if (!isSuspended()) {
@@ -155,6 +168,7 @@ public final class CheckpointRoot {
 
   void handleResult(TreeMessage message) {
     if (message instanceof TreeMessage.Durable durable) {
+      durablePositions = durable.positions();
       handleDurable(durable.checkpointId(), durable.summary(), durable.requested());
     } else if (message instanceof TreeMessage.Request next
         && next.checkpointId() == durableId
@@ -241,6 +255,7 @@ public final class CheckpointRoot {
                 context.deployment().attempt(),
                 durableId,
                 state == State.FINISHED,
-                alignedResult));
+                alignedResult,
+                durablePositions));
   }
 }

@@ -1,6 +1,9 @@
 package io.weir.runtime.checkpoint;
 
+import io.weir.protocol.job.SharedPosition;
+import io.weir.protocol.job.SourceDirective;
 import io.weir.runtime.channel.Marker;
+import java.util.List;
 
 /** A message between neighbors in the checkpoint tree, or within a write group. */
 public sealed interface TreeMessage {
@@ -22,8 +25,13 @@ public sealed interface TreeMessage {
    * first worker of its write group.
    *
    * @param requested true if this includes a {@link Request}
+   * @param positions those of the subtree's shared sources
    */
-  record Durable(long checkpointId, CheckpointSummary summary, boolean requested)
+  record Durable(
+      long checkpointId,
+      CheckpointSummary summary,
+      boolean requested,
+      List<SharedPosition> positions)
       implements TreeMessage {}
 
   /** Up: a task needs the checkpoint after {@code checkpointId}. */
@@ -40,6 +48,9 @@ public sealed interface TreeMessage {
       return !confirmPublication;
     }
   }
+
+  /** Down: for the tasks of a source that other regions read too. */
+  record Source(SourceDirective directive) implements TreeMessage {}
 
   /** Up: the sender's whole subtree has published the checkpoint's output. */
   record Published(long checkpointId) implements TreeMessage {}

@@ -54,6 +54,11 @@ public record OperatorContext(
     return partition % vertex.parallelism() == getTaskIndex();
   }
 
+  /** Returns true if the vertex is a source that another region reads too. */
+  public boolean isSharedSource() {
+    return deployment.job().region().sharedSourceIds().contains(vertex.id());
+  }
+
   /** Returns the repairs that the operator must apply to its restored state, oldest first. */
   public List<Repair> listRepairs() {
     return deployment.repairs().stream()
@@ -64,6 +69,11 @@ public record OperatorContext(
   public ConnectorContext createConnectorContext() {
     JobSpec job = deployment.job();
     return new ConnectorContext(
-        job.name(), job.id(), job.sequence(), deployment.attempt(), vertex.id(), memoryBytes());
+        job.name(),
+        job.getSubmissionId(),
+        job.sequence(),
+        deployment.attempt(),
+        vertex.id(),
+        memoryBytes());
   }
 }

@@ -76,13 +76,15 @@ public record TimestampFloor(
     };
   }
 
+  /** All copies of a shared source must reject the same records, whatever each of them feeds. */
   private static boolean feedsEventTimeOperator(OperatorContext context) {
-    return context.deployment().plan().operators().stream()
-        .anyMatch(
-            operator ->
-                operator instanceof OperatorDescription.Keyed keyed
-                    && keyed.usesEventTime()
-                    && keyed.ports().stream()
-                        .anyMatch(port -> port.upstreamIds().contains(context.vertex().id())));
+    return context.isSharedSource()
+        || context.deployment().plan().operators().stream()
+            .anyMatch(
+                operator ->
+                    operator instanceof OperatorDescription.Keyed keyed
+                        && keyed.usesEventTime()
+                        && keyed.ports().stream()
+                            .anyMatch(port -> port.upstreamIds().contains(context.vertex().id())));
   }
 }

@@ -2,9 +2,7 @@ package io.weir.runtime.plan;
 
 import static java.util.Objects.requireNonNull;
 
-import io.weir.api.Graph;
 import io.weir.api.Job;
-import io.weir.api.Parameters;
 import io.weir.api.function.ProcessContext;
 import io.weir.api.function.ProcessFunction;
 import io.weir.api.graph.Input;
@@ -12,6 +10,7 @@ import io.weir.api.graph.LogicalGraph;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.RegionRole;
 import io.weir.runtime.record.Origins;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** A logical graph fused into vertices and edges. Its indexes are those of the {@link JobPlan}. */
 public final class PhysicalGraph {
@@ -45,6 +45,7 @@ public final class PhysicalGraph {
       StreamProperties properties) {}
 
   private final LogicalGraph logical;
+  private final Supplier<List<PhysicalGraph>> regionGraphs;
   private final List<Vertex> vertices = new ArrayList<>();
   private final List<Edge> edges = new ArrayList<>();
   private final List<Node> headByNode = new ArrayList<>();
@@ -55,14 +56,26 @@ public final class PhysicalGraph {
   private final BitSet stampConsumers = new BitSet();
   private final BitSet stampProducers = new BitSet();
 
-  /** Builds the job's graph. An invalid one causes an IllegalArgumentException. */
+  /** Builds the job's undivided graph. An invalid one causes an IllegalArgumentException. */
   public PhysicalGraph(Job job, Map<String, String> parameters) {
-    var graph = new Graph();
-    job.buildGraph(graph, new Parameters(parameters));
-    logical = graph.toLogicalGraph();
-    if (logical.nodes().stream().noneMatch(node -> node.operation() instanceof Operation.Write)) {
-      throw new IllegalArgumentException("the job has no sink: end a stream with writeTo");
-    }
+    this(job, parameters, RegionRole.UNDIVIDED.name());
+  }
+
+  /** Builds the graph of one region of the job. */
+  public PhysicalGraph(Job job, Map<String, String> parameters, String regionName) {
+    this(new RegionSplitter(job, parameters), regionName);
+  }
+
+  private PhysicalGraph(RegionSplitter splitter, String regionName) {
+    boolean undivided = regionName.equals(RegionRole.UNDIVIDED.name());
+    logical = undivided ? splitter.getUndividedGraph() : splitter.extractRegion(regionName);
+    regionGraphs =
+        () ->
+            undivided
+                ? List.of(this)
+                : splitter.listRegionNames().stream()
+                    .map(name -> name.equals(regionName) ? this : new PhysicalGraph(splitter, name))
+                    .toList();
     for (Node node : logical.nodes()) {
       headByNode.add(isFused(node, 0) ? getHead(getProducer(node)) : node);
       propertiesByNode.add(deriveProperties(node));
@@ -75,6 +88,11 @@ public final class PhysicalGraph {
 
   public LogicalGraph getLogicalGraph() {
     return logical;
+  }
+
+  /** Returns the graphs of all regions of the job, this one included. */
+  public List<PhysicalGraph> listRegionGraphs() {
+    return regionGraphs.get();
   }
 
   public List<Vertex> getVertices() {

@@ -3,6 +3,7 @@ package io.weir.runtime.plan;
 import io.weir.api.Parameters;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
+import io.weir.api.graph.RegionDeclaration;
 import io.weir.protocol.job.InputRules;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
@@ -60,9 +61,16 @@ public final class Planner {
       int threadCount, BiFunction<String, String, TransportScope> prepareTransport)
       throws IOException {
     var _ = StoreReadLimit.parseLimit(job);
-    List<OperatorDescription> operators =
-        OperatorRules.continueOperators(
-            OperatorDescriptions.describeOperators(graph), previousPlan, job.parameters());
+    List<PhysicalGraph> regions = graph.listRegionGraphs();
+    List<OperatorDescription> jobOperators =
+        regions.stream()
+            .flatMap(region -> OperatorDescriptions.describeOperators(region).stream())
+            .distinct()
+            .toList();
+    var operators = new ArrayList<>(OperatorDescriptions.describeOperators(graph));
+    OperatorRules.continueOperators(jobOperators, previousPlan, job.parameters()).stream()
+        .filter(operator -> !jobOperators.contains(operator))
+        .forEach(operators::add);
     var vertices = new JobPlan.Vertex[graph.getVertices().size()];
     int defaultParallelism = job.parallelism() > 0 ? job.parallelism() : threadCount;
     for (boolean sinks : List.of(false, true)) {
@@ -72,8 +80,11 @@ public final class Planner {
         }
       }
     }
-    stateRules.checkNothingDropped(List.of(vertices));
-    var transports = new TransportChoice(job.transportOverrides(), graph.getEdges());
+    stateRules.checkNothingDropped(List.of(vertices), jobOperators);
+    var transports =
+        new TransportChoice(
+            job.transportOverrides(),
+            regions.stream().flatMap(region -> region.getEdges().stream()).toList());
     var edges = new ArrayList<JobPlan.Edge>();
     for (PhysicalGraph.Edge edge : graph.getEdges()) {
       String transport = transports.chooseTransport(edge);
@@ -123,6 +134,7 @@ public final class Planner {
             .getLogicalGraph()
             .parallelismById()
             .getOrDefault(id, Math.min(defaultParallelism, limitParallelism(targetParallelism)));
+    parallelism = Math.min(parallelism, getRegionLimit());
     JobPlan.VertexKind kind = JobPlan.VertexKind.KEYED;
     int partitionCount = 0;
     if (vertex.head().operation() instanceof Operation.Read<?> read) {
@@ -140,7 +152,9 @@ public final class Planner {
       int defaultShardCount =
           findPreviousVertex(id)
               .map(JobPlan.Vertex::parallelism)
-              .orElse(computeShardCount(index, vertices));
+              .orElse(
+                  Math.min(
+                      computeShardCount(index, vertices), Integer.highestOneBit(getRegionLimit())));
       parallelism = write.sink().withDefaultShardCount(defaultShardCount).getShardCount();
     }
     checkRange(id, "parallelism", parallelism, MAX_PARALLELISM);
@@ -152,6 +166,14 @@ public final class Planner {
         partitionCount,
         names,
         stateRules.continueSchemas(id, StateCatalog.listDeclarations(graph, vertex, parallelism)));
+  }
+
+  private int getRegionLimit() {
+    return graph.getLogicalGraph().regions().stream()
+        .filter(region -> region.name().equals(job.region().name()))
+        .mapToInt(RegionDeclaration::maxParallelism)
+        .findFirst()
+        .orElse(Integer.MAX_VALUE);
   }
 
   /** Returns a power of two, so that shards share the usual partition counts evenly. */

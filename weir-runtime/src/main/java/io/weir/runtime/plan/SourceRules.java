@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
  * @param holdsJumpRecords true if the records of a time jump wait for its decision. A temporal join
  *     needs their final log time; other operators use only their timestamps.
  * @param deletionEdges the indexes of the edges into temporal joins that tombstones travel on
+ * @param deletesKeys true if some region has such edges
  * @param alignmentGroup see {@link SourceGroups}
  */
 public record SourceRules(
@@ -26,6 +27,7 @@ public record SourceRules(
     boolean holdsJumpRecords,
     boolean detectsTombstones,
     List<Integer> deletionEdges,
+    boolean deletesKeys,
     int alignmentGroup) {
 
   /** Throws an IllegalArgumentException if {@code source} cannot follow the rules. */
@@ -39,9 +41,7 @@ public record SourceRules(
     }
     boolean holdsJumpRecords =
         maxJumpMillis != Long.MAX_VALUE
-            && graph.getLogicalGraph().nodes().stream()
-                .filter(node -> node.operation() instanceof Operation.TemporalJoin)
-                .anyMatch(join -> receivesRecords(graph, join, source));
+            && graph.listRegionGraphs().stream().anyMatch(region -> feedsJoin(region, source));
     if (holdsJumpRecords) {
       checkRecordType(source, read.source().getRecordType());
     }
@@ -56,7 +56,16 @@ public record SourceRules(
         holdsJumpRecords,
         keyDecoder != null || (jobRules.detectsTombstones() && !eventTime.tombstonesAsHeartbeats()),
         keyDecoder == null ? List.of() : findDeletionEdges(graph, source, keyDecoder),
+        keyDecoder != null
+            && graph.listRegionGraphs().stream()
+                .anyMatch(region -> !findDeletionEdges(region, source, keyDecoder).isEmpty()),
         SourceGroups.findGroup(graph, source));
+  }
+
+  private static boolean feedsJoin(PhysicalGraph graph, Node source) {
+    return graph.getLogicalGraph().nodes().stream()
+        .filter(node -> node.operation() instanceof Operation.TemporalJoin)
+        .anyMatch(join -> receivesRecords(graph, join, source));
   }
 
   private static boolean receivesRecords(PhysicalGraph graph, Node join, Node source) {
@@ -94,7 +103,7 @@ public record SourceRules(
   private static void checkDeletionEdge(
       PhysicalGraph graph, PhysicalGraph.Edge edge, Node source, KeyDecoder<?> keyDecoder) {
     Node producer = graph.getVertices().get(edge.sourceVertex()).head();
-    if (producer.index() != source.index()) {
+    if (!producer.name().equals(source.name())) {
       throw new IllegalArgumentException(
           "the tombstones of source %s cannot reach join %s through the keyed operator %s"
               .formatted(source.name(), edge.consumer().name(), producer.name()));
@@ -114,7 +123,7 @@ public record SourceRules(
   /** Returns true if the records of {@code input} derive one by one from accepted ones. */
   private static boolean carriesRecords(Input input, Node source) {
     Node producer = input.output().node();
-    if (producer.index() == source.index()) {
+    if (producer.name().equals(source.name())) {
       return !RejectedRecord.TAG.equals(input.output().tag());
     }
     return !(producer.operation() instanceof Operation.Combining)

@@ -79,6 +79,18 @@ public final class RestoredState {
         snapshot.keyedState());
   }
 
+  /** Returns {@code snapshot} without its keyed state and the section {@code name}. */
+  public static TaskSnapshot removeKeyedOperator(TaskSnapshot snapshot, String name) {
+    var sections = new LinkedHashMap<>(decodeSections(snapshot));
+    sections.remove(name);
+    return new TaskSnapshot(
+        snapshot.vertexIndex(),
+        snapshot.taskIndex(),
+        SnapshotWriter.encodeSections(sections),
+        snapshot.blobs(),
+        null);
+  }
+
   private static Map<String, byte[]> decodeSections(TaskSnapshot snapshot) {
     var input = new ByteReader(snapshot.metadata());
     byte version = input.readByte();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.JobError;
+import io.weir.protocol.job.SourceDirective;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.channel.Marker;
 import io.weir.runtime.channel.TaskSignals;
@@ -91,6 +92,10 @@ public final class Task {
     chain.finishLoading(loaded);
     gate.closeReserve();
     attachOperator();
+  }
+
+  public void directSource(SourceDirective directive) {
+    requireNonNull(chain.source).applyDirective(directive);
   }
 
   public void handleCommit(long checkpointId) {

@@ -60,7 +60,7 @@ public record TaskSetup(
   ChannelContext createChannelContext(int edgeIndex, int sourceTask, int targetTask) {
     var id =
         new ChannelId(
-            context.deployment().job().sequence(),
+            context.deployment().job().getFrameKey(),
             context.deployment().attempt(),
             edgeIndex,
             sourceTask,

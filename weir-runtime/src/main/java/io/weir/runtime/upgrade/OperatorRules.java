@@ -125,13 +125,7 @@ public final class OperatorRules {
               .formatted(old.kind(), old.ports().size(), keyed.kind(), keyed.ports().size()),
           RESTART_ADVICE);
     }
-    if (!old.vertexId().equals(keyed.vertexId())) {
-      throw createRefusal(
-          keyed,
-          "its versions and waiting records cannot move from the tasks of %s to those of %s"
-              .formatted(old.vertexId(), keyed.vertexId()),
-          "keep joinTemporal or joinBroadcast and its source, or " + RESTART_ADVICE);
-    }
+
     if (old.usesEventTime() || keyed.usesEventTime()) {
       for (int port = 0; port < keyed.ports().size(); port++) {
         checkPort(keyed, old.ports().get(port), keyed.ports().get(port));

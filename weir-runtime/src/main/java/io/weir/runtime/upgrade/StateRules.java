@@ -11,11 +11,15 @@ import io.weir.codec.Codecs;
 import io.weir.codec.RemovedComponents;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobPlan.StateSchema;
+import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.runtime.record.VersionedCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the layouts and types of stored values, and extends their schema histories. */
@@ -41,7 +45,11 @@ public final class StateRules {
     List<StateSchema> previous = listSchemas(previousVertices, vertexId);
     var schemas = new ArrayList<StateSchema>();
     for (StateDeclaration declaration : declarations) {
-      schemas.add(continueSchema(vertexId, declaration, findSchema(previous, declaration.name())));
+      // A temporal join's state follows it between its own vertex and that of a source.
+      StateSchema stored =
+          findSchema(
+              Stream.concat(previous.stream(), streamJoinSchemas()).toList(), declaration.name());
+      schemas.add(continueSchema(vertexId, declaration, stored));
     }
     for (StateSchema old : previous) {
       if (old.name().startsWith(STATE_PREFIX) && findSchema(schemas, old.name()) == null) {
@@ -53,13 +61,36 @@ public final class StateRules {
     return schemas;
   }
 
-  /** Refuses {@code vertices} that lack state of the earlier plan, unless the user allows that. */
-  public void checkNothingDropped(List<JobPlan.Vertex> vertices) {
+  /**
+   * Refuses {@code vertices} that lack state of the earlier plan, unless the user allows that.
+   *
+   * @param jobOperators those of all regions, which may hold that state instead
+   */
+  public void checkNothingDropped(
+      List<JobPlan.Vertex> vertices, List<OperatorDescription> jobOperators) {
+    Set<String> jobIds =
+        jobOperators.stream().map(OperatorDescription::id).collect(Collectors.toSet());
+    // The records behind a join that becomes a broadcast join are in order without a buffer.
+    boolean fusesJoin =
+        jobOperators.stream()
+            .anyMatch(
+                operator ->
+                    operator instanceof OperatorDescription.Keyed keyed
+                        && !keyed.id().equals(keyed.vertexId())
+                        && !listSchemas(previousVertices, keyed.id()).isEmpty());
     for (JobPlan.Vertex old : previousVertices) {
       List<StateSchema> current = listSchemas(vertices, old.id());
       for (StateSchema schema : old.states()) {
         StateSchema kept = findSchema(current, schema.name());
-        if (!dropAllowed && !isDropped(schema) && (kept == null || isDropped(kept))) {
+        boolean moved =
+            jobIds.contains(
+                current.isEmpty() && schema.findJoinId() == null ? old.id() : schema.findJoinId());
+        boolean unneeded = fusesJoin && schema.name().equals(StateDeclaration.REORDER_BUFFER);
+        if (!dropAllowed
+            && !moved
+            && !unneeded
+            && !isDropped(schema)
+            && (kept == null || isDropped(kept))) {
           throw new IllegalArgumentException(
               "the job would lose %s of operator %s: keep the id, or pass --allow-dropped-state"
                   .formatted(schema.name(), old.id()));
@@ -70,6 +101,12 @@ public final class StateRules {
 
   public static @Nullable StateSchema findSchema(List<StateSchema> schemas, String name) {
     return schemas.stream().filter(schema -> schema.name().equals(name)).findFirst().orElse(null);
+  }
+
+  private Stream<StateSchema> streamJoinSchemas() {
+    return previousVertices.stream()
+        .flatMap(vertex -> vertex.states().stream())
+        .filter(schema -> schema.findJoinId() != null);
   }
 
   private StateSchema continueSchema(

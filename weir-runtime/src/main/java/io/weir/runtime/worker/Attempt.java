@@ -8,6 +8,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.SecretMask;
+import io.weir.protocol.job.SourceDirective;
 import io.weir.protocol.net.Link;
 import io.weir.runtime.channel.BundlingLink;
 import io.weir.runtime.channel.ChannelId;
@@ -270,6 +271,17 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
         (id, slot) -> {
           if (getKind(id) == JobPlan.VertexKind.SOURCE || marker.requiresEmptyChannels()) {
             slot.actor.executeAction(task -> task.triggerCheckpoint(marker, limits));
+          }
+        });
+  }
+
+  @Override
+  public void directSource(SourceDirective directive) {
+    int vertexIndex = deployment.plan().findVertex(directive.sourceId());
+    slots.forEach(
+        (id, slot) -> {
+          if (id.vertexIndex() == vertexIndex) {
+            slot.actor.executeAction(task -> task.directSource(directive));
           }
         });
   }

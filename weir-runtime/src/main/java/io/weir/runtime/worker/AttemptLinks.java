@@ -106,7 +106,10 @@ final class AttemptLinks implements CheckpointNode.Peers {
         edgeIndex,
         _ ->
             provider.openLog(
-                new LogEdge(deployment.job().name(), edge.name(), deployment.job().parameters())));
+                new LogEdge(
+                    deployment.job().region().qualifyName(deployment.job().name()),
+                    edge.name(),
+                    deployment.job().parameters())));
   }
 
   synchronized void closeLogs() {

@@ -6,6 +6,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.protocol.job.Placement;
+import io.weir.runtime.operator.join.JoinRelocation;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.upgrade.InferredFloors;
@@ -47,6 +48,34 @@ final class BaseCheckpoint {
    * Returns the snapshots of the tasks whose keys or partitions {@code task} takes over. Blocks.
    */
   RestoredState readState(TaskId task, PhysicalGraph graph) throws IOException {
+    RestoredState own = readVertexState(task, graph);
+    JobPlan.Vertex vertex = deployment.plan().vertices().get(task.vertexIndex());
+    String formerId = findFormerJoinVertex(vertex);
+    return formerId.equals(vertex.id())
+        ? own
+        : new RestoredState(
+            new JoinRelocation(storage, vertex, task.taskIndex())
+                .relocateState(own.getSnapshots(), readVertex(formerId)),
+            own.isRescaled());
+  }
+
+  /**
+   * Returns the id of the vertex that held the temporal join of {@code vertex}, or else its own.
+   */
+  private String findFormerJoinVertex(JobPlan.Vertex vertex) {
+    List<JobPlan.Vertex> stored =
+        deployment.base() == null ? List.of() : deployment.base().plan().vertices();
+    List<String> holderIds =
+        stored.stream()
+            .filter(old -> old.listOperatorIds().contains(vertex.listOperatorIds().getLast()))
+            .map(JobPlan.Vertex::id)
+            .toList();
+    return holderIds.isEmpty() || holderIds.contains(vertex.id())
+        ? vertex.id()
+        : holderIds.getFirst();
+  }
+
+  private RestoredState readVertexState(TaskId task, PhysicalGraph graph) throws IOException {
     Deployment.Base base = deployment.base();
     JobPlan.Vertex vertex = deployment.plan().vertices().get(task.vertexIndex());
     int baseVertex = base == null ? -1 : base.plan().findVertex(vertex.id());

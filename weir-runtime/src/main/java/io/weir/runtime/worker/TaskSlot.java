@@ -1,5 +1,7 @@
 package io.weir.runtime.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
@@ -21,7 +23,6 @@ import io.weir.state.KeyedStore;
 import io.weir.state.TaskSnapshot;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -81,6 +82,13 @@ final class TaskSlot {
             switch (context.deployment().mode()) {
               case PROCESS -> createTask(reserveBytes, readyListener);
               case PUBLISH -> createPublishingTask(readyListener);
+              case TRIAL ->
+                  createTask(
+                      0,
+                      () -> {
+                        actor.stopTask();
+                        readyListener.run();
+                      });
             };
       }
     } catch (OutOfMemoryError error) {
@@ -136,9 +144,9 @@ final class TaskSlot {
     boolean broadcast = vertex.nodes().stream().anyMatch(PhysicalGraph::isBroadcastJoin);
     boolean keyed = getVertex().kind() == JobPlan.VertexKind.KEYED;
     if (keyed && base.hasSamePlan()) {
-      localState.setStore(startLoading(restored, broadcast));
+      localState.setStore(startLoading(restored));
     } else if (keyed || broadcast) {
-      localState.setStore(CompletableFuture.completedFuture(openStore(restored, broadcast)));
+      localState.setStore(CompletableFuture.completedFuture(openStore(restored)));
     }
     if (base.hasSamePlan()) {
       localState.addSnapshot(base.getCheckpointId(), restored.getSnapshots().getFirst());
@@ -146,14 +154,14 @@ final class TaskSlot {
     return restored;
   }
 
-  private CompletableFuture<KeyedStore> startLoading(RestoredState restored, boolean broadcast) {
+  private CompletableFuture<KeyedStore> startLoading(RestoredState restored) {
     var store = new CompletableFuture<KeyedStore>();
     context
         .loadExecutor()
         .execute(
             () -> {
               try {
-                store.complete(openStore(restored, broadcast));
+                store.complete(openStore(restored));
               } catch (RuntimeException | LinkageError failure) {
                 store.completeExceptionally(failure);
               }
@@ -234,15 +242,18 @@ final class TaskSlot {
             Failures.describeFailure(OperatorException.attribute(getVertex().id(), failure), ""));
   }
 
-  private KeyedStore openStore(RestoredState restored, boolean broadcast) {
+  private KeyedStore openStore(RestoredState restored) {
     List<TaskSnapshot> snapshots =
-        broadcast && !restored.getSnapshots().isEmpty()
-            ? List.of(TemporalJoinOperator.selectLeastPruned(restored.getSnapshots()))
-            : restored.getSnapshots();
+        restored.getSnapshots().stream().filter(snapshot -> snapshot.keyedState() != null).toList();
+    // Each task of a broadcast join has all keys.
+    if (snapshots.size() > 1
+        && requireNonNull(snapshots.getFirst().keyedState()).range().equals(KeyGroupRange.ALL)) {
+      snapshots = List.of(TemporalJoinOperator.selectLeastPruned(snapshots));
+    }
     List<KeyedSnapshot> keyedStates =
-        snapshots.stream().map(TaskSnapshot::keyedState).filter(Objects::nonNull).toList();
+        snapshots.stream().map(snapshot -> requireNonNull(snapshot.keyedState())).toList();
     KeyGroupRange range =
-        broadcast
+        getVertex().kind() == JobPlan.VertexKind.SOURCE
             ? KeyGroupRange.ALL
             : KeyGroupRange.getTaskRange(id.taskIndex(), getVertex().parallelism());
     return context

@@ -1,6 +1,7 @@
 package io.weir.runtime.worker;
 
 import io.weir.api.Parameters;
+import io.weir.api.graph.RegionDeclaration;
 import io.weir.api.transport.LogEdge;
 import io.weir.api.transport.LogTransportProvider;
 import io.weir.protocol.concurrent.Scheduler;
@@ -13,6 +14,7 @@ import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RelayTable;
+import io.weir.protocol.job.SourceDirective;
 import io.weir.protocol.job.WriteGroups;
 import io.weir.protocol.net.Link;
 import io.weir.protocol.net.Network;
@@ -21,6 +23,7 @@ import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.checkpoint.CheckpointRoot;
 import io.weir.runtime.plan.OperatorDescriptions;
+import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.Planner;
 import io.weir.state.StateBackend;
 import java.io.IOException;
@@ -118,13 +121,20 @@ public final class WorkerRuntime implements JobHost {
                 WriteGroups.readMinWorkerCount(job.parameters());
                 var parameters = new Parameters(job.parameters());
                 JobSpec observed = job.withParameters(parameters.asMap());
+                PhysicalGraph graph = services.buildGraph(observed);
                 JobPlan plan =
-                    new Planner(services.buildGraph(observed), job, previousPlan)
+                    new Planner(graph, job, previousPlan)
                         .createPlan(
                             threadCount,
                             (edgeName, transport) ->
                                 prepareTransport(observed, edgeName, transport));
-                result.complete(new PlannedJob(job.id(), plan, parameters.listReadNames()));
+                List<String> regionNames =
+                    graph.listRegionGraphs().stream()
+                        .flatMap(region -> region.getLogicalGraph().regions().stream())
+                        .map(RegionDeclaration::name)
+                        .toList();
+                result.complete(
+                    new PlannedJob(job.id(), plan, parameters.listReadNames(), regionNames));
               } catch (IOException | RuntimeException | LinkageError failure) {
                 result.completeExceptionally(failure);
               }
@@ -161,7 +171,7 @@ public final class WorkerRuntime implements JobHost {
 
   @Override
   public void deployAttempt(Deployment deployment) {
-    JobRuntime job = getJob(deployment.job().sequence());
+    JobRuntime job = getJob(deployment.job().getFrameKey());
     jobsById.put(deployment.job().id(), job);
     job.deployAttempt(deployment);
   }
@@ -178,6 +188,11 @@ public final class WorkerRuntime implements JobHost {
         job ->
             job.withRoot(
                 CheckpointIds.getAttempt(checkpointId), root -> root.handleCommit(checkpointId)));
+  }
+
+  @Override
+  public void directSources(String jobId, int attempt, List<SourceDirective> directives) {
+    withJob(jobId, job -> job.withRoot(attempt, root -> root.directSources(directives)));
   }
 
   @Override
@@ -206,7 +221,8 @@ public final class WorkerRuntime implements JobHost {
       if (provider == null) {
         return services.network().getScope(transport);
       }
-      provider.prepareEdge(new LogEdge(job.name(), edgeName, job.parameters()));
+      provider.prepareEdge(
+          new LogEdge(job.region().qualifyName(job.name()), edgeName, job.parameters()));
       return TransportScope.CLUSTER;
     } catch (IOException | IllegalArgumentException exception) {
       throw new IllegalArgumentException(

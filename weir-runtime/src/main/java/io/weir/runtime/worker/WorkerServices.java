@@ -26,6 +26,6 @@ record WorkerServices(
 
   /** Builds a new instance of the job's graph. May block. */
   PhysicalGraph buildGraph(JobSpec job) throws IOException {
-    return new PhysicalGraph(jobLoader.loadJob(job), job.parameters());
+    return new PhysicalGraph(jobLoader.loadJob(job), job.parameters(), job.region().name());
   }
 }

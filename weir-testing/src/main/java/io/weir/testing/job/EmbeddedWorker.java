@@ -13,6 +13,7 @@ import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.RegionRole;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.runtime.worker.WorkerRuntime;
@@ -79,7 +80,8 @@ final class EmbeddedWorker implements CoordinatorClient {
             MEMORY_BYTES,
             List.of());
     var spec =
-        new JobSpec(Savepoint.JOB_ID, SUBMISSION_MILLIS, "test", "", parameters, List.of(), 1);
+        new JobSpec(Savepoint.JOB_ID, SUBMISSION_MILLIS, "test", "", parameters, List.of(), 1)
+            .withRegion(Savepoint.JOB_ID, RegionRole.UNDIVIDED);
     JobPlan plan =
         planJob(
             spec,

@@ -77,6 +77,13 @@ public final class GridJob implements Job, Bootstrap {
     graph.declareStateSetting(
         "score", "season-windows", Long.toString(getSeasonWindows(parameters)));
     readings.getRejects().union(events.getRejects()).writeTo("rejects", topics.createRejectSink());
+
+    if (parameters.getChoice("regions", "false", "true").equals("true")) {
+      // An alert then waits for no checkpoint of the windows.
+      graph
+          .addRegion("alerts", "alerts", "rejects")
+          .setMaxParallelism(parameters.getInt("alert-parallelism", 8, 1));
+    }
   }
 
   /** Loads {@code history-file}, so that a new deployment scores from its first window on. */

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins the records of port 0 with the versions of port 1, once no earlier version can arrive. */
 public final class TemporalJoinOperator implements Operator {
-  private static final String SECTION = "temporal-join";
+  static final String SECTION = "temporal-join";
   private static final int RECORDS_PER_CALL = 256;
 
   /** The disk budget of waiting records, at which their input pauses. */

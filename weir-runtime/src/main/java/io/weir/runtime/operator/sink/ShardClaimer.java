@@ -39,7 +39,7 @@ final class ShardClaimer {
     context =
         new ConnectorContext(
             progressName,
-            deployment.job().id(),
+            deployment.job().getSubmissionId(),
             deployment.job().sequence(),
             deployment.attempt(),
             operator.vertex().id(),

@@ -181,7 +181,7 @@ abstract class SourceEmitter {
    */
   private @Nullable String deleteKey(SourceRecord record, long logTime) {
     KeyDecoder<?> keyDecoder = setup.read().source().getKeyDecoder();
-    if (keyDecoder == null || setup.rules().deletionEdges().isEmpty()) {
+    if (keyDecoder == null || !setup.rules().deletesKeys()) {
       return "it is a tombstone (a key with a null value), which needs a source with a key decoder that feeds the versions of a temporal join, or EventTime.withTombstonesAsHeartbeats()";
     }
     Object key;

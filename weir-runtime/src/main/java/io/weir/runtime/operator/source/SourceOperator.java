@@ -1,5 +1,7 @@
 package io.weir.runtime.operator.source;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.EventTime;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceCursor;
@@ -9,6 +11,7 @@ import io.weir.api.connector.SourceRecord;
 import io.weir.api.graph.Operation;
 import io.weir.api.io.Decoder;
 import io.weir.protocol.job.AttemptReport;
+import io.weir.protocol.job.SourceDirective;
 import io.weir.runtime.checkpoint.BacklogLimits;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
@@ -30,6 +33,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * commits.
  */
 public final class SourceOperator implements Operator, SourceOutput<Object> {
-  private static final String SECTION = "source";
+  static final String SECTION = "source";
 
   /**
    * The stored form. {@code time} is where the log time of a partition that is discovered later
@@ -50,6 +54,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final EventTime<Object> eventTime;
   private final SourceEmitter emitter;
   private final SourceReader<Object> reader;
+  private final @Nullable SharedSource shared;
   private final IdlenessDetector idleness;
   private final PartitionDiscovery discovery;
   private final TimeJumpFilter.Settings jumpSettings;
@@ -84,7 +89,11 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
         new BacklogAlignment(setup.rules().alignmentGroup(), context.scheduler(), context.wakeUp());
     this.deferral = new RecordDeferral(context.scheduler(), context.wakeUp());
     this.parallelism = context.vertex().parallelism();
-    this.reader = read.source().createReader(context.createConnectorContext(), context.wakeUp());
+    Supplier<SourceReader<Object>> readerFactory =
+        () -> read.source().createReader(context.createConnectorContext(), context.wakeUp());
+    this.shared =
+        context.isSharedSource() ? new SharedSource(context, readerFactory, partitions) : null;
+    this.reader = shared == null ? readerFactory.get() : shared.reader;
     this.idleness =
         new IdlenessDetector(
             reader, context.scheduler(), context.wakeUp(), eventTime.idleTimeoutMillis());
@@ -175,12 +184,25 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     addPartitions(
         partitionCount,
         index -> new PartitionStart(createFirstPosition(index), "", OffsetAdjustment.NONE));
+    if (shared != null) {
+      shared.registerPartitions();
+    }
+  }
+
+  /** Takes what the leader knows about the copies of this source in other regions. */
+  public void applyDirective(SourceDirective directive) {
+    updatePartitionCount(directive.partitionCount());
+    try {
+      requireNonNull(shared).applyDirective(directive);
+    } catch (IOException exception) {
+      throw PositionErrors.createFailure(context, exception);
+    }
   }
 
   /** Checkpoints deliver the limits that end a pause. */
   @Override
   public boolean needsSnapshot() {
-    return alignment.mustPause(time);
+    return (shared != null && shared.needsSnapshot()) || alignment.mustPause(time);
   }
 
   @Override
@@ -204,6 +226,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     deferral.handleSnapshot();
     storedJumps.writeRuns(partitions, snapshot);
     floor.writeSnapshot(snapshot);
+    if (shared != null) {
+      shared.writeSnapshot(snapshot);
+    }
     OffsetAdjustment.writeAdjustments(partitions, snapshot);
     PartitionNames.writeNames(reader, partitions, snapshot);
     try {
@@ -347,6 +372,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     } catch (IOException exception) {
       throw PositionErrors.createFailure(context, exception);
     }
+    if (shared != null) {
+      shared.restoreStarts(positions.keySet());
+    }
     acknowledgePositions(getPositions());
   }
 
@@ -394,7 +422,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     positions.stream()
         .filter(position -> position.nextOffset() >= 0)
         .forEach(position -> offsets.put(position.partition(), position.nextOffset()));
-    if (!offsets.isEmpty()) {
+    if (shared == null && !offsets.isEmpty()) {
       reader.acknowledgeOffsets(offsets);
     }
   }

@@ -1,0 +1,146 @@
+package io.weir.coordinator.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.weir.protocol.job.CommitProposal;
+import io.weir.protocol.job.Deployment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings regions to a <em>cut</em>: checkpoints with empty channels at equal offsets of their
+ * shared sources. It pauses the sources, and repeats aligned checkpoints while each region reads up
+ * to the highest offsets of the last ones. Only committed offsets prove the cut.
+ */
+final class CutSearch {
+  /** The sources pause only if no region is further behind than this. */
+  private static final long MAX_LAG_MILLIS = 3000;
+
+  /** What the search waits for. */
+  enum State {
+    /** Regions that are close to each other. All of them still read. */
+    CATCHING_UP,
+    /** Aligned checkpoints at equal offsets. */
+    ALIGNING,
+    REACHED,
+    /** Nothing: each region takes a checkpoint of its own. */
+    ABANDONED
+  }
+
+  private record PartitionId(String sourceId, int partition) {}
+
+  private final List<JobSupervisor> regions;
+  private final Map<JobSupervisor, Long> checkpointIds = new HashMap<>();
+  private State state;
+  private Map<PartitionId, Long> targetOffsets = Map.of();
+  private long targetMillis;
+  private Map<String, Map<Integer, Long>> offsetLimits = Map.of();
+
+  CutSearch(List<JobSupervisor> regions) {
+    this.regions =
+        regions.stream().filter(region -> !region.getRole().sharedSourceIds().isEmpty()).toList();
+    state = this.regions.isEmpty() ? State.ABANDONED : State.CATCHING_UP;
+  }
+
+  State getState() {
+    return state;
+  }
+
+  boolean isSearching() {
+    return state == State.CATCHING_UP || state == State.ALIGNING;
+  }
+
+  void abandonSearch() {
+    state = isSearching() ? State.ABANDONED : state;
+  }
+
+  /** Returns the limits by source id, or null if the sources read freely. */
+  @Nullable Map<String, Map<Integer, Long>> getOffsetLimits() {
+    return state == State.ALIGNING ? offsetLimits : null;
+  }
+
+  /** Takes the steps that are possible now. */
+  void advanceSearch(long nowMillis) {
+    if (regions.stream().anyMatch(JobSupervisor::isStoppedOrFailing)) {
+      abandonSearch();
+    } else if (state == State.CATCHING_UP && hasCaughtUp(nowMillis)) {
+      state = State.ALIGNING;
+    } else if (state == State.ALIGNING
+        && regions.stream().allMatch(region -> region.findAligned() != null)) {
+      compareOffsets();
+    }
+  }
+
+  /** Returns {@code bases}, marked as having equal offsets if all are the cut's checkpoints. */
+  Map<JobSupervisor, Deployment.Base> markCut(Map<JobSupervisor, Deployment.Base> bases) {
+    var marked = new LinkedHashMap<>(bases);
+    if (state == State.REACHED
+        && checkpointIds.entrySet().stream()
+            .allMatch(
+                cut ->
+                    bases.containsKey(cut.getKey())
+                        && bases.get(cut.getKey()).checkpointId() == cut.getValue())) {
+      marked.replaceAll((_, base) -> base.withUnequalOffsets(false));
+    }
+    return marked;
+  }
+
+  private void compareOffsets() {
+    var sources = new SharedSources(regions.stream().map(JobSupervisor::describeCopy).toList());
+    if (sources.hasEqualOffsets()) {
+      state = State.REACHED;
+      for (JobSupervisor region : regions) {
+        CommitProposal.Aligned aligned = requireNonNull(region.findAligned());
+        checkpointIds.put(region, aligned.checkpointId());
+        region.halts.handleAligned(aligned);
+      }
+    } else {
+      offsetLimits = sources.findMaxOffsets();
+      regions.forEach(region -> region.halts.notifyRoot());
+    }
+  }
+
+  private boolean hasCaughtUp(long nowMillis) {
+    List<Map<PartitionId, Long>> offsetsByRegion = new ArrayList<>();
+    for (JobSupervisor region : regions) {
+      TaskReports reports = region.readReports();
+      if (reports.reports().stream().anyMatch(report -> report == null || !report.running())) {
+        return false;
+      }
+      offsetsByRegion.add(readOffsets(reports));
+    }
+    if (targetOffsets.isEmpty() || nowMillis - targetMillis > MAX_LAG_MILLIS) {
+      targetMillis = nowMillis;
+      targetOffsets =
+          offsetsByRegion.stream()
+              .flatMap(offsets -> offsets.entrySet().stream())
+              .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
+    }
+    return offsetsByRegion.stream()
+        .flatMap(offsets -> offsets.entrySet().stream())
+        .allMatch(
+            offset ->
+                offset.getValue() >= targetOffsets.getOrDefault(offset.getKey(), Long.MIN_VALUE));
+  }
+
+  private static Map<PartitionId, Long> readOffsets(TaskReports reports) {
+    var offsets = new HashMap<PartitionId, Long>();
+    reports
+        .streamTasks()
+        .forEach(
+            task ->
+                task.partitions()
+                    .forEach(
+                        partition ->
+                            offsets.put(
+                                new PartitionId(
+                                    reports.getVertex(task).id(), partition.partition()),
+                                partition.nextOffset())));
+    return offsets;
+  }
+}

@@ -1,0 +1,67 @@
+package io.weir.coordinator.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.RegionRole;
+import io.weir.protocol.job.Repair;
+import java.util.HashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Applies a repair to every copy of its operator. */
+final class JobRepairs {
+  private JobRepairs() {}
+
+  /** Implements {@link Leader#repairJob}. */
+  static CompletableFuture<JobRecord.RepairEntry> repairJob(RegionGroup job, Repair repair) {
+    var plans = new HashMap<String, JobPlan>();
+    job.listRegions()
+        .forEach(
+            region -> plans.put(region.getRole().name(), region.getRecord().deployment().plan()));
+    try {
+      repair.checkArguments(
+          requireNonNull(new RegionPlans(plans).mergePlans(RegionRole.MAIN.name())));
+    } catch (IllegalArgumentException exception) {
+      throw new RefusalException(String.valueOf(exception.getMessage()));
+    }
+    List<JobSupervisor> copies =
+        job.listRegions().stream()
+            .filter(
+                region ->
+                    region.getRecord().deployment().plan().findVertex(repair.operatorId()) >= 0)
+            .toList();
+    // The log time decides which records are late, so all copies or none must reset it.
+    boolean unanimous = copies.size() > 1 && repair.action() == Repair.Action.RESET_TIME;
+    if (unanimous && copies.getFirst().getRecord().state() == JobRecord.State.STOPPED) {
+      throw new RefusalException(
+          "job "
+              + job.getName()
+              + " has several regions, which must run to reset a time: resume it first");
+    }
+    return job.requestHalt(
+            unanimous ? job.listRegions() : copies,
+            _ -> new HaltRequest.ApplyRepair(repair, unanimous),
+            unanimous ? JobUpdate.selectCut(job.getSpec()) : JointRequest.Cut.UNUSED,
+            JointRequest.RecordFactory.UNCHANGED_REGIONS)
+        .thenApply(_ -> combineResults(job, copies));
+  }
+
+  /** A copy that is past the cause may refuse a repair that another copy needs. */
+  private static JobRecord.RepairEntry combineResults(RegionGroup job, List<JobSupervisor> copies) {
+    JobRecord.RepairEntry entry =
+        copies.stream()
+            .map(region -> region.createCurrentRecord().repairs().getLast())
+            .reduce(JobRecord.RepairEntry::mergeWith)
+            .orElseThrow();
+    if (entry.state() == JobRecord.RepairState.REFUSED) {
+      throw new RefusalException(
+          "job "
+              + job.getName()
+              + " refuses the repair, and continues without it: "
+              + entry.reason());
+    }
+    return entry;
+  }
+}

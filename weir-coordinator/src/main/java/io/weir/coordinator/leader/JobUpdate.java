@@ -1,0 +1,182 @@
+package io.weir.coordinator.leader;
+
+import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.CheckpointIds;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Placement;
+import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.RuntimeParameters;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One update of a job: plans its regions, and replaces the present ones at a cut. */
+final class JobUpdate {
+  private final LeaderContext context;
+  private final JobPlanning planning;
+  private final RegionGroup job;
+  private final JobSpec spec;
+
+  /** The deployments at the time of the request, by region name. */
+  private final Map<String, Deployment> deployments = new TreeMap<>();
+
+  JobUpdate(LeaderContext context, JobPlanning planning, RegionGroup job, JobSpec spec) {
+    this.context = context;
+    this.planning = planning;
+    this.job = job;
+    this.spec = spec;
+    job.listRegions()
+        .forEach(
+            region -> deployments.put(region.getRole().name(), region.getRecord().deployment()));
+  }
+
+  /** Returns what a change of the results needs under {@code spec}. */
+  static JointRequest.Cut selectCut(JobSpec spec) {
+    return "true".equals(spec.parameters().get(RuntimeParameters.ALLOW_UNEQUAL_OFFSETS))
+        ? JointRequest.Cut.PREFERRED
+        : JointRequest.Cut.REQUIRED;
+  }
+
+  /** The result completes in the mailbox. */
+  CompletableFuture<PlannedJob> runUpdate() {
+    CompletableFuture<PlannedJob> result =
+        describeStatePlans()
+            .thenCompose(
+                previous ->
+                    PlannedRegions.planRegions(planning, spec, previous, this::getRegionId)
+                        .thenCompose(
+                            planned ->
+                                warmUpWorkers(planned)
+                                    .thenCompose(_ -> replaceRegions(previous, planned))
+                                    .thenApply(_ -> planned.describeJob())));
+    job.listRegions().forEach(region -> region.trackUpdate(result));
+    return result;
+  }
+
+  private CompletableFuture<RegionPlans> describeStatePlans() {
+    var plans = new HashMap<String, JobPlan>();
+    var descriptions = new ArrayList<CompletableFuture<?>>();
+    for (JobSupervisor region : job.listRegions()) {
+      JobPlan plan = region.getStatePlan();
+      if (plan != null) {
+        descriptions.add(
+            planning
+                .describePlan(plan, region.getRecord().deployment())
+                .thenAccept(described -> plans.put(region.getRole().name(), described)));
+      }
+    }
+    return CompletableFuture.allOf(descriptions.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> new RegionPlans(plans));
+  }
+
+  private String getRegionId(String name) {
+    Deployment present = deployments.get(name);
+    return present == null ? spec.createRegionId(name, job.getNextAttempt()) : present.job().id();
+  }
+
+  private CompletableFuture<?> warmUpWorkers(PlannedRegions planned) {
+    JobChange main = planned.regions().getFirst();
+    return planning.warmUpWorkers(
+        main.spec(), main.plan(), job.getMainRegion().getRecord().deployment());
+  }
+
+  private CompletableFuture<?> replaceRegions(RegionPlans previous, PlannedRegions planned) {
+    for (JobSupervisor region : job.listRegions()) {
+      Deployment current = region.getRecord().deployment();
+      Deployment expected = deployments.get(region.getRole().name());
+      if (expected == null
+          || !current.plan().equals(expected.plan())
+          || !current.job().equals(expected.job())) {
+        throw new RefusalException("job " + spec.name() + " was changed by another request");
+      }
+    }
+    return job.requestHalt(
+        job.listRegions(),
+        region ->
+            new HaltRequest.Update(
+                Objects.requireNonNullElse(
+                    planned.findRegion(region.getRole().name()),
+                    new JobChange(
+                        spec, RegionPlans.EMPTY_PLAN, previous.findPlan(region.getRole().name())))),
+        changesResults() ? selectCut(spec) : JointRequest.Cut.UNUSED,
+        (outcomes, attempt) -> createRecords(previous, planned, outcomes, attempt));
+  }
+
+  private boolean changesResults() {
+    return !spec.computeCodeDigest().equals(job.getSpec().computeCodeDigest());
+  }
+
+  private CompletableFuture<List<JobRecord>> createRecords(
+      RegionPlans previous,
+      PlannedRegions planned,
+      List<JointRequest.Outcome> outcomes,
+      int attempt) {
+    var donors = new TreeMap<String, StateTransfer.Donor>();
+    for (JointRequest.Outcome outcome : outcomes) {
+      JobSpec present = outcome.region().getRecord().deployment().job();
+      Deployment.Base base = outcome.base();
+      if (base != null) {
+        donors.put(
+            present.region().name(),
+            new StateTransfer.Donor(context.services.store().getObjectStore(), present.id(), base));
+      }
+    }
+    return new StateTransfer(
+            context,
+            previous,
+            donors,
+            CheckpointIds.createAssembledId(attempt, job.getMainRegion().getRecord().version()))
+        .transferState(planned.regions())
+        .thenApply(
+            bases -> {
+              var records = new ArrayList<JobRecord>();
+              for (JointRequest.Outcome outcome : outcomes) {
+                JobSupervisor region = outcome.region();
+                String name = region.getRole().name();
+                records.add(
+                    planned.findRegion(name) == null
+                        ? removeRegion(region.getRecord())
+                        : replaceBase(region.createRecord(outcome, attempt), bases.get(name)));
+              }
+              for (JobChange added : planned.regions()) {
+                String name = added.spec().region().name();
+                if (!deployments.containsKey(name)) {
+                  records.add(
+                      JobLauncher.createFirstRecord(context, added, bases.get(name), attempt));
+                }
+              }
+              return records;
+            });
+  }
+
+  private JobRecord replaceBase(JobRecord record, Deployment.@Nullable Base assembled) {
+    if (assembled != null && !record.deployment().repairs().isEmpty()) {
+      throw new RefusalException(
+          "job " + spec.name() + " has a pending repair: keep its regions until that is applied");
+    }
+    return assembled == null
+        ? record
+        : record.withDeployment(record.deployment().withBase(assembled));
+  }
+
+  private static JobRecord removeRegion(JobRecord record) {
+    Deployment last = record.deployment();
+    return new JobRecord(
+        record.version(),
+        JobRecord.State.CANCELLED,
+        new Deployment(
+            last.job(),
+            last.attempt(),
+            RegionPlans.EMPTY_PLAN,
+            new Placement(List.of(), List.of()),
+            null),
+        List.of());
+  }
+}

@@ -1,0 +1,222 @@
+package io.weir.coordinator.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.Deployment;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One operation on some regions of a job. Each takes its own {@link HaltRequest} up to the
+ * transition that would complete it, and waits there with its attempt fenced. One stored record
+ * then changes all of them. If one refuses, the others continue unchanged.
+ */
+final class JointRequest {
+  /** After this time, a request that can do without a cut accepts unequal offsets. */
+  private static final long OPTIONAL_CUT_MILLIS = 15_000;
+
+  /** Whether the regions must be at equal offsets. */
+  enum Cut {
+    UNUSED,
+    PREFERRED,
+    REQUIRED
+  }
+
+  /** A region that waits to continue from {@code base}. */
+  record Outcome(
+      JobSupervisor region,
+      Successor successor,
+      Deployment.@Nullable Base base,
+      boolean rebalance) {
+    Outcome withBase(Deployment.@Nullable Base replacement) {
+      return new Outcome(region, successor, replacement, rebalance);
+    }
+  }
+
+  /** Turns the outcomes into the job's next records. The result completes in the mailbox. */
+  interface RecordFactory {
+    RecordFactory UNCHANGED_REGIONS =
+        (outcomes, attempt) ->
+            CompletableFuture.completedFuture(
+                outcomes.stream()
+                    .map(outcome -> outcome.region().createRecord(outcome, attempt))
+                    .toList());
+
+    CompletableFuture<List<JobRecord>> createRecords(List<Outcome> outcomes, int attempt);
+  }
+
+  /** Has the checkpoints of a pin, and is otherwise empty. */
+  final CompletableFuture<Map<JobSupervisor, Deployment.Base>> result = new CompletableFuture<>();
+
+  private final LeaderContext context;
+  private final RegionGroup job;
+  private final Map<JobSupervisor, HaltRequest> requests;
+  private final Cut cut;
+  private final CutSearch search;
+  private final RecordFactory recordFactory;
+  private final long startMillis;
+  private final Queue<JobSupervisor> unstartedRegions;
+  private final Set<JobSupervisor> pendingRegions = new LinkedHashSet<>();
+  private final Queue<Outcome> outcomes = new ArrayDeque<>();
+  private final Map<JobSupervisor, Deployment.Base> pins = new HashMap<>();
+  private @Nullable Throwable failure;
+
+  JointRequest(
+      LeaderContext context,
+      RegionGroup job,
+      Map<JobSupervisor, HaltRequest> requests,
+      Cut cut,
+      RecordFactory recordFactory) {
+    this.context = context;
+    this.job = job;
+    this.requests = requests;
+    this.cut = cut;
+    this.recordFactory = recordFactory;
+    search = new CutSearch(cut == Cut.UNUSED ? List.of() : List.copyOf(requests.keySet()));
+    unstartedRegions = new ArrayDeque<>(requests.keySet());
+    startMillis = context.workers.getMillis();
+  }
+
+  CutSearch getSearch() {
+    return search;
+  }
+
+  boolean isCancellation() {
+    return requests.containsValue(new HaltRequest.Cancel());
+  }
+
+  void addOutcome(Outcome outcome) {
+    outcomes.add(outcome);
+    advanceRequest();
+  }
+
+  /** Withdraws the request from the regions in which it has not taken effect. */
+  void failRequest(Throwable cause) {
+    failure = failure == null ? cause : failure;
+    advanceRequest();
+  }
+
+  /** Takes the steps that are possible now. Regions call it again from within those steps. */
+  void advanceRequest() {
+    if (failure == null && search.isSearching()) {
+      advanceSearch();
+    }
+    if (failure == null && search.getState() != CutSearch.State.CATCHING_UP) {
+      startRequests();
+    }
+    if (failure != null) {
+      withdrawRequests();
+    } else if (!outcomes.isEmpty() && outcomes.size() == pendingRegions.size()) {
+      saveOutcomes();
+    }
+    if (unstartedRegions.isEmpty() && pendingRegions.isEmpty()) {
+      var _ =
+          failure == null
+              ? result.complete(search.markCut(pins))
+              : result.completeExceptionally(failure);
+    }
+  }
+
+  private void advanceSearch() {
+    long nowMillis = context.workers.getMillis();
+    search.advanceSearch(nowMillis);
+    if (nowMillis - startMillis
+        > (cut == Cut.REQUIRED ? RequestProgress.REQUEST_TIMEOUT_MILLIS : OPTIONAL_CUT_MILLIS)) {
+      search.abandonSearch();
+    }
+    if (search.getState() == CutSearch.State.ABANDONED) {
+      failure =
+          checkOffsets(
+              requests.keySet().stream()
+                  .map(JobSupervisor::findLastCheckpoint)
+                  .filter(Objects::nonNull)
+                  .toList());
+    }
+  }
+
+  private @Nullable RefusalException checkOffsets(Collection<Deployment.Base> bases) {
+    return cut == Cut.REQUIRED && bases.stream().anyMatch(Deployment.Base::unequalOffsets)
+        ? new RefusalException(
+            "the regions of job "
+                + job.getName()
+                + " are at unequal offsets, since one is stopped, failing or far behind, so they would apply the change to different records: repeat the command once they run and have caught up, or use job update with --allow-unequal-offsets")
+        : null;
+  }
+
+  private void startRequests() {
+    List<JobSupervisor> regions = List.copyOf(unstartedRegions);
+    unstartedRegions.clear();
+    for (JobSupervisor region : regions) {
+      if (!region.getRecord().isActive()) {
+        failure =
+            new RefusalException("job " + job.getName() + " is " + region.getRecord().state());
+        return;
+      }
+      pendingRegions.add(region);
+      var _ =
+          region
+              .requestHalt(requireNonNull(requests.get(region)))
+              .whenComplete((pin, error) -> handleResult(region, pin, error));
+    }
+    regions.forEach(JobSupervisor::reconcileJob);
+  }
+
+  private void handleResult(
+      JobSupervisor region, Deployment.@Nullable Base pin, @Nullable Throwable error) {
+    pendingRegions.remove(region);
+    if (pin != null) {
+      pins.put(region, pin);
+    }
+    failure = failure == null ? error : failure;
+    advanceRequest();
+  }
+
+  private void withdrawRequests() {
+    search.abandonSearch();
+    unstartedRegions.clear();
+    for (Outcome outcome = outcomes.poll(); outcome != null; outcome = outcomes.poll()) {
+      outcome.region().discardOutcome(outcome);
+    }
+    List.copyOf(pendingRegions).forEach(JobSupervisor::withdrawRequest);
+  }
+
+  private void saveOutcomes() {
+    var bases = new HashMap<JobSupervisor, Deployment.Base>();
+    outcomes.stream()
+        .filter(outcome -> outcome.base() != null)
+        .forEach(outcome -> bases.put(outcome.region(), outcome.base()));
+    Map<JobSupervisor, Deployment.Base> marked = search.markCut(bases);
+    List<Outcome> decided =
+        outcomes.stream().map(outcome -> outcome.withBase(marked.get(outcome.region()))).toList();
+    outcomes.clear();
+    RefusalException refusal = checkOffsets(marked.values());
+    CompletableFuture<Integer> attempt =
+        refusal == null
+            ? CompletableFuture.completedFuture(job.getNextAttempt())
+            : CompletableFuture.failedFuture(refusal);
+    var _ =
+        attempt
+            .thenCompose(number -> recordFactory.createRecords(decided, number))
+            .whenComplete(
+                (records, error) -> {
+                  if (error == null) {
+                    job.saveRecords(
+                        records,
+                        () -> decided.forEach(outcome -> outcome.successor().listener().run()));
+                  } else {
+                    outcomes.addAll(decided);
+                    failRequest(error);
+                  }
+                });
+  }
+}

@@ -1,0 +1,187 @@
+package io.weir.coordinator.leader;
+
+import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.RegionRole;
+import io.weir.protocol.job.SourceDirective;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One job: the supervisors of its regions, their common stored record, and the pending operation.
+ * It also keeps the regions that updates have removed, whose workers may still have to stop.
+ */
+final class RegionGroup {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RegionGroup.class);
+
+  private final LeaderContext context;
+  private final JobPlanning planning;
+
+  /** By id, so the main region is the first. */
+  private final NavigableMap<String, JobSupervisor> supervisors = new TreeMap<>();
+
+  /** The records of the latest write, which may be in progress. */
+  private final Map<String, JobRecord> records = new TreeMap<>();
+
+  private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
+  private @Nullable JointRequest request;
+
+  RegionGroup(LeaderContext context, JobPlanning planning) {
+    this.context = context;
+    this.planning = planning;
+  }
+
+  void addRegion(JobRecord record, long durableCheckpointId) {
+    records.putIfAbsent(record.getJobId(), record);
+    supervisors.put(
+        record.getJobId(), new JobSupervisor(context, planning, this, record, durableCheckpointId));
+  }
+
+  JobSupervisor getMainRegion() {
+    return supervisors.firstEntry().getValue();
+  }
+
+  JobSpec getSpec() {
+    return getMainRegion().getRecord().deployment().job();
+  }
+
+  String getName() {
+    return getSpec().name();
+  }
+
+  /** Returns the current or removed region with the {@link JobSpec#id} {@code regionId}. */
+  @Nullable JobSupervisor findRegion(String regionId) {
+    return supervisors.get(regionId);
+  }
+
+  /** Returns the current regions, the main one first. */
+  List<JobSupervisor> listRegions() {
+    return supervisors.values().stream()
+        .filter(region -> !region.getRecord().isRemovedRegion())
+        .toList();
+  }
+
+  /** Attempts rise across regions, so that a sink that moves fences its former writers. */
+  int getNextAttempt() {
+    return 1
+        + records.values().stream()
+            .mapToInt(record -> record.deployment().attempt())
+            .max()
+            .orElseThrow();
+  }
+
+  JobView createView() {
+    return JobView.combineRegions(listRegions().stream().map(JobSupervisor::createView).toList());
+  }
+
+  void reconcileRegions() {
+    advanceRequest();
+    for (JobSupervisor region : listRegions()) {
+      if (!region.getRecord().isActive()) {
+        listRegions().forEach(other -> other.endJob(region.getRecord().state()));
+      }
+      region.reconcileJob();
+    }
+  }
+
+  /** Starts {@code shared} in all regions. */
+  CompletableFuture<Map<JobSupervisor, Deployment.Base>> requestHalt(
+      HaltRequest shared, JointRequest.Cut cut) {
+    return requestHalt(
+        listRegions(), _ -> shared, cut, JointRequest.RecordFactory.UNCHANGED_REGIONS);
+  }
+
+  /** See {@link JointRequest#result}. */
+  CompletableFuture<Map<JobSupervisor, Deployment.Base>> requestHalt(
+      List<JobSupervisor> regions,
+      Function<JobSupervisor, HaltRequest> requestFactory,
+      JointRequest.Cut cut,
+      JointRequest.RecordFactory recordFactory) {
+    if (findRequest() != null) {
+      throw new RefusalException(
+          "job " + getName() + " is being changed or saved by another request");
+    }
+    var requests = new LinkedHashMap<JobSupervisor, HaltRequest>();
+    regions.forEach(region -> requests.put(region, requestFactory.apply(region)));
+    var started = new JointRequest(context, this, requests, cut, recordFactory);
+    request = started;
+    started.advanceRequest();
+    return started.result;
+  }
+
+  /** The result is false if another operation is in progress, so that the caller must try again. */
+  CompletableFuture<Boolean> cancelJob(boolean allowDroppedOutput) {
+    long activeCount =
+        listRegions().stream().filter(region -> region.getRecord().isActive()).count();
+    JointRequest pending = findRequest();
+    if (pending != null && !pending.isCancellation()) {
+      pending.failRequest(new RefusalException("job " + getName() + " is being cancelled"));
+    }
+    if (allowDroppedOutput && activeCount > 0) {
+      LOGGER.warn("job={} is cancelled without waiting for its output", getName());
+      listRegions().forEach(region -> region.endJob(JobRecord.State.CANCELLED));
+    } else if (findRequest() == null && activeCount == listRegions().size()) {
+      return requestHalt(new HaltRequest.Cancel(), JointRequest.Cut.UNUSED).thenApply(_ -> true);
+    }
+    return CompletableFuture.completedFuture(activeCount == 0);
+  }
+
+  @Nullable JointRequest findRequest() {
+    return request == null || request.result.isDone() ? null : request;
+  }
+
+  void advanceRequest() {
+    JointRequest pending = findRequest();
+    if (pending != null) {
+      pending.advanceRequest();
+    }
+  }
+
+  boolean isSearchingCut() {
+    JointRequest pending = findRequest();
+    return pending != null && pending.getSearch().isSearching();
+  }
+
+  List<SourceDirective> createDirectives(RegionRole region) {
+    if (region.sharedSourceIds().isEmpty()) {
+      return List.of();
+    }
+    JointRequest pending = findRequest();
+    return new SharedSources(listRegions().stream().map(JobSupervisor::describeCopy).toList())
+        .createDirectives(region, pending == null ? null : pending.getSearch().getOffsetLimits());
+  }
+
+  /**
+   * Stores {@code changed} atomically, under the job's next version, puts them into effect, and
+   * then runs {@code listener}.
+   */
+  void saveRecords(List<JobRecord> changed, Runnable listener) {
+    long version = JobRecord.findMaxVersion(records.values()) + 1;
+    List<JobRecord> next = changed.stream().map(record -> record.withVersion(version)).toList();
+    next.forEach(record -> records.put(record.getJobId(), record));
+    List<JobRecord> all = List.copyOf(records.values());
+    lastWrite = lastWrite.thenCompose(_ -> context.saveRecords(all));
+    context.continueAfter(
+        lastWrite,
+        _ -> {
+          for (JobRecord record : next) {
+            JobSupervisor region = findRegion(record.getJobId());
+            if (region != null) {
+              region.finishTransition(record);
+            } else {
+              addRegion(record, 0);
+            }
+          }
+          listener.run();
+        });
+  }
+}

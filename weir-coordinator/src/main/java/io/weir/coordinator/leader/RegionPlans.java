@@ -1,0 +1,149 @@
+package io.weir.coordinator.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.OperatorDescription;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The plans under which a job's regions have written their state, by region name. */
+final class RegionPlans {
+  /** The plan of a region that an update removes. */
+  static final JobPlan EMPTY_PLAN = new JobPlan(List.of(), List.of(), 0);
+
+  /** A vertex of the region {@code regionName}, as it appears in a plan of another. */
+  record Selection(String regionName, int vertexIndex, JobPlan.Vertex vertex) {}
+
+  private final Map<String, JobPlan> plans;
+
+  /** A region without state has no entry in {@code plans}. */
+  RegionPlans(Map<String, JobPlan> plans) {
+    this.plans = new TreeMap<>(plans);
+  }
+
+  @Nullable JobPlan findPlan(String regionName) {
+    return plans.get(regionName);
+  }
+
+  /** Returns all state that the region {@code regionName} can take, or null if there is none. */
+  @Nullable JobPlan mergePlans(String regionName) {
+    List<JobPlan> ordered = listDonors(regionName).stream().map(Map.Entry::getValue).toList();
+    if (ordered.size() <= 1) {
+      return ordered.isEmpty() ? null : ordered.getFirst();
+    }
+    var vertices = new LinkedHashMap<String, JobPlan.Vertex>();
+    var operators = new LinkedHashMap<String, OperatorDescription>();
+    var edges = new LinkedHashMap<String, JobPlan.Edge>();
+    for (JobPlan plan : ordered) {
+      plan.vertices()
+          .forEach(vertex -> vertices.merge(vertex.id(), vertex, RegionPlans::mergeStates));
+      plan.operators().forEach(operator -> operators.putIfAbsent(operator.id(), operator));
+      List<String> ids = List.copyOf(vertices.keySet());
+      for (JobPlan.Edge edge : plan.edges()) {
+        edges.putIfAbsent(
+            edge.name(),
+            new JobPlan.Edge(
+                edge.name(),
+                ids.indexOf(plan.vertices().get(edge.sourceVertex()).id()),
+                ids.indexOf(plan.vertices().get(edge.targetVertex()).id()),
+                edge.routing(),
+                edge.transport(),
+                edge.scope()));
+      }
+    }
+    return new JobPlan(List.copyOf(vertices.values()), List.copyOf(edges.values()), 0)
+        .withOperators(List.copyOf(operators.values()))
+        .withInputRules(ordered.getFirst().inputRules());
+  }
+
+  /** Returns true if {@code target} takes state from another region, or leaves some to another. */
+  boolean needsTransfer(JobChange target, List<JobChange> allTargets) {
+    JobPlan own = findPlan(target.spec().region().name());
+    if (own == null) {
+      return !plans.isEmpty();
+    }
+    Set<String> targetIds = target.plan().listOperatorIds();
+    Set<String> ownIds = own.listOperatorIds();
+    return allTargets.stream()
+        .flatMap(other -> other.plan().listOperatorIds().stream())
+        .filter(id -> plans.values().stream().anyMatch(plan -> plan.listOperatorIds().contains(id)))
+        .anyMatch(id -> ownIds.contains(id) != targetIds.contains(id));
+  }
+
+  /** Returns the vertices that hold the state of the operators of {@code target}. */
+  List<Selection> selectVertices(JobChange target) {
+    var selections = new ArrayList<Selection>();
+    for (String id : target.plan().listOperatorIds()) {
+      for (Map.Entry<String, JobPlan> donor : listDonors(target.spec().region().name())) {
+        int index = donor.getValue().findStateVertex(id);
+        if (index >= 0
+            && selections.stream()
+                .noneMatch(selection -> selection.vertex().listOperatorIds().contains(id))) {
+          JobPlan.Vertex vertex = donor.getValue().vertices().get(index);
+          // Another copy of a source can hold a broadcast join that the selected one lacks.
+          boolean duplicate =
+              selections.stream()
+                  .anyMatch(selection -> selection.vertex().id().equals(vertex.id()));
+          selections.add(
+              new Selection(
+                  donor.getKey(),
+                  index,
+                  copyVertex(vertex, duplicate ? id + "/state" : vertex.id(), vertex.states())));
+        }
+      }
+    }
+    return selections;
+  }
+
+  /**
+   * Returns the plan of a checkpoint that consists of the {@link #selectVertices} of {@code
+   * target}.
+   */
+  JobPlan describeSelection(JobChange target) {
+    JobPlan merged = requireNonNull(mergePlans(target.spec().region().name()));
+    var selected =
+        new JobPlan(selectVertices(target).stream().map(Selection::vertex).toList(), List.of(), 0);
+    return selected
+        .withInputRules(merged.inputRules())
+        .withOperators(
+            merged.operators().stream()
+                .filter(
+                    operator ->
+                        operator instanceof OperatorDescription.RemovedSource
+                            || selected.listOperatorIds().contains(operator.id()))
+                .toList());
+  }
+
+  /** A region prefers its own copy of an operator. */
+  private List<Map.Entry<String, JobPlan>> listDonors(String regionName) {
+    return plans.entrySet().stream()
+        .sorted(Comparator.comparing(donor -> !donor.getKey().equals(regionName)))
+        .toList();
+  }
+
+  private static JobPlan.Vertex mergeStates(JobPlan.Vertex first, JobPlan.Vertex second) {
+    var states = new LinkedHashMap<String, JobPlan.StateSchema>();
+    Stream.concat(first.states().stream(), second.states().stream())
+        .forEach(state -> states.putIfAbsent(state.name(), state));
+    return copyVertex(first, first.id(), List.copyOf(states.values()));
+  }
+
+  private static JobPlan.Vertex copyVertex(
+      JobPlan.Vertex vertex, String id, List<JobPlan.StateSchema> states) {
+    return new JobPlan.Vertex(
+        id,
+        vertex.kind(),
+        vertex.parallelism(),
+        vertex.partitionCount(),
+        vertex.operatorNames(),
+        states);
+  }
+}

@@ -1,0 +1,140 @@
+package io.weir.coordinator.leader;
+
+import io.weir.api.store.ObjectStore;
+import io.weir.protocol.job.CheckpointIds;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Savepoint;
+import io.weir.protocol.job.SavepointLink;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the regions of a new job the state of a savepoint's regions. */
+final class SavepointImport {
+  private final LeaderContext context;
+  private final Savepoints savepoints;
+  private final ObjectStore source;
+  private final List<String> codeDigests;
+  private final Map<String, Deployment.Base> bases = new TreeMap<>();
+  private final RegionPlans plans;
+
+  SavepointImport(
+      LeaderContext context,
+      Savepoints savepoints,
+      ObjectStore source,
+      Map<String, Savepoint> regions) {
+    this.context = context;
+    this.savepoints = savepoints;
+    this.source = source;
+    codeDigests =
+        regions.values().stream().map(Savepoint::codeDigest).filter(Objects::nonNull).toList();
+    regions.forEach((name, region) -> bases.put(name, region.createBase()));
+    plans =
+        new RegionPlans(
+            bases.entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, base -> base.getValue().plan())));
+  }
+
+  RegionPlans getPlans() {
+    return plans;
+  }
+
+  /** Refuses plans that would lose the savepoint's channel state, output or records. */
+  PlannedRegions adaptRegions(PlannedRegions planned) {
+    JobSpec spec = planned.regions().getFirst().spec();
+    if (JobUpdate.selectCut(spec) == JointRequest.Cut.REQUIRED
+        && !codeDigests.stream().allMatch(spec.computeCodeDigest()::equals)) {
+      throw new RefusalException(
+          "the savepoint's regions are at unequal offsets, so another JAR or other parameters would apply to different records in each: change them with job update once the job runs, or pass --allow-unequal-offsets");
+    }
+    bases.forEach(
+        (name, base) -> {
+          if (planned.findRegion(name) == null) {
+            var _ = adaptToBase(new JobChange(spec, RegionPlans.EMPTY_PLAN, base.plan()), base);
+          }
+        });
+    return new PlannedRegions(
+        planned.regions().stream()
+            .map(region -> adaptToBase(region, bases.get(region.spec().region().name())))
+            .toList(),
+        planned.readParameterNames());
+  }
+
+  /**
+   * Returns the bases by region name. The result completes in the mailbox.
+   *
+   * @param linkPrefix see {@link Leader#restoreJob}; it applies to the main region
+   */
+  CompletableFuture<Map<String, Deployment.Base>> importState(
+      PlannedRegions planned, @Nullable String linkPrefix) {
+    var donors = new TreeMap<String, StateTransfer.Donor>();
+    var copies = new ArrayList<CompletableFuture<?>>();
+    bases.forEach(
+        (name, base) -> {
+          JobChange region = planned.findRegion(name);
+          if (region != null) {
+            JobSpec spec = region.spec();
+            SavepointLink link =
+                linkPrefix == null || spec.region().isDeclared()
+                    ? null
+                    : new SavepointLink(linkPrefix, base.checkpointId());
+            copies.add(savepoints.importCheckpoint(source, base, spec, link));
+            donors.put(
+                name,
+                new StateTransfer.Donor(
+                    context.services.store().getObjectStore(), spec.id(), base));
+          } else {
+            donors.put(name, new StateTransfer.Donor(source, Savepoint.getRegionId(name), base));
+          }
+        });
+    // A saved checkpoint can itself be an assembled one, at the end of its attempt's ids.
+    int attempt =
+        2
+            + bases.values().stream()
+                .mapToInt(base -> CheckpointIds.getAttempt(base.checkpointId()))
+                .max()
+                .orElseThrow();
+    var transfer =
+        new StateTransfer(context, plans, donors, CheckpointIds.createAssembledId(attempt, 0));
+    return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
+        .thenComposeAsync(_ -> transfer.transferState(planned.regions()), context)
+        .thenApply(
+            assembled -> {
+              bases.putAll(assembled);
+              return bases;
+            })
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                planned
+                    .regions()
+                    .forEach(
+                        region -> {
+                          var _ =
+                              context.runInStore(
+                                  () -> context.services.store().deleteState(region.spec().id()));
+                        });
+              }
+            },
+            context);
+  }
+
+  private static JobChange adaptToBase(JobChange change, Deployment.@Nullable Base base) {
+    JobChange adapted = base == null ? change : change.adaptToBase(base, base.plan());
+    if (adapted == null) {
+      throw new RefusalException(
+          "the savepoint has records in its channels, so the job must keep its sources, keyed operators, sinks, state types, parallelism and transports: change them with job update once it runs");
+    }
+    String droppedOutput = change.findDroppedOutput(base);
+    if (droppedOutput != null) {
+      throw new RefusalException("the savepoint " + droppedOutput);
+    }
+    return adapted;
+  }
+}

@@ -1,0 +1,127 @@
+package io.weir.coordinator.leader;
+
+import io.weir.protocol.job.CommitProposal;
+import io.weir.protocol.job.RegionRole;
+import io.weir.protocol.job.SharedPosition;
+import io.weir.protocol.job.SourceDirective;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the committed positions of the regions that read the same sources. */
+final class SharedSources {
+  /**
+   * One region.
+   *
+   * @param committed the last committed proposal of its attempt, or null
+   */
+  record Copy(RegionRole role, @Nullable CommitProposal committed) {}
+
+  private final List<Copy> regions;
+
+  SharedSources(List<Copy> regions) {
+    this.regions = regions;
+  }
+
+  /**
+   * Returns the directives for the sources of one region.
+   *
+   * @param offsetLimits by source id, or null outside a cut
+   */
+  List<SourceDirective> createDirectives(
+      RegionRole region, @Nullable Map<String, Map<Integer, Long>> offsetLimits) {
+    return region.sharedSourceIds().stream()
+        .map(
+            id ->
+                createDirective(
+                    region,
+                    id,
+                    offsetLimits == null ? null : offsetLimits.getOrDefault(id, Map.of())))
+        .toList();
+  }
+
+  /** Returns the highest offset of each partition, by source id. */
+  Map<String, Map<Integer, Long>> findMaxOffsets() {
+    var offsets = new TreeMap<String, Map<Integer, Long>>();
+    regions.stream()
+        .flatMap(SharedSources::streamPositions)
+        .filter(position -> position.getCutOffset() >= 0)
+        .forEach(
+            position ->
+                offsets
+                    .computeIfAbsent(position.sourceId(), _ -> new TreeMap<>())
+                    .merge(position.partition(), position.getCutOffset(), Math::max));
+    return offsets;
+  }
+
+  /** Returns true if all copies of each source have read the same records. */
+  boolean hasEqualOffsets() {
+    Map<String, Map<Integer, Long>> maxOffsets = findMaxOffsets();
+    return regions.stream()
+        .allMatch(
+            region -> {
+              Map<String, Map<Integer, Long>> offsets =
+                  new SharedSources(List.of(region)).findMaxOffsets();
+              return region.role().sharedSourceIds().stream()
+                  .allMatch(id -> Objects.equals(offsets.get(id), maxOffsets.get(id)));
+            });
+  }
+
+  private SourceDirective createDirective(
+      RegionRole region, String sourceId, @Nullable Map<Integer, Long> offsetLimits) {
+    List<Copy> copies =
+        regions.stream().filter(copy -> copy.role().sharedSourceIds().contains(sourceId)).toList();
+    List<Map<Integer, SharedPosition>> positionsByCopy =
+        copies.stream()
+            .map(
+                copy ->
+                    streamPositions(copy)
+                        .filter(position -> position.sourceId().equals(sourceId))
+                        .collect(Collectors.toMap(SharedPosition::partition, position -> position)))
+            .toList();
+    int partitionCount =
+        1
+            + positionsByCopy.stream()
+                .flatMap(positions -> positions.keySet().stream())
+                .reduce(-1, Math::max);
+    var committedOffsets = new TreeMap<Integer, Long>();
+    var startTimes = new TreeMap<Integer, Long>();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      long minOffset = Long.MAX_VALUE;
+      long maxStartTime = Long.MIN_VALUE;
+      boolean proposed = false;
+      boolean complete = true;
+      for (int index = 0; index < copies.size(); index++) {
+        SharedPosition position = positionsByCopy.get(index).get(partition);
+        CommitProposal committed = copies.get(index).committed();
+        // A region that has finished without the partition starts it at the end of time.
+        complete &= position != null || (committed != null && committed.finished());
+        proposed |= position != null && position.phase() == SharedPosition.Phase.PROPOSED;
+        minOffset = Math.min(minOffset, position == null ? -1 : position.nextOffset());
+        maxStartTime =
+            Math.max(maxStartTime, position == null ? Long.MAX_VALUE : position.startTime());
+      }
+      if (minOffset >= 0) {
+        committedOffsets.put(partition, minOffset);
+      }
+      if (proposed && complete) {
+        startTimes.put(partition, maxStartTime);
+      }
+    }
+    boolean acknowledges = copies.getFirst().role().equals(region);
+    return new SourceDirective(
+        sourceId,
+        acknowledges ? committedOffsets : Map.of(),
+        startTimes,
+        partitionCount,
+        offsetLimits);
+  }
+
+  private static Stream<SharedPosition> streamPositions(Copy region) {
+    return region.committed() == null ? Stream.empty() : region.committed().positions().stream();
+  }
+}

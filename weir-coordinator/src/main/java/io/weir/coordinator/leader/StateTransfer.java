@@ -1,0 +1,128 @@
+package io.weir.coordinator.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.weir.api.store.ObjectStore;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.Placement;
+import io.weir.state.checkpoint.CheckpointAssembler;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Moves operators between regions. A region that gains or loses some gets a new base, which is
+ * assembled under its own prefix from the checkpoints of one cut.
+ */
+final class StateTransfer {
+  /** The checkpoint of one region, and where its objects are. */
+  record Donor(ObjectStore store, String jobId, Deployment.Base base) {}
+
+  private final LeaderContext context;
+  private final RegionPlans plans;
+  private final Map<String, Donor> donors;
+  private final long checkpointId;
+
+  /** {@code donors} are by region name, and {@code checkpointId} is that of the new bases. */
+  StateTransfer(
+      LeaderContext context, RegionPlans plans, Map<String, Donor> donors, long checkpointId) {
+    this.context = context;
+    this.plans = plans;
+    this.donors = donors;
+    this.checkpointId = checkpointId;
+  }
+
+  /** Returns the new bases by region name. The result completes in the mailbox. */
+  CompletableFuture<Map<String, Deployment.Base>> transferState(List<JobChange> targets) {
+    var bases = new HashMap<String, Deployment.Base>();
+
+    List<JobChange> changed =
+        targets.stream().filter(target -> plans.needsTransfer(target, targets)).toList();
+    if (changed.isEmpty() || donors.isEmpty()) {
+      return CompletableFuture.completedFuture(bases);
+    }
+    changed.stream()
+        .flatMap(target -> plans.selectVertices(target).stream())
+        .forEach(selection -> checkDonor(selection.regionName()));
+    return context
+        .callStore(
+            () -> {
+              for (JobChange target : changed) {
+                bases.put(target.spec().region().name(), assembleBase(target));
+              }
+              return bases;
+            })
+        .<Map<String, Deployment.Base>>thenApply(Map::copyOf)
+        .whenCompleteAsync((_, _) -> {}, context);
+  }
+
+  private void checkDonor(String regionName) {
+    Donor donor = donors.get(regionName);
+    JobPlan expected = plans.findPlan(regionName);
+    if (donor == null || !donor.base().plan().adoptDescriptions(expected).equals(expected)) {
+      throw new RefusalException(
+          "region "
+              + regionName
+              + " has written other state since the request was planned: repeat it");
+    }
+    if (donor.base().unaligned() || donor.base().unequalOffsets()) {
+      throw new RefusalException(
+          "operators can move between regions only at equal offsets and with empty channels, which region %s has not reached: keep the regions, and change them with job update once the job runs"
+              .formatted(regionName));
+    }
+  }
+
+  private Deployment.Base assembleBase(JobChange target) throws IOException {
+    var assembler =
+        new CheckpointAssembler(
+            context.services.store().getObjectStore(), target.spec().id(), checkpointId);
+    var sinkBases = new ArrayList<Deployment.Base>();
+    for (RegionPlans.Selection selection : plans.selectVertices(target)) {
+      Donor donor = requireNonNull(donors.get(selection.regionName()));
+      assembler.addVertex(donor.store(), donor.jobId(), donor.base(), selection.vertexIndex());
+      if (selection.vertex().kind() == JobPlan.VertexKind.SINK) {
+        sinkBases.add(donor.base());
+      }
+    }
+    if (sinkBases.isEmpty()) {
+      sinkBases.add(donors.values().iterator().next().base().withUnpublished(false));
+    }
+    Deployment.Base first = sinkBases.getFirst();
+    if (sinkBases.stream().anyMatch(base -> base.savepoint() != first.savepoint())) {
+      throw new RefusalException(
+          "a region has committed no checkpoint since the savepoint: keep the regions until it has");
+    }
+    assembler.writeCheckpoint();
+    JobPlan plan = plans.describeSelection(target);
+    return new Deployment.Base(
+        checkpointId,
+        plan,
+        Placement.ofObjects(
+            plan.vertices().stream()
+                .map(vertex -> Collections.nCopies(vertex.parallelism(), 0))
+                .toList()),
+        first.savepoint(),
+        sinkBases.stream()
+            .map(Deployment.Base::origin)
+            .filter(Objects::nonNull)
+            .reduce(StateTransfer::mergeOrigins)
+            .orElse(null),
+        false,
+        sinkBases.stream().anyMatch(Deployment.Base::unpublished),
+        false);
+  }
+
+  private static Deployment.Origin mergeOrigins(Deployment.Origin first, Deployment.Origin second) {
+    return new Deployment.Origin(
+        first.jobName(),
+        first.jobSequence(),
+        Math.max(first.attempt(), second.attempt()),
+        first.published() && second.published());
+  }
+}

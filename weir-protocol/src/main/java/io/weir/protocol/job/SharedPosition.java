@@ -1,0 +1,23 @@
+package io.weir.protocol.job;
+
+/**
+ * The position that a checkpoint has in one partition of a source that several regions read.
+ *
+ * @param nextOffset negative before the reader has resolved the start of the log
+ * @param startTime the log time at which a partition that was discovered later starts
+ */
+public record SharedPosition(
+    String sourceId, int partition, Phase phase, long nextOffset, long startTime) {
+  /** Whether the partition is read. */
+  public enum Phase {
+    /** Not before all regions have committed a start time, of which each takes the maximum. */
+    PROPOSED,
+    READING,
+    FINISHED
+  }
+
+  /** Returns the offset up to which another region must read to be at this position. */
+  public long getCutOffset() {
+    return phase == Phase.FINISHED ? Long.MAX_VALUE : nextOffset;
+  }
+}

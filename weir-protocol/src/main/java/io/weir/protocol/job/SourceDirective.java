@@ -1,0 +1,19 @@
+package io.weir.protocol.job;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one region's copy of a source learns about the other copies. Maps are by partition.
+ *
+ * @param committedOffsets what all regions have committed; only one copy gets and acknowledges them
+ * @param startTimes see {@link SharedPosition.Phase#PROPOSED}
+ * @param partitionCount the highest that a region has discovered
+ * @param offsetLimits null to read freely; a partition without an entry is not read
+ */
+public record SourceDirective(
+    String sourceId,
+    Map<Integer, Long> committedOffsets,
+    Map<Integer, Long> startTimes,
+    int partitionCount,
+    @Nullable Map<Integer, Long> offsetLimits) {}

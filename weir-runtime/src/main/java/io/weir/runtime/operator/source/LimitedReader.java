@@ -1,0 +1,232 @@
+package io.weir.runtime.operator.source;
+
+import io.weir.api.connector.SourceOutput;
+import io.weir.api.connector.SourceReader;
+import io.weir.api.connector.SourceRecord;
+import io.weir.api.io.Decoder;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Stops each partition of a reader at an offset. A reader cannot pause a single partition, so this
+ * discards the records beyond a limit, and replaces the reader once they are needed.
+ */
+final class LimitedReader implements SourceReader<Object> {
+  /** The offsets before which reading stops. */
+  interface Limits {
+    boolean hasLimits();
+
+    long getLimit(int partition);
+  }
+
+  private final Supplier<SourceReader<Object>> factory;
+  private final List<SourcePartition> partitions;
+  private final Limits limits;
+
+  /** The partitions in which the reader is ahead of the task's position. */
+  private final Set<Integer> overrunPartitions = new HashSet<>();
+
+  /** The identities at the task's positions, or "" if the reader has passed one within a poll. */
+  private final Map<Integer, String> logIdentities = new HashMap<>();
+
+  private SourceReader<Object> reader;
+  private CompletableFuture<Integer> partitionCount = CompletableFuture.completedFuture(0);
+  private Map<Integer, Long> acknowledgedOffsets = Map.of();
+  private Duration fetchInterval = Duration.ZERO;
+
+  LimitedReader(
+      Supplier<SourceReader<Object>> factory, List<SourcePartition> partitions, Limits limits) {
+    this.factory = factory;
+    this.partitions = partitions;
+    this.limits = limits;
+    reader = factory.get();
+  }
+
+  @Override
+  public boolean pollRecords(SourceOutput<Object> output) throws IOException {
+    if (!overrunPartitions.isEmpty()
+        && partitions.stream()
+            .anyMatch(
+                partition ->
+                    overrunPartitions.contains(partition.index) && !isAtLimit(partition))) {
+      replaceReader();
+    }
+    if (!limits.hasLimits() && overrunPartitions.isEmpty()) {
+      return reader.pollRecords(output);
+    }
+    if (partitions.stream().allMatch(this::isAtLimit)) {
+      return false;
+    }
+    for (SourcePartition partition : partitions) {
+      logIdentities.put(
+          partition.index,
+          isAtLimit(partition) && !partition.finished ? getLogIdentity(partition.index) : "");
+    }
+    return reader.pollRecords(new LimitedOutput(output));
+  }
+
+  /** Continues with a new reader at the positions of the unfinished partitions. */
+  void replaceReader() throws IOException {
+    List<SourcePartition> unfinished =
+        partitions.stream().filter(partition -> !partition.finished).toList();
+    for (SourcePartition partition : unfinished) {
+      logIdentities.put(partition.index, getLogIdentity(partition.index));
+    }
+    overrunPartitions.clear();
+    reader.close();
+    reader = factory.get();
+    reader.setFetchInterval(fetchInterval);
+    for (SourcePartition partition : unfinished) {
+      String identity = logIdentities.getOrDefault(partition.index, "");
+      if (identity.isEmpty()) {
+        reader.addPartition(partition.index, partition.nextOffset);
+      } else {
+        reader.restorePartition(partition.index, partition.nextOffset, identity);
+      }
+    }
+    if (!acknowledgedOffsets.isEmpty()) {
+      reader.acknowledgeOffsets(acknowledgedOffsets);
+    }
+    if (!partitionCount.isDone()) {
+      requestPartitionCount(partitionCount);
+    }
+  }
+
+  @Override
+  public void addPartition(int partition, long startOffset) {
+    reader.addPartition(partition, startOffset);
+  }
+
+  @Override
+  public void restorePartition(int partition, long startOffset, String logIdentity)
+      throws IOException {
+    reader.restorePartition(partition, startOffset, logIdentity);
+  }
+
+  @Override
+  public String getLogIdentity(int partition) throws IOException {
+    return overrunPartitions.contains(partition)
+        ? logIdentities.getOrDefault(partition, "")
+        : reader.getLogIdentity(partition);
+  }
+
+  @Override
+  public CompletableFuture<Long> fetchEndOffset(int partition) {
+    return reader.fetchEndOffset(partition);
+  }
+
+  @Override
+  public CompletableFuture<Integer> fetchPartitionCount() {
+    partitionCount = new CompletableFuture<>();
+    requestPartitionCount(partitionCount);
+    return partitionCount;
+  }
+
+  @Override
+  public String getPartitionName(int partition) {
+    return reader.getPartitionName(partition);
+  }
+
+  @Override
+  public void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {
+    acknowledgedOffsets = nextOffsets;
+    reader.acknowledgeOffsets(nextOffsets);
+  }
+
+  @Override
+  public void setFetchInterval(Duration interval) {
+    fetchInterval = interval;
+    reader.setFetchInterval(interval);
+  }
+
+  @Override
+  public long getLag() {
+    return reader.getLag();
+  }
+
+  @Override
+  public boolean hasUnreadRecords(int partition) {
+    return !limits.hasLimits() && reader.hasUnreadRecords(partition);
+  }
+
+  @Override
+  public String getStallCause() {
+    return reader.getStallCause();
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+
+  private void requestPartitionCount(CompletableFuture<Integer> result) {
+    var _ =
+        reader
+            .fetchPartitionCount()
+            .handle(
+                (count, failure) ->
+                    failure == null
+                        ? result.complete(count)
+                        : result.completeExceptionally(failure));
+  }
+
+  private boolean isAtLimit(SourcePartition partition) {
+    return partition.finished || partition.nextOffset >= limits.getLimit(partition.index);
+  }
+
+  private final class LimitedOutput implements SourceOutput<Object> {
+    private final SourceOutput<Object> output;
+
+    LimitedOutput(SourceOutput<Object> output) {
+      this.output = output;
+    }
+
+    /** Ends the poll at a limit, where the reader still knows the log's identity. */
+    @Override
+    public boolean emitRecord(SourceRecord record, Decoder<Object> decoder) {
+      return admitOffset(record.partition, record.nextOffset)
+          && output.emitRecord(record, decoder)
+          && record.nextOffset < limits.getLimit(record.partition);
+    }
+
+    @Override
+    public void advanceOffset(int partition, long nextOffset) {
+      if (admitOffset(partition, nextOffset)) {
+        output.advanceOffset(partition, nextOffset);
+      }
+    }
+
+    @Override
+    public void finishPartition(int partition) {
+      if (limits.getLimit(partition) < Long.MAX_VALUE) {
+        overrunPartitions.add(partition);
+      } else if (!overrunPartitions.contains(partition)) {
+        output.finishPartition(partition);
+      }
+    }
+
+    @Override
+    public void updatePartitionCount(int count) {
+      output.updatePartitionCount(count);
+    }
+
+    private boolean admitOffset(int index, long nextOffset) {
+      long limit = limits.getLimit(index);
+      if (nextOffset > limit
+          && overrunPartitions.add(index)
+          && partitions.stream()
+              .anyMatch(partition -> partition.index == index && !isAtLimit(partition))) {
+        // The limit lies in a range without records.
+        output.advanceOffset(index, limit);
+      }
+      return !overrunPartitions.contains(index);
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.weir.state.checkpoint;
+
+import io.weir.api.store.ObjectContent;
+import io.weir.api.store.ObjectInfo;
+import io.weir.api.store.ObjectStore;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.SavepointLink;
+import io.weir.protocol.job.StoreLayout;
+import io.weir.state.file.Checksums;
+import io.weir.state.file.Run;
+import io.weir.state.keyed.Manifest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+
+/**
+ * Writes a checkpoint of one object from the vertices of other checkpoints. It refers to what is
+ * under its own prefix, and copies the rest under names with its own id, which no garbage collector
+ * deletes before that id has committed. Blocking.
+ */
+public final class CheckpointAssembler {
+  /** Reads one blob of the new object. */
+  private interface BlobReader {
+    byte[] readBytes() throws IOException;
+  }
+
+  private final ObjectStore store;
+  private final String jobId;
+  private final long checkpointId;
+  private final List<CheckpointObject.TaskEntry> tasks = new ArrayList<>();
+  private final List<BlobReader> newBlobs = new ArrayList<>();
+  private final Map<String, CheckpointObject.Index> indexesByName = new HashMap<>();
+  private final Map<String, String> copiedFiles = new HashMap<>();
+  private long indexOffset = CheckpointObject.HEADER_BYTES;
+  private int vertexCount;
+
+  public CheckpointAssembler(ObjectStore store, String jobId, long checkpointId) {
+    this.store = store;
+    this.jobId = jobId;
+    this.checkpointId = checkpointId;
+  }
+
+  /**
+   * Adds a vertex of the checkpoint {@code base} of the job {@code sourceJobId} as the next one.
+   */
+  public void addVertex(
+      ObjectStore source, String sourceJobId, Deployment.Base base, int vertexIndex)
+      throws IOException {
+    for (int objectIndex : new TreeSet<>(base.placement().listTaskObjects().get(vertexIndex))) {
+      String name = StoreLayout.getCheckpointObject(sourceJobId, base.checkpointId(), objectIndex);
+      if (!indexesByName.containsKey(name)) {
+        indexesByName.put(name, CheckpointObject.readIndex(source, name));
+      }
+      for (CheckpointObject.TaskEntry stored : indexesByName.get(name).tasks()) {
+        if (stored.vertexIndex() == vertexIndex) {
+          CheckpointObject.TaskEntry task =
+              sourceJobId.equals(jobId) ? stored : copyTask(source, sourceJobId, stored);
+          tasks.add(
+              new CheckpointObject.TaskEntry(
+                  vertexCount, task.taskIndex(), task.metadata(), task.blobs(), task.keyedState()));
+        }
+      }
+    }
+    vertexCount++;
+  }
+
+  public void writeCheckpoint() throws IOException {
+    byte[] index = CheckpointObject.INDEX_CODEC.toBytes(new CheckpointObject.Index(tasks));
+    store.putObject(
+        StoreLayout.getCheckpointObject(jobId, checkpointId, 0),
+        new ObjectContent() {
+          @Override
+          public long getSizeBytes() {
+            return indexOffset + index.length;
+          }
+
+          @Override
+          public void writeTo(WritableByteChannel channel) throws IOException {
+            CheckpointObject.writeHeader(indexOffset, index, channel);
+            for (BlobReader blob : newBlobs) {
+              CheckpointObject.writeBytes(ByteBuffer.wrap(blob.readBytes()), channel);
+            }
+            CheckpointObject.writeBytes(ByteBuffer.wrap(index), channel);
+          }
+        });
+  }
+
+  private CheckpointObject.TaskEntry copyTask(
+      ObjectStore source, String sourceJobId, CheckpointObject.TaskEntry task) throws IOException {
+    UnaryOperator<BlobLocation> copier =
+        blob -> addBlob(blob.length(), blob.checksum(), () -> blob.readBytes(source, sourceJobId));
+    CheckpointObject.KeyedEntry keyed = task.keyedState();
+    if (keyed != null) {
+      byte[] manifest =
+          copyFiles(
+                  source,
+                  sourceJobId,
+                  Manifest.readFrom(keyed.manifest().readBytes(source, sourceJobId)))
+              .toBytes();
+      keyed =
+          new CheckpointObject.KeyedEntry(
+              keyed.range(),
+              addBlob(
+                  manifest.length,
+                  Checksums.computeChecksum(manifest, 0, manifest.length),
+                  () -> manifest),
+              keyed.deltas().stream().map(copier).toList(),
+              List.of());
+    }
+    return new CheckpointObject.TaskEntry(
+        task.vertexIndex(),
+        task.taskIndex(),
+        task.metadata(),
+        task.blobs().stream().map(copier).toList(),
+        keyed);
+  }
+
+  private BlobLocation addBlob(int length, int checksum, BlobReader reader) {
+    newBlobs.add(reader);
+    indexOffset += length;
+    return new BlobLocation(checkpointId, 0, indexOffset - length, length, checksum);
+  }
+
+  private Manifest copyFiles(ObjectStore source, String sourceJobId, Manifest manifest)
+      throws IOException {
+    var namespaces = new ArrayList<Manifest.NamespaceRuns>();
+    for (Manifest.NamespaceRuns namespace : manifest.namespaces()) {
+      var runs = new ArrayList<Run>();
+      for (Run run : namespace.runs()) {
+        runs.add(
+            new Run(
+                copyFile(source, sourceJobId, run.file()),
+                run.index(),
+                run.dataBytes(),
+                run.entryCount(),
+                run.meanExpiryTime(),
+                run.range(),
+                run.drainedThrough()));
+      }
+      namespaces.add(new Manifest.NamespaceRuns(namespace.id(), runs, namespace.drainedThrough()));
+    }
+    return new Manifest(namespaces);
+  }
+
+  private String copyFile(ObjectStore source, String sourceJobId, String file) throws IOException {
+    String ownName = StoreLayout.getJobPrefix(sourceJobId) + file;
+    String copy = copiedFiles.get(ownName);
+    if (copy == null) {
+      SavepointLink link = SavepointLink.readFrom(source, sourceJobId);
+      String name = link != null && link.containsFile(file) ? link.getJobPrefix() + file : ownName;
+      ObjectInfo object =
+          source.listObjects(name, "").stream()
+              .filter(found -> found.name().equals(name))
+              .findFirst()
+              .orElseThrow(() -> new NoSuchFileException(name));
+      copy = StoreLayout.getStateFilePrefix(checkpointId) + "copy-" + copiedFiles.size();
+      store.copyObject(source, object, StoreLayout.getJobPrefix(jobId) + copy);
+      copiedFiles.put(ownName, copy);
+    }
+    return copy;
+  }
+}

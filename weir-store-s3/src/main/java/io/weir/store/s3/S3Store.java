@@ -38,7 +38,7 @@ final class S3Store implements ScanningStore {
 
   /** Larger objects are uploaded in parts, and are not hedged. */
   private static final long MAX_BUFFERED_BYTES =
-      Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 32);
+      Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private interface Request<T> {
     T sendRequest() throws IOException;

@@ -7,6 +7,7 @@ import io.weir.api.transport.EdgeLog;
 import io.weir.api.transport.LogEdge;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ final class FailoverTest {
 
   private final AtomicLong publishedCount = new AtomicLong();
   private final AtomicLong transferredCount = new AtomicLong();
+  private final List<Future<?>> loads = new ArrayList<>();
   private volatile boolean stopped;
 
   @Test
@@ -107,6 +109,7 @@ final class FailoverTest {
       Future<?> transfer = threads.submit(() -> transferBatches(kafka));
       Future<?> publication = threads.submit(() -> publishChunks(settings, topic));
       Future<List<TestReader.Entry>> entries = threads.submit(() -> readEntries(settings, topic));
+      loads.addAll(List.of(transfer, publication));
       try {
         waitForProgress();
         faults.injectFaults(kafka, topic);
@@ -193,7 +196,12 @@ final class FailoverTest {
   private void waitForProgress() {
     for (AtomicLong counter : List.of(publishedCount, transferredCount)) {
       long targetCount = counter.get() + 10;
-      TestKafka.waitUntil("progress", () -> counter.get() >= targetCount);
+      TestKafka.waitUntil("progress", () -> counter.get() >= targetCount || loads.stream().anyMatch(Future::isDone));
+      for (Future<?> load : loads) {
+        if (load.isDone()) {
+          throw new AssertionError("a load has failed", load.exceptionNow());
+        }
+      }
     }
   }
 

@@ -15,9 +15,13 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Builds sinks and chunks for text of the form {@code KEY VALUE}, or without a key. */
 public final class TestSinks {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TestSinks.class);
+
   interface WriterFactory {
     SinkWriter openWriter() throws IOException;
   }
@@ -50,6 +54,7 @@ public final class TestSinks {
       } catch (FencedException exception) {
         throw exception;
       } catch (IOException exception) {
+        LOGGER.debug("retrying to open a writer: {}", exception.toString());
         if (System.nanoTime() - startNanos > TestKafka.TIMEOUT.toNanos()) {
           throw new UncheckedIOException(exception);
         }

@@ -26,8 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the requests that read and write partitions. */
 final class LogRequests {
-  /** The last version that names topics. */
-  private static final short FETCH_VERSION = 12;
+  /**
+   * The last version that only a leader answers. A former leader would report a record that it has
+   * not replicated yet as out of range.
+   */
+  private static final short FETCH_VERSION = 10;
 
   /**
    * The last version of the first transaction protocol, in which a commit does not raise the

@@ -37,7 +37,8 @@ final class ProgressTopic {
   private ProgressTopic() {}
 
   /**
-   * Creates the topic {@code name} unless it exists, and corrects one that could lose a record.
+   * Creates the topic {@code name} unless it exists, and corrects one that could lose a record or
+   * that refuses writes which the output accepts.
    *
    * @throws IOException if the cluster refuses the correction, so that an operator must make it
    */
@@ -53,7 +54,7 @@ final class ProgressTopic {
     Map<String, String> corrections = findCorrections(progress, output);
     if (!corrections.isEmpty() || progress.getReplicaCount() < output.getReplicaCount()) {
       String requirement =
-          "progress topic %s with replicaCount=%d is less durable than topic %s, and needs replicaCount=%d and the settings %s"
+          "progress topic %s with replicaCount=%d does not match the durability of topic %s, and needs replicaCount=%d and the settings %s"
               .formatted(
                   name,
                   progress.getReplicaCount(),
@@ -101,7 +102,9 @@ final class ProgressTopic {
       corrections.put(CLEANUP_POLICY_CONFIG, CLEANUP_POLICY_COMPACT);
     }
     int minInSyncCount = output.getInt(MIN_IN_SYNC_REPLICAS_CONFIG, 1);
-    if (progress.getInt(MIN_IN_SYNC_REPLICAS_CONFIG, minInSyncCount) < minInSyncCount) {
+    int actualCount = progress.getInt(MIN_IN_SYNC_REPLICAS_CONFIG, minInSyncCount);
+    boolean unwritable = progress.inSyncCount() < Math.min(actualCount, progress.getReplicaCount());
+    if (actualCount < minInSyncCount || (actualCount > minInSyncCount && unwritable)) {
       corrections.put(MIN_IN_SYNC_REPLICAS_CONFIG, Integer.toString(minInSyncCount));
     }
     if (allowsUncleanElection(progress) && !allowsUncleanElection(output)) {

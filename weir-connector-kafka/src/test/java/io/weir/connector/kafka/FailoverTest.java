@@ -196,7 +196,9 @@ final class FailoverTest {
   private void waitForProgress() {
     for (AtomicLong counter : List.of(publishedCount, transferredCount)) {
       long targetCount = counter.get() + 10;
-      TestKafka.waitUntil("progress", () -> counter.get() >= targetCount || loads.stream().anyMatch(Future::isDone));
+      TestKafka.waitUntil(
+          "progress",
+          () -> counter.get() >= targetCount || loads.stream().anyMatch(Future::isDone));
       for (Future<?> load : loads) {
         if (load.isDone()) {
           throw new AssertionError("a load has failed", load.exceptionNow());

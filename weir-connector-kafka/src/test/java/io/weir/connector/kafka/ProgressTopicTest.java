@@ -12,10 +12,15 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.server.policy.AlterConfigPolicy;
 import org.apache.kafka.server.policy.CreateTopicPolicy;
 import org.junit.jupiter.api.AfterAll;
@@ -101,6 +106,41 @@ public final class ProgressTopicTest {
         .isExactlyInstanceOf(IOException.class)
         .hasMessageContainingAll(
             progressTopic, "needs replicaCount=2", "unclean.leader.election.enable=false");
+  }
+
+  @Test
+  void followsTheOutputToFewerRequiredReplicasWhileABrokerIsDown() throws IOException {
+    publishValue(1, 1, "a");
+    waitForDurableTopic();
+    kafka.stopBroker(2);
+    try {
+      var change =
+          new AlterConfigOp(new ConfigEntry("min.insync.replicas", "1"), AlterConfigOp.OpType.SET);
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+      getResult(kafka.admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all());
+      publishValue(2, 1, "b");
+
+      assertThat(kafka.readCommitted(topic))
+          .extracting(ConsumerRecord::value)
+          .containsExactly("a", "b");
+    } finally {
+      kafka.startBroker(2);
+    }
+  }
+
+  /** A follower may lack the last progress, or the last batch of an edge. */
+  @Test
+  void readsNothingFromAFollower() throws IOException {
+    publishValue(1, 1, "a");
+    try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
+      int followerId = 3 - client.fetchLeaders(topic).getFirst().id();
+      FetchResponse response =
+          client.sendRequest(
+              new Node(followerId, "127.0.0.1", kafka.getPort(followerId)),
+              LogRequests.createFetch(topic, Map.of(0, 0L), 0, 1024));
+
+      assertThat(response.errorCounts()).containsKey(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
   }
 
   @Test

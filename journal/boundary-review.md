@@ -10,8 +10,9 @@ The fixes for positions, event time, sink progress, updates, update order, store
 
 | run | result |
 | --- | --- |
-| 24 reproductions of wrong output | all pass |
+| 24 reproductions of wrong output, and 18 of a stopped job | all pass |
 | a savepoint that 0.1.0 wrote, in a new cluster: rescaled, restored twice, with a higher lateness | after the fixes below: exact; fails without output; stops, and is exact once the lateness is declared |
+| a stopped and a running job of 0.1.0 whose JAR no longer builds its graph, updated to a higher lateness | stop, and are exact once the lateness is declared |
 | a restore whose last batch Kafka has compacted | continues, 151 of 151 rows |
 | `accept-log` on a recreated topic with the same records | continues, 130 of 130 rows |
 

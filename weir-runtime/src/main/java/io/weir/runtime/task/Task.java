@@ -99,6 +99,9 @@ public final class Task {
   }
 
   public void handleCommit(long checkpointId) {
+    if (store != null) {
+      store.handleCommit(checkpointId);
+    }
     chain.operators.forEach(operator -> operator.handleCommit(checkpointId));
   }
 

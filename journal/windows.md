@@ -41,3 +41,28 @@ and a backlog made 200,000 namespaces at once; each checkpoint then walked all o
 | fire whole buckets of 64 ms | not built: a stalled watermark would hold timers that are due |
 | a sorted set on the heap, stored in every checkpoint | not built: unbounded, and not incremental |
 | that set as a write-back cache of the millisecond namespaces, below buckets of 256 ms, 66 s and 4.7 h that move only when they are next | chosen |
+
+## Many open windows
+
+**Problem.** Two million records, each in its own window, exhausted the heap of a 2g worker. A backlog of 864,000 windows stopped commits for over 15 s.
+Each pane was a namespace on the heap; a rollback point kept it after it had fired; one call fired one window while the next stored 64 records; and a flush searched all before-images once for each namespace.
+
+The last three had direct fixes. They do not help while a slow partition holds the watermark, since the windows really are open.
+
+| option for those | verdict |
+| --- | --- |
+| pause the input at a namespace count | not built: the record that advances the watermark can be behind the paused ones |
+| smaller heap objects for cold namespaces | not built: still linear, as is the manifest |
+| keep distant records in buckets, and replay them | not built: an interval join must find them on arrival, and accumulators would not be merged |
+| levels of namespaces, each 64 times as wide, with the pane in the key (`PaneTable`) | chosen: sessions and interval joins read by key on any level, and windows unpack a namespace when it is due |
+
+A job with few panes pays two comparisons for each access.
+
+## One operator
+
+Tumbling aggregations and the other aligned windows had an operator each, with the same storing, watermarks and slicing. `WindowOperator` now has those, and only the reading of a closed window differs.
+Merging cursors could serve a single pane too. Polling stayed, because the store then knows that the pane is about to disappear, and because stored positions remain valid.
+
+The grid job's close was profiled in new JVMs (two workers, 2 million meters, up to three history values, CPU-time samples, a shared machine at a load average of 100, one run).
+A window took 1.2 µs: 0.36 for JSON and the sink's batch, 0.27 to append to the history, 0.26 to read it, 0.17 to poll and 0.06 to score. The first close took no more CPU time than the next two.
+That is 0.25 s for 8 million windows on 40 cores, so firing was not optimized further.

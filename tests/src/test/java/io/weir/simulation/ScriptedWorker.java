@@ -16,6 +16,7 @@ import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -23,6 +24,9 @@ import java.util.stream.IntStream;
 final class ScriptedWorker implements JobHost {
   /** Makes every attempt fail at its start. */
   static final String FAILURE_PARAMETER = "fail";
+
+  /** The parallelism of a declared region. Without it, the job has only its main region. */
+  static final String REGION_PARAMETER = "region-parallelism";
 
   private static final long RECORDS_PER_SECOND = 100_000;
 
@@ -37,7 +41,7 @@ final class ScriptedWorker implements JobHost {
 
   private final SimulatedNode node;
   private final CoordinatorSession session;
-  private Deployment deployment;
+  private final Map<String, Deployment> deployments = new TreeMap<>();
   private long reportCount;
   private long busyNanos;
 
@@ -59,18 +63,31 @@ final class ScriptedWorker implements JobHost {
   }
 
   void proposeCommit(long checkpointId) {
-    session.proposeCommit(
-        new CommitProposal(
-            deployment.job().id(), deployment.attempt(), checkpointId, false, null, List.of()));
+    deployments
+        .values()
+        .forEach(
+            deployment -> {
+              session.proposeCommit(
+                  new CommitProposal(
+                      deployment.job().id(),
+                      deployment.attempt(),
+                      checkpointId,
+                      false,
+                      null,
+                      List.of()));
+            });
   }
 
   int getTaskCount() {
-    return listTaskIndexes().size();
+    return deployments.values().stream()
+        .mapToInt(deployment -> listTaskIndexes(deployment).size())
+        .sum();
   }
 
   @Override
   public CompletableFuture<PlannedJob> planJob(JobSpec job, int threadCount, JobPlan previous) {
     previousPlan = previous;
+    String regionParallelism = job.parameters().get(REGION_PARAMETER);
     return CompletableFuture.completedFuture(
         new PlannedJob(
             job.id(),
@@ -79,13 +96,16 @@ final class ScriptedWorker implements JobHost {
                     new JobPlan.Vertex(
                         "vertex",
                         JobPlan.VertexKind.KEYED,
-                        job.parallelism(),
+                        job.region().isDeclared()
+                            ? Integer.parseInt(regionParallelism)
+                            : job.parallelism(),
                         0,
                         List.of(),
                         List.of())),
                 List.of(),
                 50),
-            List.of()));
+            List.of(),
+            regionParallelism == null ? List.of() : List.of("small")));
   }
 
   @Override
@@ -100,7 +120,7 @@ final class ScriptedWorker implements JobHost {
 
   @Override
   public void deployAttempt(Deployment next) {
-    deployment = next;
+    deployments.put(next.job().id(), next);
     if (next.job().parameters().containsKey(FAILURE_PARAMETER)) {
       session.reportFailure(
           next.job().id(), next.attempt(), new JobError("scripted", "", "", "", true));
@@ -111,7 +131,7 @@ final class ScriptedWorker implements JobHost {
 
   @Override
   public void stopJob(String jobId, int attempt) {
-    deployment = null;
+    deployments.remove(jobId);
   }
 
   @Override
@@ -136,13 +156,17 @@ final class ScriptedWorker implements JobHost {
 
   @Override
   public List<AttemptReport> getReports() {
-    if (deployment == null) {
+    if (deployments.isEmpty()) {
       return List.of();
     }
     reportCount++;
     busyNanos += RECORDS_PER_SECOND * nanosPerRecord;
+    return deployments.values().stream().map(this::createReport).toList();
+  }
+
+  private AttemptReport createReport(Deployment deployment) {
     List<AttemptReport.TaskReport> tasks =
-        listTaskIndexes().stream()
+        listTaskIndexes(deployment).stream()
             .map(
                 task ->
                     new AttemptReport.TaskReport(
@@ -160,18 +184,14 @@ final class ScriptedWorker implements JobHost {
                         List.of(),
                         null))
             .toList();
-    return List.of(
-        new AttemptReport(
-            deployment.job().id(), deployment.attempt(), true, 0, 0, tasks, List.of(), false));
+    return new AttemptReport(
+        deployment.job().id(), deployment.attempt(), true, 0, 0, tasks, List.of(), false);
   }
 
-  private List<Integer> listTaskIndexes() {
-    if (deployment == null) {
-      return List.of();
-    }
+  private List<Integer> listTaskIndexes(Deployment deployment) {
     Placement placement = deployment.placement();
     int workerIndex = placement.workers().indexOf(node.getLocalAddress());
-    return IntStream.range(0, deployment.job().parallelism())
+    return IntStream.range(0, placement.workerIndexes().getFirst().size())
         .filter(task -> placement.getWorkerIndex(0, task) == workerIndex)
         .boxed()
         .toList();

@@ -12,9 +12,8 @@ import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RegionRole;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
-import io.weir.protocol.job.WriteGroups;
-import io.weir.protocol.net.NodeAddress;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -156,15 +155,21 @@ final class JobLauncher {
   private CompletableFuture<PlannedJob> addJob(
       PlannedRegions planned, Map<String, Deployment.Base> bases) {
     var records = new ArrayList<JobRecord>();
-    for (JobChange region : planned.regions()) {
+    // Small regions choose their workers first.
+    for (JobChange region :
+        planned.regions().stream()
+            .sorted(Comparator.comparing(each -> !RegionPlacer.isSmall(each.spec(), each.plan())))
+            .toList()) {
       Deployment.Base base = bases.get(region.spec().region().name());
       records.add(
           createFirstRecord(
               context,
               region,
+              records,
               base,
               base == null ? 1 : CheckpointIds.getAttempt(base.checkpointId()) + 1));
     }
+    records.sort(Comparator.comparing(JobRecord::getJobId));
     var result = new CompletableFuture<PlannedJob>();
     context.continueAfter(
         context.saveRecords(records),
@@ -176,13 +181,18 @@ final class JobLauncher {
   }
 
   static JobRecord createFirstRecord(
-      LeaderContext context, JobChange region, Deployment.@Nullable Base base, int attempt) {
-    List<NodeAddress> workers = Placer.selectWorkers(region.plan(), context.listAvailableWorkers());
-    if (workers.isEmpty()) {
+      LeaderContext context,
+      JobChange region,
+      List<JobRecord> siblings,
+      Deployment.@Nullable Base base,
+      int attempt) {
+    Placement placement =
+        context.placer.placeRegion(
+            region, siblings.stream().map(JobRecord::deployment).toList(), null, false);
+    if (placement == null) {
       throw new RefusalException("no worker is available");
     }
-    Placement placement =
-        WriteGroups.assignObjects(Placer.placeTasks(region.plan(), workers, null), region.spec());
+
     return new JobRecord(
         1,
         JobRecord.State.RUNNING,

@@ -367,7 +367,7 @@ final class JobSupervisor {
       replaceAttempt(false);
     } else if (!halts.hasRequest()
         && updateCount == 0
-        && migration.hasIdleWorker()
+        && migration.needsRebalancing()
         && warmUpWorkers().isDone()) {
       replaceAttempt(true);
     } else if (deployer.isRepetitionDue()) {

@@ -149,7 +149,8 @@ final class JobUpdate {
                 String name = added.spec().region().name();
                 if (!deployments.containsKey(name)) {
                   records.add(
-                      JobLauncher.createFirstRecord(context, added, bases.get(name), attempt));
+                      JobLauncher.createFirstRecord(
+                          context, added, records, bases.get(name), attempt));
                 }
               }
               return records;

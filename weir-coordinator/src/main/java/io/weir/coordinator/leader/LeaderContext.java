@@ -33,6 +33,7 @@ final class LeaderContext implements Executor {
   final Coordinator.Services services;
   final WorkerTable workers;
   final long term;
+  final RegionPlacer placer = new RegionPlacer(this);
 
   /** Completes exceptionally when the period ends. */
   final CompletableFuture<Void> end = new CompletableFuture<>();

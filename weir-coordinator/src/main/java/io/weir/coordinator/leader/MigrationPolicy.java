@@ -36,12 +36,16 @@ final class MigrationPolicy {
    */
   private static final int WORKERS_PER_SLOW_WORKER = 4;
 
+  /** A small region catches up for this long before another region moves without a failure. */
+  private static final long CATCH_UP_MILLIS = 5000;
+
   private final LeaderContext context;
   private final WorkerTable workers;
   private final Deployment deployment;
   private final List<NodeAddress> members;
   private final SlowWorkerDetector detector = new SlowWorkerDetector();
 
+  private final RegionScaler scaler;
   private final long startMillis;
   private long windowStartMillis;
 
@@ -50,7 +54,11 @@ final class MigrationPolicy {
     this.workers = context.workers;
     this.deployment = deployment;
     this.members = deployment.placement().workers();
+    scaler = new RegionScaler(workers, deployment);
     startMillis = workers.getMillis();
+    if (RegionPlacer.isSmall(deployment)) {
+      context.placer.recordSmallStart(deployment.job());
+    }
     windowStartMillis = startMillis;
   }
 
@@ -66,8 +74,23 @@ final class MigrationPolicy {
         || (!available.isEmpty() && workers.listStable(REJOIN_MILLIS).size() == available.size());
   }
 
-  /** Returns true if a member is drained or slow, and another worker can take its tasks. */
+  /**
+   * Returns true if a member is drained, slow or starved, and another worker can take its tasks.
+   */
   boolean hasExcludedMember() {
+    if (RegionPlacer.isSmall(deployment)
+        && getAttemptMillis() > CATCH_UP_MILLIS
+        && members.stream().anyMatch(workers::isStarved)
+        && workers.avoidStarvedWorkers()) {
+      LOGGER.warn(
+          "a worker of job={} region={} runs less than a third of the time, so its tasks move",
+          deployment.job().name(),
+          deployment.job().region().name());
+      return true;
+    }
+    if (isSmallSiblingCatchingUp()) {
+      return false;
+    }
     List<WorkerTable.Worker> excluded =
         members.stream()
             .map(workers::getWorker)
@@ -85,15 +108,26 @@ final class MigrationPolicy {
     return !available.isEmpty() && !new HashSet<>(available).containsAll(excluded);
   }
 
-  boolean hasIdleWorker() {
+  /**
+   * Returns true if a small region's load needs another worker count, or if any other region can
+   * use an idle worker or should leave the workers of a small one.
+   */
+  boolean needsRebalancing() {
+    if (RegionPlacer.isSmall(deployment)) {
+      int workerCount = scaler.computeWorkerCount();
+      context.placer.requestWorkerCount(deployment.job(), workerCount);
+      return workerCount != members.size();
+    }
     return getAttemptMillis() > REBALANCE_MILLIS
-        && workers.countResponsive() > members.size()
-        && canUseMoreWorkers(workers.listStable(REBALANCE_MILLIS));
+        && !isSmallSiblingCatchingUp()
+        && (usesReservedWorker()
+            || (workers.countResponsive() > members.size()
+                && canUseMoreWorkers(workers.listStable(REBALANCE_MILLIS))));
   }
 
   /** Returns true if a coming rebalancing can add a worker. */
   boolean hasJoiningWorker() {
-    return canUseMoreWorkers(workers.listAvailable());
+    return !RegionPlacer.isSmall(deployment) && canUseMoreWorkers(workers.listAvailable());
   }
 
   /** Has a persistently slow member report itself as excluded. */
@@ -119,10 +153,33 @@ final class MigrationPolicy {
     }
   }
 
-  private boolean canUseMoreWorkers(List<WorkerTable.Worker> candidates) {
-    List<NodeAddress> usable =
+  private boolean isSmallSiblingCatchingUp() {
+    return !RegionPlacer.isSmall(deployment)
+        && context.placer.hasSmallStartWithin(deployment.job(), CATCH_UP_MILLIS);
+  }
+
+  private boolean usesReservedWorker() {
+    if (context.placer.listSmallSiblings(deployment.job()).isEmpty()) {
+      return false;
+    }
+    List<WorkerTable.Worker> available = workers.listAvailable();
+    // A member that only this replica cannot hear is no reason for a rollback.
+    return members.stream()
+            .map(workers::getWorker)
+            .allMatch(new HashSet<>(workers.listResponsive())::contains)
+        && !available.isEmpty()
+        && !createPool(available).allowsPlacement(deployment.placement());
+  }
+
+  private WorkerPool createPool(List<WorkerTable.Worker> candidates) {
+    return RegionPlacer.createPool(
         Placer.selectWorkers(
-            deployment.plan(), candidates.stream().map(worker -> worker.address).toList());
+            deployment.plan(), candidates.stream().map(worker -> worker.address).toList()),
+        context.placer.listSmallSiblings(deployment.job()));
+  }
+
+  private boolean canUseMoreWorkers(List<WorkerTable.Worker> candidates) {
+    List<NodeAddress> usable = createPool(candidates).listWorkers();
     int taskCount =
         deployment.plan().vertices().stream().mapToInt(JobPlan.Vertex::parallelism).sum();
     return Math.min(taskCount, usable.size()) > members.size();

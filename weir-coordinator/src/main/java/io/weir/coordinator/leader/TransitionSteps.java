@@ -4,9 +4,6 @@ import io.weir.coordinator.session.ControlMessage;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Placement;
-import io.weir.protocol.job.WriteGroups;
-import io.weir.protocol.net.NodeAddress;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -57,19 +54,17 @@ final class TransitionSteps {
 
   private @Nullable Deployment placeNextAttempt(
       JobChange target, Deployment.@Nullable Base base, boolean rebalance, int attempt) {
-    List<NodeAddress> workers = Placer.selectWorkers(target.plan(), context.listAvailableWorkers());
-    if (workers.isEmpty()) {
+    Placement placement =
+        context.placer.placeRegion(
+            target, context.placer.listSmallSiblings(target.spec()), old, rebalance);
+    if (placement == null) {
       return null;
     }
-    Placement placement =
-        rebalance || !target.plan().hasSameTasks(old.plan())
-            ? Placer.rebalanceTasks(target.plan(), workers, old.plan(), old.placement())
-            : Placer.placeTasks(target.plan(), workers, old.placement());
     return new Deployment(
         target.spec(),
         attempt,
         target.plan(),
-        WriteGroups.assignObjects(placement, target.spec()),
+        placement,
         base == null ? null : base.withPlan(base.plan().adoptDescriptions(target.statePlan())));
   }
 }

@@ -1,7 +1,9 @@
 package io.weir.coordinator.leader;
 
+import io.weir.protocol.job.Placement;
 import io.weir.protocol.net.NodeAddress;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,6 +52,19 @@ record WorkerPool(List<NodeAddress> unrestricted, List<NodeAddress> restricted) 
     all.addAll(workers);
     unrestricted.forEach(all::remove);
     return new WorkerPool(unrestricted, List.copyOf(all));
+  }
+
+  /**
+   * Returns true if {@code placement} uses only this pool, with one task on each restricted worker.
+   */
+  boolean allowsPlacement(Placement placement) {
+    Set<NodeAddress> unrestrictedSet = Set.copyOf(unrestricted);
+    var unused = new HashSet<>(restricted);
+    return placement.workerIndexes().stream()
+        .flatMap(List::stream)
+        .map(placement.workers()::get)
+        .filter(worker -> !unrestrictedSet.contains(worker))
+        .allMatch(unused::remove);
   }
 
   /** Returns all workers, the unrestricted ones first. */

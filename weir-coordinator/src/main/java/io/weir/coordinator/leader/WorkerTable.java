@@ -2,6 +2,7 @@ package io.weir.coordinator.leader;
 
 import io.weir.coordinator.session.ControlMessage;
 import io.weir.coordinator.session.Exclusion;
+import io.weir.coordinator.session.StallMeter;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.Deployment;
@@ -30,6 +31,12 @@ public final class WorkerTable {
    * partitioned one.
    */
   private static final long PARTITION_MILLIS = 5000;
+
+  /** For the only worker of a small region, which sends a heartbeat at least every 250 ms. */
+  private static final long SHORT_SILENCE_MILLIS = 1500;
+
+  /** Every worker sends a heartbeat each second, so a longer gap is a pause or a network fault. */
+  private static final long MAX_REGULAR_GAP_MILLIS = 1200;
 
   private static final long RECONNECT_MARGIN_MILLIS = 1000;
   private static final long STALE_REPORT_MILLIS = 15_000;
@@ -64,9 +71,17 @@ public final class WorkerTable {
     long responsiveSinceMillis;
 
     long lastSeenMillis;
+
+    /** When the current sequence of heartbeats without an irregular gap began. */
+    long regularSinceMillis;
+
     long exclusionChangeMillis;
     int missedProbeCount;
     long quarantineEndMillis = Long.MIN_VALUE;
+
+    /** Until then, it gets tasks only if no other worker can. */
+    long starvationEndMillis = Long.MIN_VALUE;
+
     ControlMessage.Heartbeat heartbeat;
     List<AttemptReport> reports = List.of();
 
@@ -74,6 +89,7 @@ public final class WorkerTable {
       this.address = address;
       this.responsiveSinceMillis = nowMillis;
       this.lastSeenMillis = nowMillis;
+      this.regularSinceMillis = nowMillis;
       this.exclusionChangeMillis = nowMillis;
       this.heartbeat = heartbeat;
     }
@@ -109,8 +125,14 @@ public final class WorkerTable {
     if (worker.heartbeat.exclusion() != heartbeat.exclusion()) {
       worker.exclusionChangeMillis = getMillis();
     }
+    if (getMillis() - worker.lastSeenMillis > MAX_REGULAR_GAP_MILLIS) {
+      worker.regularSinceMillis = getMillis();
+    }
     worker.lastSeenMillis = getMillis();
     worker.heartbeat = heartbeat;
+    if (worker.starvationEndMillis >= getMillis() && isStarved(sender)) {
+      worker.starvationEndMillis = getMillis() + QUARANTINE_MILLIS;
+    }
     worker.reports = heartbeat.reports().isEmpty() ? worker.reports : heartbeat.reports();
     ended.remove(sender);
     boolean anyEnded = false;
@@ -135,8 +157,15 @@ public final class WorkerTable {
                     worker.quarantineEndMillis < getMillis()
                         && worker.missedProbeCount <= MAX_MISSED_PROBE_COUNT)
             .toList();
-    List<Worker> preferred = filterByExclusion(reachable, Exclusion.NONE);
-    return preferred.isEmpty() ? filterByExclusion(reachable, Exclusion.SLOW) : preferred;
+    List<Worker> preferred =
+        filterByExclusion(reachable, Exclusion.NONE).stream()
+            .filter(worker -> worker.starvationEndMillis < getMillis())
+            .toList();
+    return preferred.isEmpty()
+        ? reachable.stream()
+            .filter(worker -> worker.heartbeat.exclusion() != Exclusion.DRAINED)
+            .toList()
+        : preferred;
   }
 
   /**
@@ -164,6 +193,32 @@ public final class WorkerTable {
 
   static List<Worker> filterByExclusion(List<Worker> candidates, Exclusion exclusion) {
     return candidates.stream().filter(worker -> worker.heartbeat.exclusion() == exclusion).toList();
+  }
+
+  int getThreadCount(NodeAddress address) {
+    Worker worker = workers.get(address);
+    return worker == null ? 1 : worker.heartbeat.threadCount();
+  }
+
+  boolean isStarved(NodeAddress address) {
+    Worker worker = workers.get(address);
+    return worker != null && worker.heartbeat.stallScore() >= StallMeter.STARVED_SCORE;
+  }
+
+  /**
+   * Makes the starved workers unavailable until they have run normally for 30 s. Returns false, and
+   * does nothing, unless at least half of all workers have no stalls.
+   */
+  boolean avoidStarvedWorkers() {
+    long healthyCount =
+        listAvailable().stream().filter(worker -> worker.heartbeat.stallScore() == 0).count();
+    if (healthyCount == 0 || 2 * healthyCount < countResponsive()) {
+      return false;
+    }
+    workers.values().stream()
+        .filter(worker -> isStarved(worker.address))
+        .forEach(worker -> worker.starvationEndMillis = getMillis() + QUARANTINE_MILLIS);
+    return true;
   }
 
   @Nullable Worker getWorker(NodeAddress address) {
@@ -236,6 +291,13 @@ public final class WorkerTable {
                 });
       }
     }
+    if (attemptCommitted
+        && members.size() == 1
+        && RegionPlacer.isSmall(deployment)
+        && isSilentAlone(members.getFirst())) {
+      expireOverdueWorkers();
+      return members.getFirst().id() + " is silent";
+    }
     int lostStartCount = progress.getLostStartCount();
     long startSilenceMillis =
         Math.max(
@@ -279,6 +341,18 @@ public final class WorkerTable {
               return conflict.getKey().address.id() + " is cut off from its peers";
             })
         .orElse(null);
+  }
+
+  /** Another worker's regular heartbeats show that this replica was neither paused nor cut off. */
+  private boolean isSilentAlone(NodeAddress address) {
+    Worker suspect = workers.get(address);
+    return suspect != null
+        && getMillis() - suspect.lastSeenMillis > SHORT_SILENCE_MILLIS
+        && listAvailable().stream()
+            .anyMatch(
+                other ->
+                    other.regularSinceMillis < suspect.lastSeenMillis
+                        && getMillis() - other.lastSeenMillis < MAX_REGULAR_GAP_MILLIS);
   }
 
   /** Requires workers for half of the placement, so that a leader that is cut off moves no job. */

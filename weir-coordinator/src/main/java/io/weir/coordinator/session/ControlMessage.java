@@ -24,10 +24,14 @@ import org.jspecify.annotations.Nullable;
 public sealed interface ControlMessage {
   Codec<ControlMessage> CODEC = Codecs.forType(ControlMessage.class);
 
-  /** Sent by a worker periodically and at every change. {@code reports} is empty in most. */
+  /**
+   * Sent by a worker periodically and at every change. {@code reports} is empty in most, and {@code
+   * stallScore} is that of {@link StallMeter}.
+   */
   record Heartbeat(
       int threadCount,
       Exclusion exclusion,
+      int stallScore,
       List<AttemptStatus> attempts,
       List<Suspicion> suspicions,
       List<AttemptReport> reports)

@@ -67,6 +67,11 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
   private final ObjectStore store;
   private final AtomicBoolean probing = new AtomicBoolean();
   private final Mailbox mailbox;
+  private final StallMeter stallMeter;
+
+  /** The priority scheduler once this worker has run a declared region, whose commits pass here. */
+  private volatile Scheduler mailboxScheduler;
+
   private final Map<String, ControlMessage.AttemptStatus> attempts = new TreeMap<>();
   private final Map<String, Integer> lastAttempts = new HashMap<>();
   private final Map<NodeAddress, TimedSuspicion> suspicions = new LinkedHashMap<>();
@@ -91,7 +96,9 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
     this.network = network;
     this.coordinators = coordinators;
     this.threadCount = threadCount;
-    this.mailbox = new Mailbox(scheduler::executeAction);
+    this.mailboxScheduler = scheduler;
+    this.mailbox = new Mailbox(action -> mailboxScheduler.executeAction(action));
+    this.stallMeter = new StallMeter(scheduler);
   }
 
   public void startSession(JobHost jobHost) {
@@ -100,6 +107,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
         Network.COORDINATOR_PROTOCOL,
         (sender, message) -> mailbox.execute(() -> handleMessage(jobHost, sender, message)));
     network.addPeerListener(this);
+    stallMeter.scheduleSample();
     mailbox.execute(this::sendPeriodicHeartbeat);
   }
 
@@ -284,6 +292,9 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
       attempts.remove(jobId);
       int localIndex = deployment.placement().workers().indexOf(network.getLocalAddress());
       if (localIndex >= 0) {
+        if (deployment.job().region().isDeclared()) {
+          mailboxScheduler = scheduler.getPriorityScheduler();
+        }
         relayDeployment(deployment, localIndex, message);
         attempts.put(
             jobId,
@@ -347,6 +358,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
         new ControlMessage.Heartbeat(
                 threadCount,
                 exclusion,
+                stallMeter.getScore(),
                 List.copyOf(attempts.values()),
                 suspicions.values().stream().map(TimedSuspicion::suspicion).toList(),
                 reports)

@@ -1,6 +1,7 @@
 package io.weir.runtime.worker;
 
 import io.weir.protocol.concurrent.Mailbox;
+import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.Deployment;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.checkpoint.CheckpointRoot;
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class JobRuntime {
   private final WorkerServices services;
   private final Mailbox mailbox;
+
+  /** The priority scheduler for a declared region. */
+  private volatile Scheduler scheduler;
+
   private volatile @Nullable Attempt current;
 
   /**
@@ -29,7 +34,8 @@ final class JobRuntime {
 
   JobRuntime(WorkerServices services) {
     this.services = services;
-    this.mailbox = new Mailbox(services.scheduler()::executeAction);
+    this.scheduler = services.scheduler();
+    this.mailbox = new Mailbox(action -> scheduler.executeAction(action));
   }
 
   @Nullable Attempt getCurrentAttempt() {
@@ -65,6 +71,9 @@ final class JobRuntime {
   }
 
   void deployAttempt(Deployment deployment) {
+    if (deployment.job().region().isDeclared()) {
+      scheduler = services.scheduler().getPriorityScheduler();
+    }
     mailbox.execute(() -> replaceAttempt(deployment));
   }
 
@@ -101,7 +110,12 @@ final class JobRuntime {
         previous == null
             ? services.stateBackend().openJob(deployment.job().id())
             : previous.storage;
-    return new Attempt(services, mailbox, storage, deployment, workerIndex);
+    return new Attempt(
+        services.withResources(scheduler, services.buffers()),
+        mailbox,
+        storage,
+        deployment,
+        workerIndex);
   }
 
   private Map<TaskId, CompletableFuture<LocalTaskState>> stopCurrentAttempt() {

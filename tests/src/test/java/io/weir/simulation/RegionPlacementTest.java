@@ -1,0 +1,244 @@
+package io.weir.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.store.ObjectContent;
+import io.weir.coordinator.leader.Coordinator;
+import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.ReplicatedState;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.StoreLayout;
+import io.weir.protocol.net.NodeAddress;
+import io.weir.store.MemoryStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the real coordinators against scripted workers, with a wide and a small region. */
+final class RegionPlacementTest {
+  private final EventQueue queue = new EventQueue(new Random(1));
+  private final Map<String, SimulatedNode> nodes = new TreeMap<>();
+  private final Map<String, Coordinator> coordinators = new TreeMap<>();
+  private final Map<String, ScriptedWorker> workers = new TreeMap<>();
+  private final MemoryStore store = new MemoryStore(() -> {});
+  private final SimulatedRaft raft =
+      new SimulatedRaft(
+          queue, SimulatedCluster.COORDINATOR_IDS, (_, committed) -> this.state = committed);
+  private ReplicatedState state;
+
+  @ParameterizedTest
+  @CsvSource({"2, 1, 30, 32", "5, 1, 15, 2", "2, 2, 20, 2", "4, 4, 4, 2"})
+  void reservesAWorkerFromThreeWorkersOn(
+      int hostCount, int workersPerHost, int expectedTaskCount, int expectedSmallWorkerTaskCount) {
+    startJob(hostCount, workersPerHost, 60, 2);
+
+    workers.forEach(
+        (id, worker) ->
+            assertThat(worker.getTaskCount())
+                .as(id)
+                .isEqualTo(
+                    id.equals(getSmallWorker().id())
+                        ? expectedSmallWorkerTaskCount
+                        : expectedTaskCount));
+    assertThat(listAttempts()).containsExactly(1, 1);
+  }
+
+  @Test
+  void reservesTheNewHostOnlyAfterTheSmallRegionHasCaughtUp() {
+    startJob(6, 3, 152, 2);
+    NodeAddress first = getSmallWorker();
+    assertThat(listTaskCounts(first.hostLabel())).containsExactlyInAnyOrder(1, 1, 2);
+    assertThat(listTaskCounts("host-0")).containsOnly(10);
+
+    nodes.get(first.id()).killNode();
+    advanceClock(1000);
+    assertThat(getSmallWorker().hostLabel()).isNotEqualTo(first.hostLabel());
+    advanceClock(3500);
+    assertThat(getDeployment(false).attempt()).isEqualTo(1);
+    advanceClock(3000);
+    assertThat(listTaskCounts(getSmallWorker().hostLabel())).containsExactlyInAnyOrder(1, 1, 2);
+    assertStablePlacement();
+  }
+
+  @Test
+  void keepsTheTasksOfALostWorkerOffTheReservedOne() {
+    startJob(2, 2, 60, 2);
+    nodes.get("worker-0").killNode();
+    advanceClock(2000);
+
+    assertThat(Stream.of(1, 2, 3).map(index -> workers.get("worker-" + index).getTaskCount()))
+        .containsExactly(30, 30, 2);
+    assertThat(getDeployment(true).attempt()).isEqualTo(1);
+    assertStablePlacement();
+  }
+
+  @Test
+  void toleratesPausesOfOneSecondAndLeavesASilentWorkerWithinTwo() {
+    startJob(5, 1, 60, 2);
+    NodeAddress first = getSmallWorker();
+    for (int index = 0; index < 50; index++) {
+      pauseNode(first.id(), 1050);
+      advanceClock(3000 + 7 * index);
+    }
+    assertThat(listAttempts()).containsExactly(1, 1);
+
+    pauseNode(first.id(), 20_000);
+    advanceClock(2000);
+    assertThat(getSmallWorker()).isNotEqualTo(first);
+    assertThat(getDeployment(false).attempt()).isEqualTo(1);
+  }
+
+  @Test
+  void movesNothingAfterAPauseOfTheLeader() {
+    startJob(5, 1, 60, 2);
+    for (int pauseMillis = 1000; pauseMillis < 6000; pauseMillis += 130) {
+      pauseNode(raft.getLeaderId(), pauseMillis);
+      advanceClock(10_000);
+    }
+    assertThat(listAttempts()).containsExactly(1, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1000})
+  void avoidsAStarvedWorkerUntilItRunsNormally(int periodMillis) {
+    startJob(5, 1, 60, 2);
+    NodeAddress first = getSmallWorker();
+    starveWorkers(List.of(first.id()), periodMillis, 4000);
+    assertThat(getSmallWorker()).isNotEqualTo(first);
+    int attempt = getDeployment(true).attempt();
+
+    starveWorkers(List.of(first.id()), periodMillis, 90_000);
+    assertThat(workers.get(first.id()).getTaskCount()).isZero();
+    advanceClock(45_000);
+    assertThat(workers.get(first.id()).getTaskCount()).isEqualTo(15);
+    assertThat(getDeployment(true).attempt()).isEqualTo(attempt);
+  }
+
+  @Test
+  void movesNothingWhileAllWorkersAreStarved() {
+    startJob(5, 1, 60, 2);
+    starveWorkers(workers.keySet(), 100, 60_000);
+
+    assertThat(listAttempts()).containsExactly(1, 1);
+  }
+
+  @Test
+  void scalesWithTheLoadUpToOneThreadPerTask() {
+    startJob(12, 1, 88, 4);
+    assertThat(getDeployment(true).placement().workers()).hasSize(1);
+
+    workers.values().forEach(worker -> worker.nanosPerRecord *= 10);
+    advanceClock(40_000);
+    assertThat(getDeployment(true).placement().workers())
+        .hasSize(4)
+        .doesNotContainAnyElementsOf(getDeployment(false).placement().workers());
+    assertStablePlacement();
+
+    workers.values().forEach(worker -> worker.nanosPerRecord = 500);
+    advanceClock(700_000);
+    assertThat(getDeployment(true).placement().workers()).hasSize(1);
+    assertThat(getDeployment(false).placement().workers()).hasSize(11);
+  }
+
+  private void startJob(int hostCount, int workersPerHost, int parallelism, int smallParallelism) {
+    for (String id : SimulatedCluster.COORDINATOR_IDS) {
+      var node = new SimulatedNode(queue, nodes, new CreditLedger(queue), id, id);
+      var replica = new ReplicatedState();
+      coordinators.put(
+          id,
+          new Coordinator(
+              new Coordinator.Services(
+                  node, node, raft.openReplica(node, replica), replica, new JobStore(store))));
+    }
+    for (int index = 0; index < hostCount * workersPerHost; index++) {
+      String id = "worker-" + index;
+      workers.put(
+          id,
+          new ScriptedWorker(
+              new SimulatedNode(
+                  queue, nodes, new CreditLedger(queue), id, "host-" + index / workersPerHost),
+              SimulatedCluster.COORDINATOR_IDS));
+    }
+    advanceClock(1000);
+    var spec =
+        new JobSpec(
+            "",
+            0,
+            "job",
+            "",
+            Map.of(ScriptedWorker.REGION_PARAMETER, Integer.toString(smallParallelism)),
+            List.of(),
+            parallelism);
+    var _ = coordinators.get(raft.getLeaderId()).callLeader(leader -> leader.submitJob(spec));
+    advanceClock(2000);
+    try {
+      store.putObject(
+          StoreLayout.getCheckpointObject(getDeployment(true).job().id(), 1, 0),
+          ObjectContent.wrapBytes(new byte[0]));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    workers.get(getSmallWorker().id()).proposeCommit(1);
+    advanceClock(30_000);
+  }
+
+  private void assertStablePlacement() {
+    List<Integer> attempts = listAttempts();
+    raft.electLeader();
+    advanceClock(60_000);
+    assertThat(listAttempts()).isEqualTo(attempts);
+  }
+
+  private void starveWorkers(Collection<String> ids, int periodMillis, int durationMillis) {
+    for (int delayMillis = 0; delayMillis < durationMillis; delayMillis += periodMillis) {
+      queue.scheduleAfterMillis(
+          delayMillis, () -> ids.forEach(id -> pauseNode(id, periodMillis * 9 / 10)));
+    }
+    advanceClock(durationMillis);
+  }
+
+  private void pauseNode(String id, int durationMillis) {
+    nodes.get(id).pausedUntilNanos =
+        queue.getNanos() + TimeUnit.MILLISECONDS.toNanos(durationMillis);
+  }
+
+  private Deployment getDeployment(boolean declared) {
+    return state.listJobs().stream()
+        .map(job -> job.record().deployment())
+        .filter(deployment -> deployment.job().region().isDeclared() == declared)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private NodeAddress getSmallWorker() {
+    List<NodeAddress> members = getDeployment(true).placement().workers();
+    assertThat(members).hasSize(1);
+    return members.getFirst();
+  }
+
+  private List<Integer> listAttempts() {
+    return List.of(getDeployment(false).attempt(), getDeployment(true).attempt());
+  }
+
+  private List<Integer> listTaskCounts(String hostLabel) {
+    return workers.keySet().stream()
+        .filter(id -> nodes.get(id).getLocalAddress().hostLabel().equals(hostLabel))
+        .map(id -> workers.get(id).getTaskCount())
+        .toList();
+  }
+
+  private void advanceClock(int millis) {
+    queue.runUntil(millis, () -> false);
+  }
+}

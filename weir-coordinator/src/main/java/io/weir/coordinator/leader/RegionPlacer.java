@@ -1,0 +1,221 @@
+package io.weir.coordinator.leader;
+
+import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.ReplicatedState;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Placement;
+import io.weir.protocol.job.WriteGroups;
+import io.weir.protocol.net.NodeAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the workers of each region. A small region runs on few, since a checkpoint waits for the
+ * slowest of them, and the job's other regions keep off those where the cluster is large enough.
+ */
+final class RegionPlacer {
+  private static final int ALWAYS_SMALL_PARALLELISM = 8;
+  private static final int MAX_TASKS_PER_THREAD = 4;
+
+  private final LeaderContext context;
+
+  /** By region id, for its next placement. */
+  private final Map<String, Integer> requestedWorkerCounts = new HashMap<>();
+
+  /** By job name: when an attempt of one of its small regions last started. */
+  private final Map<String, Long> smallStartMillis = new HashMap<>();
+
+  RegionPlacer(LeaderContext context) {
+    this.context = context;
+  }
+
+  static boolean isSmall(Deployment deployment) {
+    return isSmall(deployment.job(), deployment.plan());
+  }
+
+  static boolean isSmall(JobSpec spec, JobPlan plan) {
+    return spec.region().isDeclared()
+        && getParallelism(plan) <= Math.max(ALWAYS_SMALL_PARALLELISM, spec.parallelism() / 2);
+  }
+
+  /** Returns the largest task count of a source or keyed operator. */
+  static int getParallelism(JobPlan plan) {
+    return plan.vertices().stream()
+        .filter(vertex -> vertex.kind() != JobPlan.VertexKind.SINK)
+        .mapToInt(JobPlan.Vertex::parallelism)
+        .max()
+        .orElse(1);
+  }
+
+  void recordSmallStart(JobSpec spec) {
+    smallStartMillis.put(spec.name(), context.workers.getMillis());
+  }
+
+  boolean hasSmallStartWithin(JobSpec spec, long durationMillis) {
+    Long startMillis = smallStartMillis.get(spec.name());
+    return startMillis != null && context.workers.getMillis() - startMillis < durationMillis;
+  }
+
+  void requestWorkerCount(JobSpec spec, int workerCount) {
+    requestedWorkerCounts.put(spec.id(), workerCount);
+  }
+
+  /** Returns the deployments of the job's small regions other than {@code spec}. */
+  List<Deployment> listSmallSiblings(JobSpec spec) {
+    return streamDeployments()
+        .filter(
+            other ->
+                other.job().name().equals(spec.name())
+                    && !other.job().id().equals(spec.id())
+                    && isSmall(other))
+        .toList();
+  }
+
+  /** Returns those of {@code workers} that a region which is not small can use. */
+  static WorkerPool createPool(List<NodeAddress> workers, List<Deployment> siblings) {
+    return WorkerPool.excludeReserved(workers, listReserved(siblings));
+  }
+
+  /**
+   * Returns null if no worker is available.
+   *
+   * @param siblings the deployments of the job's other regions
+   * @param rebalance false to leave the tasks of {@code previous} on its available workers
+   */
+  @Nullable Placement placeRegion(
+      JobChange target,
+      List<Deployment> siblings,
+      @Nullable Deployment previous,
+      boolean rebalance) {
+    JobPlan plan = target.plan();
+    List<NodeAddress> workers = Placer.selectWorkers(plan, context.listAvailableWorkers());
+    if (workers.isEmpty()) {
+      return null;
+    }
+    Set<NodeAddress> members =
+        previous == null ? Set.of() : Set.copyOf(previous.placement().workers());
+    boolean small = isSmall(target.spec(), plan);
+    WorkerPool pool =
+        small
+            ? new WorkerPool(
+                selectFewWorkers(target, workers, members, listReserved(siblings)), List.of())
+            : createPool(workers, siblings);
+    Placement placement;
+    if (previous == null) {
+      placement = Placer.placeTasks(plan, pool, null);
+    } else if (small || rebalance || !plan.hasSameTasks(previous.plan())) {
+      placement = Placer.rebalanceTasks(plan, pool, previous.plan(), previous.placement());
+    } else {
+      List<NodeAddress> survivors = workers.stream().filter(members::contains).toList();
+      placement = Placer.placeTasks(plan, pool.addRestricted(survivors), previous.placement());
+    }
+    return WriteGroups.assignObjects(placement, target.spec());
+  }
+
+  /**
+   * Keeps the available {@code members}. A further worker is on another host than theirs, which has
+   * failed or is saturated. A running region prefers one that runs a copy of its sources, whose
+   * code is then compiled.
+   */
+  private List<NodeAddress> selectFewWorkers(
+      JobChange target,
+      List<NodeAddress> workers,
+      Set<NodeAddress> members,
+      Set<NodeAddress> reserved) {
+    var usedHosts = new HashSet<String>();
+    members.forEach(member -> usedHosts.add(member.hostLabel()));
+    Map<NodeAddress, Integer> warmScores = members.isEmpty() ? Map.of() : scoreWarmWorkers(target);
+    Map<NodeAddress, Integer> taskCounts = countTasks();
+    Comparator<NodeAddress> preference =
+        Comparator.<NodeAddress, Boolean>comparing(members::contains)
+            .thenComparing(worker -> !context.workers.isStarved(worker))
+            .thenComparing(worker -> !usedHosts.contains(worker.hostLabel()))
+            .thenComparing(reserved::contains)
+            .thenComparingInt(worker -> warmScores.getOrDefault(worker, 0))
+            .thenComparingInt(worker -> -taskCounts.getOrDefault(worker, 0));
+    // The first worker plans jobs and is the root of the wide regions, so a tie goes to the last.
+    var candidates = new ArrayList<>(workers.reversed());
+    int threadCount = context.workers.getThreadCount(Collections.max(candidates, preference));
+    int parallelism = getParallelism(target.plan());
+    int workerCount =
+        limitWorkerCount(
+            Objects.requireNonNullElse(
+                requestedWorkerCounts.remove(target.spec().id()), members.size()),
+            parallelism,
+            threadCount);
+    var selected = new ArrayList<NodeAddress>();
+    while (selected.size() < workerCount && !candidates.isEmpty()) {
+      NodeAddress best = Collections.max(candidates, preference);
+      candidates.remove(best);
+      usedHosts.add(best.hostLabel());
+      selected.add(best);
+    }
+    return selected;
+  }
+
+  /** Returns the nearest count that gives each thread from one to four tasks of an operator. */
+  static int limitWorkerCount(int workerCount, int parallelism, int threadsPerWorker) {
+    return Math.clamp(
+        workerCount,
+        Math.ceilDiv(parallelism, MAX_TASKS_PER_THREAD * threadsPerWorker),
+        Math.ceilDiv(parallelism, threadsPerWorker));
+  }
+
+  /** A copy of a source counts by its partitions, and a sink of the job counts 1. */
+  private Map<NodeAddress, Integer> scoreWarmWorkers(JobChange target) {
+    var scores = new HashMap<NodeAddress, Integer>();
+    for (Deployment region :
+        streamDeployments()
+            .filter(other -> other.job().name().equals(target.spec().name()))
+            .toList()) {
+      for (int index = 0; index < region.plan().vertices().size(); index++) {
+        JobPlan.Vertex vertex = region.plan().vertices().get(index);
+        int score =
+            vertex.kind() == JobPlan.VertexKind.SINK
+                ? 1
+                : target.plan().findVertex(vertex.id()) >= 0 ? vertex.partitionCount() : 0;
+        region.placement().workerIndexes().get(index).stream()
+            .distinct()
+            .map(region.placement().workers()::get)
+            .forEach(worker -> scores.merge(worker, score, Integer::sum));
+      }
+    }
+    return scores;
+  }
+
+  private Map<NodeAddress, Integer> countTasks() {
+    var counts = new HashMap<NodeAddress, Integer>();
+    for (Placement placement : streamDeployments().map(Deployment::placement).toList()) {
+      placement.workerIndexes().stream()
+          .flatMap(List::stream)
+          .forEach(index -> counts.merge(placement.workers().get(index), 1, Integer::sum));
+    }
+    return counts;
+  }
+
+  private Stream<Deployment> streamDeployments() {
+    return context.services.state().listJobs().stream()
+        .map(ReplicatedState.Job::record)
+        .filter(JobRecord::isActive)
+        .map(JobRecord::deployment);
+  }
+
+  private static Set<NodeAddress> listReserved(List<Deployment> siblings) {
+    return siblings.stream()
+        .filter(RegionPlacer::isSmall)
+        .flatMap(region -> region.placement().workers().stream())
+        .collect(Collectors.toSet());
+  }
+}

@@ -1,6 +1,7 @@
 package io.weir.simulation;
 
 import io.weir.api.Job;
+import io.weir.protocol.job.JobSpec;
 import io.weir.store.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,11 @@ abstract class CheckedJob implements Job {
 
   final List<SimulatedSource<?>> sources = new ArrayList<>();
   final List<ExpectedOutput> outputs = new ArrayList<>();
+
+  /** Returns the job as the region of {@code spec} runs it. */
+  Job selectRegion(JobSpec spec) {
+    return this;
+  }
 
   boolean isFullyRead() {
     return sources.stream().allMatch(SimulatedSource::isFullyRead);

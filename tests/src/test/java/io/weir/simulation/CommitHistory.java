@@ -1,5 +1,7 @@
 package io.weir.simulation;
 
+import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.JobSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,10 +16,36 @@ final class CommitHistory {
   private final EventQueue queue;
   private final Map<Long, Long> writeEventCounts = new HashMap<>();
   private final List<LongConsumer> writeListeners = new ArrayList<>();
+  private final Map<String, CommitHistory> declaredRegions = new HashMap<>();
+  private List<JobRecord> records = List.of();
   private long committedId;
 
   CommitHistory(EventQueue queue) {
     this.queue = queue;
+  }
+
+  /** Returns the history of a region. This one is that of the main region. */
+  CommitHistory getRegion(JobSpec spec) {
+    return spec.region().isDeclared()
+        ? declaredRegions.computeIfAbsent(spec.id(), _ -> new CommitHistory(queue))
+        : this;
+  }
+
+  /** Returns the history of the region that the object {@code name} belongs to. */
+  CommitHistory getOwner(String name) {
+    String regionId = name.split("/", -1)[1];
+    return regionId.contains(".")
+        ? declaredRegions.computeIfAbsent(regionId, _ -> new CommitHistory(queue))
+        : this;
+  }
+
+  /** Returns the committed records of the job's current regions. */
+  List<JobRecord> getRecords() {
+    return records;
+  }
+
+  void setRecords(List<JobRecord> committed) {
+    records = committed.stream().filter(record -> !record.isRemovedRegion()).toList();
   }
 
   void addWriteListener(LongConsumer listener) {

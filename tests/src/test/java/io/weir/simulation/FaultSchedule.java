@@ -88,6 +88,14 @@ final class FaultSchedule {
             leader -> leader.updateJob("job", spec -> spec.withParallelism(parallelism)));
   }
 
+  void killLeaderOrWorker() {
+    String leaderId = cluster.raft.getLeaderId();
+    String nodeId =
+        leaderId != null && random.nextBoolean() ? leaderId : drawElement(cluster.workerIds);
+    history.add(Kind.KILL_NODE + "(" + nodeId + ", " + queue.getMillis() + ")");
+    cluster.restartNode(nodeId, random.nextInt(500));
+  }
+
   /** Returns the spec of a random release of the job, with a random parallelism. */
   JobSpec drawRelease(JobSpec spec) {
     return new JobSpec(

@@ -219,7 +219,7 @@ final class RandomJob extends CheckedJob {
     return new SimulatedSink(queue, commits, expected, sinkFaults);
   }
 
-  private static String formatLine(Event event, int partition, long offset) {
+  static String formatLine(Event event, int partition, long offset) {
     return event.key()
         + "/"
         + event.origin()

@@ -3,6 +3,7 @@ package io.weir.simulation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
@@ -15,6 +16,12 @@ final class SeedRunner {
     long endSeed = firstSeed + Long.parseLong(arguments[1]);
     long maxFailureCount = Long.parseLong(arguments[2]);
     Path directory = Files.createTempDirectory("weir-simulation");
+    List<CheckedJob.Factory> jobs =
+        switch (System.getenv().getOrDefault("SIMULATION_JOB", "")) {
+          case "random" -> List.of(RandomJob::new);
+          case "regions" -> List.of(RegionJob::new);
+          default -> List.of(RandomJob::new, RegionJob::new);
+        };
     var nextSeed = new AtomicLong(firstSeed);
     var passCount = new AtomicLong();
     var failureCount = new AtomicLong();
@@ -25,7 +32,9 @@ final class SeedRunner {
               seed < endSeed && failureCount.get() < maxFailureCount;
               seed = nextSeed.getAndIncrement()) {
             try {
-              eventCount.addAndGet(new Simulation(seed, directory).runSimulation());
+              for (CheckedJob.Factory job : jobs) {
+                eventCount.addAndGet(new Simulation(seed, directory, job).runSimulation());
+              }
               passCount.incrementAndGet();
             } catch (AssertionError failure) {
               failureCount.incrementAndGet();

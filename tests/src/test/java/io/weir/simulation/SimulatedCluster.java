@@ -40,6 +40,9 @@ final class SimulatedCluster {
   /** Text of which a failure's stack trace must contain one, since a fault explains it. */
   final List<String> expectedErrors = new ArrayList<>(List.of("injected"));
 
+  /** The entries that the log has committed. */
+  int entryCount;
+
   long sinkErrorsUntilMillis;
   long sinkOutageUntilMillis;
 
@@ -78,17 +81,26 @@ final class SimulatedCluster {
     return lastRecord;
   }
 
+  /** Returns the last committed records of all regions. */
+  List<JobRecord> listRecords() {
+    return commits.getRecords();
+  }
+
   /** Describes the job's progress and each task's. */
   String describeProgress() {
     var text = new StringBuilder("committedCheckpoint=" + commits.getCommittedId());
-    if (lastRecord != null) {
-      text.append(" state=" + lastRecord.state() + " attempt=" + lastRecord.deployment().attempt());
-      lastRecord.errors().forEach(failure -> text.append("\n  error=" + failure.error().message()));
+    for (JobRecord record : listRecords()) {
+      text.append(
+          "\n  region="
+              + record.getJobId()
+              + " state="
+              + record.state()
+              + " attempt="
+              + record.deployment().attempt());
+      record.errors().forEach(failure -> text.append("\n  error=" + failure.error().message()));
       text.append(
           "\n  vertices="
-              + lastRecord.deployment().plan().vertices().stream()
-                  .map(JobPlan.Vertex::id)
-                  .toList());
+              + record.deployment().plan().vertices().stream().map(JobPlan.Vertex::id).toList());
     }
     workers.forEach(
         (id, worker) ->
@@ -174,7 +186,7 @@ final class SimulatedCluster {
               node,
               session,
               backend,
-              _ -> job,
+              job::selectRegion,
               (32 * 1024) << random.nextInt(8),
               List.of(new SimulatedLogTransport(node, logBatches))));
       session.startSession(workers.get(id));
@@ -196,30 +208,38 @@ final class SimulatedCluster {
   }
 
   private void checkEntry(LogEntry entry, ReplicatedState state) {
-    JobRecord record = entry instanceof LogEntry.PutRegions put ? put.records().getFirst() : null;
-    if (record != null
+    entryCount++;
+    if (entry instanceof LogEntry.PutRegions(List<JobRecord> records)
         && (lastRecord == null
-            || record.deployment().job().sequence() >= lastRecord.deployment().job().sequence())) {
-      lastRecord = record;
-      store.protectedJobId = record.isActive() ? record.getJobId() : null;
-      for (JobRecord.Failure failure : record.errors()) {
-        String stackTrace = failure.error().stackTrace();
-        if (!stackTrace.isEmpty() && expectedErrors.stream().noneMatch(stackTrace::contains)) {
-          queue.reportViolation(
-              "no fault explains the failure of attempt=" + failure.attempt() + ": " + stackTrace);
-        }
-      }
-      Deployment deployment = record.deployment();
-      long baseId = deployment.base() == null ? 0 : deployment.base().checkpointId();
-      if (CheckpointIds.getAttempt(commits.getCommittedId()) < deployment.attempt()
-          && baseId < commits.getCommittedId()) {
+            || records.getFirst().deployment().job().sequence()
+                >= lastRecord.deployment().job().sequence())) {
+      lastRecord = records.getFirst();
+      commits.setRecords(records);
+      listRecords().forEach(this::checkRecord);
+    }
+    for (JobRecord record : listRecords()) {
+      ReplicatedState.Job region = state.getJob(record.getJobId());
+      commits
+          .getRegion(record.deployment().job())
+          .recordCommit(region == null ? 0 : region.committedCheckpointId());
+    }
+  }
+
+  private void checkRecord(JobRecord record) {
+    for (JobRecord.Failure failure : record.errors()) {
+      String stackTrace = failure.error().stackTrace();
+      if (!stackTrace.isEmpty() && expectedErrors.stream().noneMatch(stackTrace::contains)) {
         queue.reportViolation(
-            "P6: attempt=%d starts from checkpoint=%d, before committed checkpoint=%d"
-                .formatted(deployment.attempt(), baseId, commits.getCommittedId()));
+            "no fault explains the failure of attempt=" + failure.attempt() + ": " + stackTrace);
       }
     }
-    state.listJobs().stream()
-        .filter(each -> each.record().getJobId().equals(lastRecord.getJobId()))
-        .forEach(each -> commits.recordCommit(each.committedCheckpointId()));
+    Deployment deployment = record.deployment();
+    long baseId = deployment.base() == null ? 0 : deployment.base().checkpointId();
+    long committedId = commits.getRegion(deployment.job()).getCommittedId();
+    if (CheckpointIds.getAttempt(committedId) < deployment.attempt() && baseId < committedId) {
+      queue.reportViolation(
+          "P6: attempt=%d starts from checkpoint=%d, before committed checkpoint=%d"
+              .formatted(deployment.attempt(), baseId, committedId));
+    }
   }
 }

@@ -11,6 +11,7 @@ import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.ByteWriter;
 import io.weir.codec.Utf8;
+import io.weir.protocol.job.JobSpec;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -65,12 +66,30 @@ final class SimulatedSink implements ClaimableSink<String> {
       CommitHistory commits,
       ExpectedOutput expected,
       MemoryStore.FaultInjector faults) {
+    this(
+        queue,
+        commits,
+        expected,
+        faults,
+        IntStream.range(0, 1 + queue.random.nextInt(2)).mapToObj(_ -> new Shard()).toList());
+  }
+
+  private SimulatedSink(
+      EventQueue queue,
+      CommitHistory commits,
+      ExpectedOutput expected,
+      MemoryStore.FaultInjector faults,
+      List<Shard> shards) {
     this.queue = queue;
     this.commits = commits;
     this.expected = expected;
-    this.shards =
-        IntStream.range(0, 1 + queue.random.nextInt(2)).mapToObj(_ -> new Shard()).toList();
+    this.shards = shards;
     this.faults = faults;
+  }
+
+  /** Returns a sink with the same destination, which checks against the commits of one region. */
+  SimulatedSink selectRegion(JobSpec spec) {
+    return new SimulatedSink(queue, commits.getRegion(spec), expected, faults, shards);
   }
 
   @Override

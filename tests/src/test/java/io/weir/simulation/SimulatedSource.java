@@ -5,11 +5,15 @@ import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
+import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.CheckpointIds;
+import io.weir.protocol.job.JobSpec;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
@@ -24,16 +28,14 @@ final class SimulatedSource<T> implements Source<T> {
   private final List<List<Entry<T>>> partitions = new ArrayList<>();
   private final Map<Integer, Long> acknowledgedOffsets = new TreeMap<>();
 
-  /** By attempt and partition, the next offset to read. */
-  private final Map<Integer, int[]> readOffsets = new TreeMap<>();
-
-  /** By checkpoint id, what its attempt had read when the checkpoint was last written to. */
-  private final Map<Long, int[]> coveredOffsets = new TreeMap<>();
+  private final Map<CommitHistory, Copy> copies = new LinkedHashMap<>();
 
   private final CommitHistory commits;
   private final EventQueue queue;
   private final Class<T> type;
-  private int acknowledgingAttempt;
+
+  /** When readers can discover the last partition, or 0 if planning does. */
+  private long discoveryMillis;
 
   SimulatedSource(
       EventQueue queue,
@@ -45,10 +47,7 @@ final class SimulatedSource<T> implements Source<T> {
     this.queue = queue;
     this.commits = commits;
     this.type = type;
-    commits.addWriteListener(
-        checkpointId ->
-            coveredOffsets.put(
-                checkpointId, getReadOffsets(CheckpointIds.getAttempt(checkpointId)).clone()));
+    copies.put(commits, new Copy(commits));
     IntStream.range(0, 1 + queue.random.nextInt(4)).forEach(_ -> partitions.add(new ArrayList<>()));
     queue
         .random
@@ -79,11 +78,7 @@ final class SimulatedSource<T> implements Source<T> {
   }
 
   boolean isFullyRead() {
-    return readOffsets.values().stream()
-        .anyMatch(
-            offsets ->
-                IntStream.range(0, offsets.length)
-                    .allMatch(index -> offsets[index] == partitions.get(index).size()));
+    return copies.values().stream().allMatch(Copy::isFullyRead);
   }
 
   @Override
@@ -93,39 +88,111 @@ final class SimulatedSource<T> implements Source<T> {
 
   @Override
   public int fetchPartitionCount() {
-    return partitions.size();
+    return partitions.size() - (discoveryMillis == 0 ? 0 : 1);
   }
 
   @Override
   public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
-    return new Reader(context.attempt(), wakeUp);
+    return copies.get(commits).createReader(context, wakeUp);
   }
 
-  /** A partition that an attempt has finished gets no reader in later attempts. */
+  /** Returns the copy that one region reads. */
+  Source<T> selectRegion(JobSpec spec) {
+    return copies.computeIfAbsent(commits.getRegion(spec), Copy::new);
+  }
+
+  /** Lets the last of several partitions appear at {@code millis}, with its earlier records. */
+  void delayLastPartition(long millis) {
+    discoveryMillis = partitions.size() > 1 ? millis : 0;
+  }
+
   /** Lets a job start from a savepoint that precedes acknowledged records. */
   void clearAcknowledgments() {
     acknowledgedOffsets.clear();
   }
 
-  private int[] getReadOffsets(int attempt) {
-    return readOffsets.computeIfAbsent(
-        attempt, _ -> partitions.stream().mapToInt(List::size).toArray());
+  private final class Copy implements Source<T> {
+    final CommitHistory history;
+
+    /** By attempt and partition, the next offset to read. */
+    final Map<Integer, int[]> readOffsets = new TreeMap<>();
+
+    /** By checkpoint id, what its attempt had read when the checkpoint was last written to. */
+    final Map<Long, int[]> coveredOffsets = new TreeMap<>();
+
+    /** The latest attempt that an acknowledgment has relied on. */
+    int acknowledgingAttempt;
+
+    Copy(CommitHistory history) {
+      this.history = history;
+      history.addWriteListener(
+          checkpointId ->
+              coveredOffsets.put(
+                  checkpointId, getReadOffsets(CheckpointIds.getAttempt(checkpointId)).clone()));
+    }
+
+    @Override
+    public Class<T> getRecordType() {
+      return type;
+    }
+
+    @Override
+    public int fetchPartitionCount() {
+      return SimulatedSource.this.fetchPartitionCount();
+    }
+
+    @Override
+    public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
+      return new Reader(this, context, wakeUp);
+    }
+
+    boolean isFullyRead() {
+      return readOffsets.values().stream()
+          .anyMatch(
+              offsets ->
+                  IntStream.range(0, offsets.length)
+                      .allMatch(index -> offsets[index] == partitions.get(index).size()));
+    }
+
+    /** A partition that an attempt has finished gets no reader in later attempts. */
+    int[] getReadOffsets(int attempt) {
+      return readOffsets.computeIfAbsent(
+          attempt, _ -> partitions.stream().mapToInt(List::size).toArray());
+    }
+
+    void checkAcknowledgment(int partition, long offset) {
+      long checkpointId = history.getCommittedId();
+      acknowledgingAttempt = Math.max(acknowledgingAttempt, CheckpointIds.getAttempt(checkpointId));
+      int coveredOffset =
+          coveredOffsets.getOrDefault(checkpointId, new int[partitions.size()])[partition];
+      if (offset > coveredOffset
+          && (checkpointId == 0 || !CheckpointIds.isAssembled(checkpointId))) {
+        queue.reportViolation(
+            "P1: offset=%d of partition=%d is acknowledged, and checkpoint=%d covers at most offset=%d"
+                .formatted(offset, partition, checkpointId, coveredOffset));
+      }
+    }
   }
 
   private final class Reader implements SourceReader<T> {
+    private final Copy copy;
+    private final String sourceId;
     private final int attempt;
     private final Runnable wakeUp;
     private final Map<Integer, Integer> offsets = new TreeMap<>();
     private boolean wakeUpScheduled;
 
-    Reader(int attempt, Runnable wakeUp) {
-      this.attempt = attempt;
+    Reader(Copy copy, ConnectorContext context, Runnable wakeUp) {
+      this.copy = copy;
+      this.sourceId = context.operatorId();
+      this.attempt = context.attempt();
       this.wakeUp = wakeUp;
     }
 
     @Override
     public void addPartition(int partition, long startOffset) {
-      if (attempt > acknowledgingAttempt
+      if (attempt > copy.acknowledgingAttempt
+          && listCurrentCopies().contains(copy)
           && Math.max(0, startOffset) < acknowledgedOffsets.getOrDefault(partition, 0L)) {
         queue.reportViolation(
             "P6: attempt="
@@ -138,7 +205,13 @@ final class SimulatedSource<T> implements Source<T> {
                 + acknowledgedOffsets);
       }
       offsets.put(partition, (int) Math.max(0, startOffset));
-      getReadOffsets(attempt)[partition] = offsets.get(partition);
+      copy.getReadOffsets(attempt)[partition] = offsets.get(partition);
+    }
+
+    @Override
+    public CompletableFuture<Integer> fetchPartitionCount() {
+      return CompletableFuture.completedFuture(
+          queue.getMillis() < discoveryMillis ? 0 : partitions.size());
     }
 
     @Override
@@ -150,11 +223,11 @@ final class SimulatedSource<T> implements Source<T> {
             && !output.shouldDeferRecord(
                 position.getKey(), entries.get(position.getValue()).logTime())) {
           Entry<T> entry = entries.get(position.setValue(position.getValue() + 1));
-          getReadOffsets(attempt)[entry.partition()] = position.getValue();
+          copy.getReadOffsets(attempt)[entry.partition()] = position.getValue();
           var record = new SourceRecord();
           record.partition = entry.partition();
           record.offset = entry.offset();
-          record.nextOffset = entry.offset() + 1;
+          record.nextOffset = entry.offset() + 1L;
           record.timestamp = entry.logTime();
           record.array = new byte[1];
           record.valueLength = 1;
@@ -181,21 +254,23 @@ final class SimulatedSource<T> implements Source<T> {
 
     @Override
     public void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {
-      acknowledgingAttempt = Math.max(acknowledgingAttempt, attempt);
-      int[] covered =
-          coveredOffsets.getOrDefault(commits.getCommittedId(), new int[partitions.size()]);
+      copy.acknowledgingAttempt = Math.max(copy.acknowledgingAttempt, attempt);
       nextOffsets.forEach(
           (partition, offset) -> {
-            if (offset > covered[partition]) {
-              queue.reportViolation(
-                  "P1: offset=%d of partition=%d is acknowledged, and checkpoint=%d covers at most offset=%d"
-                      .formatted(offset, partition, commits.getCommittedId(), covered[partition]));
-            }
+            listCurrentCopies().forEach(current -> current.checkAcknowledgment(partition, offset));
             acknowledgedOffsets.merge(partition, offset, Math::max);
           });
     }
 
     @Override
     public void close() {}
+
+    private List<Copy> listCurrentCopies() {
+      return commits.getRecords().stream()
+          .map(JobRecord::deployment)
+          .filter(region -> region.plan().findVertex(sourceId) >= 0)
+          .map(region -> copies.get(commits.getRegion(region.job())))
+          .toList();
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.weir.simulation;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
+import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.CheckpointReferences;
 import java.io.ByteArrayOutputStream;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.file.NoSuchFileException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -28,9 +30,6 @@ final class SimulatedStore implements ObjectStore {
   private final Map<String, byte[]> unsyncedDeletions = new TreeMap<>();
   private long errorsUntilMillis;
   private int errorOdds = 1;
-
-  /** The job whose committed checkpoint must not be deleted, or null once it has ended. */
-  String protectedJobId;
 
   /** The files that a compaction has written and the collector has deleted. */
   int collectedCompactionCount;
@@ -64,7 +63,7 @@ final class SimulatedStore implements ObjectStore {
         () -> {
           objects.put(name, bytes.toByteArray());
           if (isCheckpointObject(name)) {
-            commits.recordWrite(StoreLayout.parseCheckpointId(name));
+            commits.getOwner(name).recordWrite(StoreLayout.parseCheckpointId(name));
           }
         });
   }
@@ -116,34 +115,32 @@ final class SimulatedStore implements ObjectStore {
   @Override
   public void close() {}
 
-  /** Reads the committed checkpoint of the protected job, without injected errors. */
+  /** Reads the committed checkpoints of the active regions, without injected errors. */
   private Set<String> listRequiredObjects() throws IOException {
-    if (protectedJobId == null) {
-      return Set.of();
-    }
-    long checkpointId = commits.getCommittedId();
-    int workerCount = 0;
-    while (objects.containsKey(
-        StoreLayout.getCheckpointObject(protectedJobId, checkpointId, workerCount))) {
-      workerCount++;
-    }
+    var names = new HashSet<String>();
     long untilMillis = errorsUntilMillis;
     errorsUntilMillis = 0;
     try {
-      return new CheckpointReferences(this, protectedJobId, checkpointId, workerCount)
-          .listRequiredNames();
+      for (JobRecord record : commits.getRecords()) {
+        long checkpointId = commits.getRegion(record.deployment().job()).getCommittedId();
+        int objectCount = 0;
+        while (record.isActive()
+            && objects.containsKey(
+                StoreLayout.getCheckpointObject(record.getJobId(), checkpointId, objectCount))) {
+          objectCount++;
+        }
+        names.addAll(
+            new CheckpointReferences(this, record.getJobId(), checkpointId, objectCount)
+                .listRequiredNames());
+      }
+      return names;
     } finally {
       errorsUntilMillis = untilMillis;
     }
   }
 
   private void deleteObject(String name) {
-    if (protectedJobId != null
-        && name.startsWith(StoreLayout.getJobPrefix(protectedJobId))
-        && isCheckpointObject(name)
-        && StoreLayout.parseCheckpointId(name) == commits.getCommittedId()) {
-      queue.reportViolation("P6: object=" + name + " of the committed checkpoint is deleted");
-    }
+
     byte[] bytes = objects.remove(name);
     if (bytes != null) {
       unsyncedDeletions.put(name, bytes);

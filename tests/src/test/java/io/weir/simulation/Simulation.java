@@ -3,6 +3,7 @@ package io.weir.simulation;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Repair;
 import io.weir.store.MemoryStore;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -41,7 +42,8 @@ final class Simulation {
   long runSimulation() {
     try {
       submitJob();
-      switch (queue.random.nextInt(20)) {
+      switch (queue.random.nextInt(cluster.job instanceof RegionJob ? 32 : 20)) {
+        case 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31 -> interruptOperations();
         case 0 -> runWithoutMajority();
         case 1 -> runWithCoordinatorFaults();
         case 2, 3 -> {
@@ -89,6 +91,38 @@ final class Simulation {
     finishJob();
   }
 
+  /** Kills the leader or a worker soon after a random one of each operation's log entries. */
+  private void interruptOperations() {
+    for (int round = 0; round < 3; round++) {
+      queue.runUntil(queue.random.nextInt(1500), () -> false);
+      CompletableFuture<?> result =
+          cluster.callLeader(leader -> startOperation(leader).thenApply(_ -> true));
+      int entryCount = cluster.entryCount + queue.random.nextInt(40);
+      queue.runUntil(3000, () -> result.isDone() || cluster.entryCount >= entryCount);
+      long eventCount = queue.getEventCount() + queue.random.nextInt(1 << queue.random.nextInt(9));
+      queue.runUntil(100, () -> queue.getEventCount() >= eventCount);
+      if (!result.isDone()) {
+        faults.killLeaderOrWorker();
+      }
+      if (cluster.getLastRecord().state() == JobRecord.State.STOPPED) {
+        faults.rescaleJob();
+      }
+    }
+    finishJob();
+  }
+
+  private CompletableFuture<?> startOperation(Leader leader) {
+    return switch (queue.random.nextInt(6)) {
+      case 0 -> leader.stopJob("job");
+      case 1 -> leader.createSavepoint("job", new MemoryStore(() -> {}));
+      // No log time is that high, so the output stays the same.
+      case 2 ->
+          leader.repairJob(
+              "job", new Repair(0, Repair.Action.RESET_TIME, "source0", null, null, 1L << 40));
+      default -> leader.updateJob("job", faults::drawRelease);
+    };
+  }
+
   /** Continues the output with a new job, whose only link to the cancelled one is the savepoint. */
   private void replaceJobFromSavepoint() {
     queue.runUntil(queue.random.nextInt(RandomJob.DURATION_MILLIS - 1500), () -> false);
@@ -117,7 +151,8 @@ final class Simulation {
     if (stopped.state() == JobRecord.State.RUNNING) {
       throw new AssertionError("liveness: the job does not stop: " + cluster.describeProgress());
     }
-    if (stopped.isActive() && stopped.deployment().base() != null) {
+    if (stopped.isActive()
+        && cluster.listRecords().stream().allMatch(region -> region.deployment().base() != null)) {
       var savepoint = new MemoryStore(() -> {});
       requireOperation(leader -> leader.createSavepoint("job", savepoint));
       requireOperation(leader -> leader.cancelJob("job", true));

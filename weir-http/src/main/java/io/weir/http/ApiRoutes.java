@@ -108,12 +108,18 @@ final class ApiRoutes {
                 () -> control.updateJob(jobId, request::applyTo));
         yield Map.of("done", true, "warnings", request.listWarnings(planned));
       }
-      case "POST/stop" ->
-          Map.of(
-              "done",
-              true,
-              "warnings",
-              SavepointStatus.listWarnings(control.stopJob(jobId).deployment().base()));
+      case "POST/stop" -> {
+        var _ = control.stopJob(jobId);
+        yield Map.of(
+            "done",
+            true,
+            "warnings",
+            SavepointStatus.listWarnings(
+                control.getJob(jobId).listRegions().stream()
+                    .map(region -> region.record().deployment().base())
+                    .filter(Objects::nonNull)
+                    .toList()));
+      }
       case "POST/repairs" ->
           JobStatus.Repair.describeEntry(
               control.repairJob(jobId, parseRequest(body, RepairRequest.class).parseRepair()),

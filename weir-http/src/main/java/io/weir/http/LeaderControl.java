@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -71,8 +70,11 @@ public final class LeaderControl implements ClusterControl {
         "true".equals(spec.parameters().get(RuntimeParameters.LINK_SAVEPOINT))
             ? SavepointLocations.getPrefix(storeLocation, savepointLocation)
             : null;
-    return callWithStore(
-        savepointLocation, false, (leader, store) -> leader.restoreJob(spec, store, linkPrefix));
+    try (ObjectStore store = SavepointLocations.openLocation(savepointLocation, false)) {
+      return callLeader(leader -> leader.restoreJob(spec, store, linkPrefix));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   @Override
@@ -84,13 +86,17 @@ public final class LeaderControl implements ClusterControl {
                 storeLocation,
                 getJob(jobId).record().deployment().job().name(),
                 System.currentTimeMillis());
-    Savepoint savepoint =
-        callWithStore(target, true, (leader, store) -> leader.createSavepoint(jobId, store));
-    return new SavepointStatus(
-        target,
-        savepoint.checkpointId(),
-        savepoint.jobStopped(),
-        SavepointStatus.listWarnings(savepoint.createBase()));
+    try (ObjectStore store = SavepointLocations.openLocation(target, true)) {
+      Savepoint savepoint = callLeader(leader -> leader.createSavepoint(jobId, store));
+      return new SavepointStatus(
+          target,
+          savepoint.checkpointId(),
+          savepoint.jobStopped(),
+          SavepointStatus.listWarnings(
+              Savepoint.readRegions(store).values().stream().map(Savepoint::createBase).toList()));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   @Override
@@ -126,17 +132,6 @@ public final class LeaderControl implements ClusterControl {
   @Override
   public boolean cancelJob(String jobId, boolean allowDroppedOutput) {
     return callLeader(leader -> leader.cancelJob(jobId, allowDroppedOutput));
-  }
-
-  private <T> T callWithStore(
-      String location,
-      boolean create,
-      BiFunction<Leader, ObjectStore, CompletableFuture<T>> operation) {
-    try (ObjectStore store = SavepointLocations.openLocation(location, create)) {
-      return callLeader(leader -> operation.apply(leader, store));
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
   }
 
   private <T> T queryLeader(Function<Leader, T> query) {

@@ -10,6 +10,7 @@ import io.weir.http.status.JobSnapshot;
 import io.weir.http.status.JobStatus;
 import io.weir.http.status.WorkerStatus;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.RegionRole;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -83,10 +84,7 @@ final class PrometheusMetrics {
                             .add("edge", status.edges().get(index).name())
                             .add("edge_index", Integer.toString(index)),
                         status.edges().get(index)));
-        job.checkpoints().reversed().stream()
-            .filter(checkpoint -> checkpoint.commitMicros() != null)
-            .findFirst()
-            .ifPresent(checkpoint -> addCheckpoint(labels, checkpoint));
+        status.regions().forEach(region -> addRegion(labels, region, job.checkpoints()));
       }
     }
   }
@@ -102,6 +100,25 @@ final class PrometheusMetrics {
                     .toArray(GaugeSnapshot[]::new)));
     return new Response(
         HttpURLConnection.HTTP_OK, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteArray());
+  }
+
+  private void addRegion(
+      Labels jobLabels, JobStatus.Region region, List<JobSnapshot.Checkpoint> checkpoints) {
+    Labels labels = jobLabels.add("job_region", region.name());
+    addSample(
+        "region_commit_age_seconds",
+        "The time since the region's last commit.",
+        labels,
+        toSeconds(region.commitAgeMillis()));
+    checkpoints.reversed().stream()
+        .filter(
+            checkpoint ->
+                checkpoint.commitMicros() != null && checkpoint.region().equals(region.name()))
+        .findFirst()
+        .ifPresent(
+            checkpoint ->
+                addCheckpoint(
+                    region.name().equals(RegionRole.MAIN.name()) ? jobLabels : labels, checkpoint));
   }
 
   private void addVertex(Labels labels, JobStatus.Vertex vertex) {

@@ -3,7 +3,6 @@ package io.weir.http;
 import io.weir.protocol.job.Deployment;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A savepoint that has been written.
@@ -12,16 +11,20 @@ import org.jspecify.annotations.Nullable;
  */
 public record SavepointStatus(
     String location, long checkpoint, boolean jobStopped, List<String> warnings) {
-  /** Describes what the checkpoint of a savepoint or a stopped job holds besides operator state. */
-  static List<String> listWarnings(Deployment.@Nullable Base checkpoint) {
+  /** Describes what the checkpoints of a savepoint or a stopped job hold besides operator state. */
+  static List<String> listWarnings(List<Deployment.Base> checkpoints) {
     var warnings = new ArrayList<String>();
-    if (checkpoint != null && checkpoint.unaligned()) {
+    if (checkpoints.stream().anyMatch(Deployment.Base::unaligned)) {
       warnings.add(
           "the checkpoint may have records in its channels, so a job must start from it with the same operators, parallelism and transports");
     }
-    if (checkpoint != null && checkpoint.unpublished()) {
+    if (checkpoints.stream().anyMatch(Deployment.Base::unpublished)) {
       warnings.add(
           "the checkpoint may have unpublished output, which a job that starts from it publishes");
+    }
+    if (checkpoints.stream().anyMatch(Deployment.Base::unequalOffsets)) {
+      warnings.add(
+          "the regions may be at unequal offsets, so a job must start from them with the same JAR and parameters");
     }
     return warnings;
   }

@@ -47,6 +47,9 @@ final class StatusText {
       if (status.watermarkHolder() != null) {
         text.append("event time: ").append(status.watermarkHolder().description()).append('\n');
       }
+      if (status.regions().size() > 1) {
+        text.append('\n').append(formatRegions(status.regions()));
+      }
       text.append('\n')
           .append(formatVertices(status.vertices()))
           .append('\n')
@@ -124,6 +127,22 @@ final class StatusText {
 
   private static String formatState(JobStatus status) {
     return status.state() + (status.stallCause() == null ? "" : " (stalled)");
+  }
+
+  private static String formatRegions(List<JobStatus.Region> regions) {
+    return formatTable(
+        List.of("REGION", "STATE", "ATTEMPT", "WORKERS", "COMMIT AGE", "SOURCE LAG", "VERTICES"),
+        regions.stream()
+            .map(
+                region ->
+                    List.of(
+                        region.name(),
+                        region.state().name(),
+                        Integer.toString(region.attempt()),
+                        Integer.toString(region.workers().size()),
+                        formatMillis(region.commitAgeMillis()),
+                        Units.formatCount((double) region.sourceLag()),
+                        String.join(",", region.vertices()))));
   }
 
   private static String formatVertices(List<JobStatus.Vertex> vertices) {

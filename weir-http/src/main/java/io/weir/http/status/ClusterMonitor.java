@@ -28,14 +28,18 @@ public final class ClusterMonitor {
 
   /** Samples all jobs, and forgets the others. Call it about once per second. */
   public synchronized void addViews(List<JobView> views) {
+    List<JobView> regions = views.stream().flatMap(view -> view.listRegions().stream()).toList();
     jobs.keySet()
         .retainAll(
-            views.stream().map(view -> view.record().getJobId()).collect(Collectors.toSet()));
-    views.forEach(this::addView);
+            regions.stream().map(view -> view.record().getJobId()).collect(Collectors.toSet()));
+    regions.forEach(this::addView);
   }
 
   public synchronized JobSnapshot createSnapshot(JobView view) {
-    return addView(view).createSnapshot(view, epochMillisClock.getAsLong());
+    return view.listRegions().stream()
+        .map(region -> addView(region).createSnapshot(region, epochMillisClock.getAsLong()))
+        .reduce(RegionMerger::addRegion)
+        .orElseThrow();
   }
 
   /** Returns the responsive workers and all others that have tasks, by id. */
@@ -43,7 +47,10 @@ public final class ClusterMonitor {
       List<NodeAddress> available, Map<NodeAddress, Exclusion> exclusions, List<JobView> views) {
     var addresses = new TreeMap<String, NodeAddress>();
     List<JobView> running =
-        views.stream().filter(view -> view.record().state() == JobRecord.State.RUNNING).toList();
+        views.stream()
+            .flatMap(view -> view.listRegions().stream())
+            .filter(view -> view.record().state() == JobRecord.State.RUNNING)
+            .toList();
     running.forEach(
         view ->
             view.record()

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** Accumulates one job's reports. Not thread-safe. */
+/** Accumulates one region's reports. Not thread-safe. */
 final class JobMonitor {
   private static final int MAX_CHECKPOINT_COUNT = 600;
 
@@ -39,7 +39,7 @@ final class JobMonitor {
                         .get(task.vertexIndex())
                         .get(task.taskIndex())
                         .addReport(task, nowMillis));
-        report.checkpoints().forEach(this::addCheckpoint);
+        report.checkpoints().forEach(checkpoint -> addCheckpoint(view.getRegionName(), checkpoint));
       }
     }
   }
@@ -60,10 +60,11 @@ final class JobMonitor {
         List.copyOf(checkpoints.values()));
   }
 
-  private void addCheckpoint(AttemptReport.CheckpointReport report) {
+  private void addCheckpoint(String regionName, AttemptReport.CheckpointReport report) {
     checkpoints.put(
         report.checkpointId(),
         new JobSnapshot.Checkpoint(
+            regionName,
             report.checkpointId(),
             CheckpointIds.getAttempt(report.checkpointId()),
             report.startEpochMillis(),

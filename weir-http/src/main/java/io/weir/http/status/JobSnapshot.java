@@ -1,5 +1,6 @@
 package io.weir.http.status;
 
+import io.weir.protocol.job.AttemptReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Everything known about a job at one time.
  *
  * @param tasks by vertex index, then by task index; empty unless the job should be running
- * @param checkpoints the most recent ones of all attempts, oldest first
+ * @param checkpoints the most recent ones of all attempts, by region and then oldest first
  */
 public record JobSnapshot(
     JobStatus status, List<List<TaskStatus>> tasks, List<Checkpoint> checkpoints) {
@@ -17,6 +18,7 @@ public record JobSnapshot(
    * @param commitMicros null if its attempt has reported no commit
    */
   public record Checkpoint(
+      String region,
       long id,
       int attempt,
       long startEpochMillis,

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param commitAgeMillis null unless the job should be running
  * @param sourceLag unread offsets over all sources
  * @param watermarkLagMillis that of the vertex with the oldest known watermark
+ * @param regions the main one first
+ * @param vertices those of all regions; the id of a further copy starts with its region and a slash
  * @param errors newest first
  * @param repairs newest first
  */
@@ -32,13 +34,14 @@ public record JobStatus(
     @Nullable Bottleneck bottleneck,
     @Nullable WatermarkHolder watermarkHolder,
     Map<String, String> parameters,
+    List<Region> regions,
     List<Vertex> vertices,
     List<Edge> edges,
     List<Failure> errors,
     List<Repair> repairs) {
   /**
-   * Returns this status with empty parameters, vertices, edges, errors and repairs, for a list of
-   * jobs.
+   * Returns this status with empty parameters, regions, vertices, edges, errors and repairs, for a
+   * list of jobs.
    */
   public JobStatus omitDetails() {
     return new JobStatus(
@@ -60,6 +63,7 @@ public record JobStatus(
         List.of(),
         List.of(),
         List.of(),
+        List.of(),
         List.of());
   }
 
@@ -72,6 +76,17 @@ public record JobStatus(
     FINISHED,
     CANCELLED
   }
+
+  /** One region, with the ids of its workers and vertices. */
+  public record Region(
+      String name,
+      State state,
+      int attempt,
+      long committedCheckpoint,
+      @Nullable Long commitAgeMillis,
+      long sourceLag,
+      List<String> workers,
+      List<String> vertices) {}
 
   /**
    * The totals of a vertex's tasks.

@@ -6,6 +6,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.SecretMask;
+import io.weir.protocol.net.NodeAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -40,6 +41,19 @@ final class JobSummary {
             .filter(Objects::nonNull)
             .max(Long::compare)
             .orElse(null);
+    long sourceLag = sources.stream().mapToLong(JobStatus.Vertex::sourceLag).sum();
+    var region =
+        new JobStatus.Region(
+            view.getRegionName(),
+            getState(),
+            deployment.attempt(),
+            view.committedCheckpointId(),
+            deployed ? view.commitAgeMillis() : null,
+            sourceLag,
+            deployed
+                ? deployment.placement().workers().stream().map(NodeAddress::id).toList()
+                : List.of(),
+            vertices.stream().map(JobStatus.Vertex::id).toList());
     return new JobStatus(
         deployment.job().id(),
         deployment.job().name(),
@@ -47,15 +61,16 @@ final class JobSummary {
         view.stallCause() == null ? null : mask.maskText(view.stallCause()),
         deployment.attempt(),
         view.committedCheckpointId(),
-        deployed ? view.commitAgeMillis() : null,
-        deployed ? deployment.placement().workers().size() : 0,
+        region.commitAgeMillis(),
+        region.workers().size(),
         tasks.stream().mapToInt(List::size).sum(),
         Math.rint(sources.stream().mapToDouble(JobStatus.Vertex::recordsPerSecond).sum()),
-        sources.stream().mapToLong(JobStatus.Vertex::sourceLag).sum(),
+        sourceLag,
         watermarkLagMillis,
         new BottleneckSearch(plan, tasks).findBottleneck(),
         WatermarkSearch.findHolder(plan, tasks),
         mask.maskParameters(),
+        List.of(region),
         vertices,
         IntStream.range(0, plan.edges().size()).mapToObj(this::summarizeEdge).toList(),
         view.record().errors().reversed().stream()

@@ -52,8 +52,18 @@ async function loadPanel(job, tab, vertexIndex) {
         "The job has no parameters.",
       );
     default:
-      return renderCheckpoints(await fetchJson(`${path}/checkpoints`));
+      return renderRegions(job.regions, await fetchJson(`${path}/checkpoints`));
   }
+}
+
+function renderRegions(regions, checkpoints) {
+  return regions.map((region) => [
+    regions.length > 1 && [
+      createHtml("h2", {}, `Region ${region.name} `, createBadge(region.state)),
+      createNote(`attempt ${region.attempt} · ${region.workers.length} workers · ${region.vertices.join(", ")}`),
+    ],
+    renderCheckpoints(checkpoints.filter((checkpoint) => checkpoint.region === region.name)),
+  ]);
 }
 
 function renderFigures(job) {

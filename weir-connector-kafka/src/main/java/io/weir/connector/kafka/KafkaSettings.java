@@ -41,7 +41,7 @@ public final class KafkaSettings {
 
   private final Map<String, String> properties = new HashMap<>(DEFAULTS);
   private final BrokerAddresses addresses;
-  private final Compression compression;
+  private final String compressionName;
   private final int transactionTimeoutMillis;
 
   /** Reads the settings under {@code prefixes}, of which later ones take precedence. */
@@ -57,10 +57,8 @@ public final class KafkaSettings {
         }
       }
     }
-    compression =
-        Compression.of(
-                parameters.getChoice(PREFIX + COMPRESSION, "lz4", "none", "gzip", "snappy", "zstd"))
-            .build();
+    compressionName =
+        parameters.getChoice(PREFIX + COMPRESSION, "auto", "none", "gzip", "snappy", "lz4", "zstd");
     transactionTimeoutMillis = parameters.getInt(PREFIX + TRANSACTION_TIMEOUT, 60_000, 1);
   }
 
@@ -88,7 +86,7 @@ public final class KafkaSettings {
   }
 
   Compression getCompression() {
-    return compression;
+    return Compressions.getCompression(compressionName);
   }
 
   int getTransactionTimeoutMillis() {

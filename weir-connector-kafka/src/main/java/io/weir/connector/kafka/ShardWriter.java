@@ -13,9 +13,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.Node;
@@ -259,7 +261,12 @@ final class ShardWriter implements PipelinedWriter {
     }
     if (limitSequence > 0) {
       transactions.awaitWrites();
-      while (writtenSequence < limitSequence && hasNextChunk() && pacing.admitsWrite()) {
+      while (hasChunkWithinLimit() && pacing.admitsWrite()) {
+        writeNextChunks();
+        transactions.awaitWrites();
+      }
+      if (transactions.needsWrite()) {
+        limitSequence = writtenSequence + 1;
         writeNextChunks();
         transactions.awaitWrites();
       }
@@ -307,11 +314,13 @@ final class ShardWriter implements PipelinedWriter {
     return chunks.containsKey(writtenSequence + 1);
   }
 
+  private boolean hasChunkWithinLimit() {
+    return writtenSequence < limitSequence && hasNextChunk();
+  }
+
   private void writeNextChunks() throws IOException {
     var selected = new ArrayList<byte[]>();
-    for (long totalBytes = 0;
-        writtenSequence < limitSequence && hasNextChunk();
-        writtenSequence++) {
+    for (long totalBytes = 0; hasChunkWithinLimit(); writtenSequence++) {
       byte[] chunk = requireNonNull(chunks.get(writtenSequence + 1));
       totalBytes += chunk.length;
       if (!selected.isEmpty() && totalBytes > pacing.getWriteBytes()) {
@@ -337,14 +346,21 @@ final class ShardWriter implements PipelinedWriter {
     }
     batches.put(
         progressLog.getPartition(), List.of(progressLog.createBatch(context, lastSequence)));
-    transactions.startWrite(batches);
+    var continued = new HashSet<TopicPartition>();
+    if (hasChunkWithinLimit() && pacing.permitsContinuation()) {
+      BatchChunkBuilder.readBatches(requireNonNull(chunks.get(writtenSequence + 1)))
+          .forEach(batch -> continued.add(new TopicPartition(topic, batch.partition())));
+      continued.add(progressLog.getPartition());
+    }
+    transactions.startWrite(batches, continued);
   }
 
   /** Finds the refused records by bisection. A refusal leaves the transaction open. */
   private void writeAcceptedRecords(int partition, ByteBuffer batch, List<RefusedRecord> refused)
       throws IOException {
     try {
-      transactions.startWrite(Map.of(new TopicPartition(topic, partition), List.of(batch)));
+      transactions.startWrite(
+          Map.of(new TopicPartition(topic, partition), List.of(batch)), Set.of());
       transactions.awaitWrites();
     } catch (BatchRefusedException exception) {
       if (BatchFormat.getRecordCount(batch) == 1) {

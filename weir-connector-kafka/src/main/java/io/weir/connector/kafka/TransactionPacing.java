@@ -34,6 +34,11 @@ final class TransactionPacing {
     startThrottleCount = client.getThrottleCount();
   }
 
+  /** Returns true if the next write may oblige the transaction to take one more chunk. */
+  boolean permitsContinuation() {
+    return writeBytes == MAX_WRITE_BYTES;
+  }
+
   boolean admitsWrite() {
     return !wasThrottled() && getElapsedMillis() < targetMillis;
   }

@@ -64,6 +64,7 @@ final class Transactions {
   private final Set<TopicPartition> predictedPartitions = new HashSet<>();
 
   private Set<TopicPartition> committingPartitions = Set.of();
+  private final Set<TopicPartition> continuedPartitions = new HashSet<>();
   private int pendingWriteCount;
 
   /**
@@ -117,11 +118,16 @@ final class Transactions {
    * replicated. So only a partition's first and last batch wait for the replicas. The first puts
    * the producer's sequence on all of them. Any leader then refuses the last if one between was
    * lost.
+   *
+   * @param continued partitions of the next write, which must precede the commit
    */
-  void startWrite(Map<TopicPartition, List<ByteBuffer>> batches) throws IOException {
+  void startWrite(Map<TopicPartition, List<ByteBuffer>> batches, Set<TopicPartition> continued)
+      throws IOException {
     batches.keySet().forEach(this::getLeader);
     TransactionalProducer producer = producers.getFirst();
     pollUntil(() -> producer.tryRegisterPartitions(batches.keySet()));
+    continuedPartitions.removeAll(batches.keySet());
+    continuedPartitions.addAll(continued);
     var requests = new HashMap<Node, List<WriteRequest>>();
     batches.forEach(
         (partition, list) -> {
@@ -132,15 +138,22 @@ final class Transactions {
             }
             WriteRequest request = queue.get(index);
             request.batches.put(partition, producer.assignBatch(partition, list.get(index)));
-            request.replicated |= writtenPartitions.add(partition) || index == list.size() - 1;
+            request.replicated |=
+                writtenPartitions.add(partition)
+                    || (index == list.size() - 1 && !continued.contains(partition));
           }
         });
     requests.forEach((leader, queue) -> queue.forEach(each -> startProduce(leader, each)));
     client.pollResponses(0);
   }
 
+  /** Returns true if a partition has been continued, and not written since. */
+  boolean needsWrite() {
+    return !continuedPartitions.isEmpty();
+  }
+
   /**
-   * Waits until all batches are replicated.
+   * Waits until all batches are acknowledged.
    *
    * @throws BatchRefusedException after which the transaction is usable only if no other batch was
    *     in flight
@@ -154,6 +167,10 @@ final class Transactions {
    * the next write unless {@link #permitsOverlap} is true.
    */
   void startCommit() throws IOException {
+    if (needsWrite()) {
+      throw new IllegalStateException(
+          "the last batches of " + continuedPartitions + " may not be replicated");
+    }
     awaitWrites();
     Collections.rotate(producers, -1);
     committingPartitions = Set.copyOf(writtenPartitions);
@@ -190,6 +207,7 @@ final class Transactions {
   void abortTransactions() throws IOException {
     awaitWrites();
     writtenPartitions.clear();
+    continuedPartitions.clear();
     abortPredictedTransactions();
   }
 

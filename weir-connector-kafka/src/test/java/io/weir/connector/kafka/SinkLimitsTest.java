@@ -54,11 +54,35 @@ final class SinkLimitsTest {
     createSink(
         Map.of(),
         Map.of(
-            "kafka.client.id", createQuota("backlog", 100_000),
-            "kafka.socket.connection.setup.timeout.ms", "500",
-            "kafka.transaction.timeout.ms", "1000"));
+            "kafka.client.id",
+            createQuota("backlog", 100_000),
+            "kafka.compression.type",
+            "lz4",
+            "kafka.socket.connection.setup.timeout.ms",
+            "500",
+            "kafka.transaction.timeout.ms",
+            "1000"));
 
     publishWithRetries(createValues(6500), 500);
+  }
+
+  /** The first publications raise the size of a write to its maximum. */
+  @Test
+  void endsAStreamedTransactionOnceItIsThrottled() throws IOException {
+    createSink(
+        Map.of(),
+        Map.of(
+            "kafka.client.id", createQuota("stream", 390_000), "kafka.compression.type", "none"));
+    List<String> values = createValues(22_000);
+    List<byte[]> chunks = createChunks(values, 400);
+    try (SinkWriter writer = TestSinks.openWriter(sink, createContext(1, 1))) {
+      for (int sequence = 1; sequence <= 3; sequence++) {
+        writer.publishChunks(chunks.subList(sequence - 1, sequence), sequence);
+      }
+      writer.publishChunks(chunks.subList(3, chunks.size()), chunks.size());
+    }
+
+    assertThat(readValues()).isEqualTo(values);
   }
 
   @Test
@@ -68,6 +92,8 @@ final class SinkLimitsTest {
         Map.of(
             "kafka.client.id",
             createQuota("chunk", 14_000),
+            "kafka.compression.type",
+            "lz4",
             "kafka.transaction.timeout.ms",
             "500"));
     byte[] chunk = createChunk(sink, 1, createValues(1200));
@@ -109,11 +135,7 @@ final class SinkLimitsTest {
 
   /** Retries as the runtime does, checks the output, and returns the number of failures. */
   private int publishWithRetries(List<String> values, int recordsPerChunk) throws IOException {
-    List<byte[]> chunks =
-        values.stream()
-            .gather(Gatherers.windowFixed(recordsPerChunk))
-            .map(window -> createChunk(sink, 1, window))
-            .toList();
+    List<byte[]> chunks = createChunks(values, recordsPerChunk);
     for (int failureCount = 0; ; failureCount++) {
       try (SinkWriter writer = TestSinks.openWriter(sink, createContext(1, 1))) {
         writer.publishChunks(
@@ -124,6 +146,13 @@ final class SinkLimitsTest {
         assertThat(failureCount).as(exception::toString).isLessThan(MAX_FAILURE_COUNT);
       }
     }
+  }
+
+  private List<byte[]> createChunks(List<String> values, int recordsPerChunk) {
+    return values.stream()
+        .gather(Gatherers.windowFixed(recordsPerChunk))
+        .map(window -> createChunk(sink, 1, window))
+        .toList();
   }
 
   private void createSink(Map<String, String> configuration, Map<String, String> parameters) {

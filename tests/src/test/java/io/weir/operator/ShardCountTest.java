@@ -2,7 +2,9 @@ package io.weir.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.Aggregation;
 import io.weir.api.Job;
+import io.weir.api.Windows;
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.Sink;
@@ -19,6 +21,7 @@ import io.weir.runtime.plan.Planner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +34,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class ShardCountTest {
   record Item(long key) {}
 
-  private record AdjustableSink(int shardCount) implements Sink<Item> {
+  private record AdjustableSink(int shardCount, int partitionCount) implements Sink<Item> {
+    AdjustableSink(int shardCount) {
+      this(shardCount, 1);
+    }
+
     @Override
     public int getShardCount() {
       return shardCount;
@@ -39,12 +46,12 @@ final class ShardCountTest {
 
     @Override
     public Sink<Item> withDefaultShardCount(int count) {
-      return new AdjustableSink(count);
+      return new AdjustableSink(count, partitionCount);
     }
 
     @Override
     public int fetchPartitionCount() {
-      return 1;
+      return partitionCount;
     }
 
     @Override
@@ -82,6 +89,22 @@ final class ShardCountTest {
         .isEqualTo(getShardCount(previous));
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, 64, 8", "16, 64, 16", "40, 64, 32", "2800, 64, 32", "40, 48, 16", "40, 1, 8"})
+  void givesWindowsMoreShardsWithWholePartitions(int parallelism, int partitionCount, int expected)
+      throws IOException {
+    Job job =
+        (graph, _) ->
+            graph
+                .readFrom("input", FileSource.readOnce(directory, FORMAT))
+                .keyBy(Long.class, Item::key)
+                .window(Windows.tumbling(Duration.ofMinutes(1)))
+                .aggregate(Aggregation.sum(Item::key))
+                .<Item>process("sum", Item.class, (_, sum, context) -> context.emit(new Item(sum)))
+                .writeTo("output", new AdjustableSink(8, partitionCount));
+    assertThat(getShardCount(createPlan(job, parallelism, null))).isEqualTo(expected);
+  }
+
   @Test
   void keepsAFixedCount() throws IOException {
     Sink<Item> sink = FileSink.of(directory.resolve("output"), FORMAT);
@@ -94,7 +117,6 @@ final class ShardCountTest {
 
   private JobPlan planJob(Sink<Item> sink, int parallelism, @Nullable JobPlan previous)
       throws IOException {
-    Files.writeString(directory.resolve("input.csv"), "key\n");
     Job job =
         (graph, _) ->
             graph
@@ -102,6 +124,12 @@ final class ShardCountTest {
                 .keyBy(Long.class, Item::key)
                 .<Item>process("shuffle", Item.class, (item, context) -> context.emit(item))
                 .writeTo("output", sink);
+    return createPlan(job, parallelism, previous);
+  }
+
+  private JobPlan createPlan(Job job, int parallelism, @Nullable JobPlan previous)
+      throws IOException {
+    Files.writeString(directory.resolve("input.csv"), "key\n");
     var spec = new JobSpec("job-1", 1, "job", "", Map.of(), List.of(), parallelism);
     return new Planner(new PhysicalGraph(job, Map.of()), spec, previous)
         .createPlan(parallelism, (_, _) -> TransportScope.CLUSTER);

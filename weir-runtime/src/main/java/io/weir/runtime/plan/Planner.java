@@ -36,8 +36,6 @@ public final class Planner {
   private static final int EDGE_CHANNEL_BUDGET = 16_384;
 
   private static final int MIN_NARROW_PARALLELISM = 16;
-  private static final int MIN_SHARD_COUNT = 8;
-  private static final int PRODUCERS_PER_SHARD = 64;
   private static final int MAX_PARALLELISM = 16_384;
   private static final long DEFAULT_INTERVAL_MILLIS = 25;
 
@@ -154,7 +152,8 @@ public final class Planner {
               .map(JobPlan.Vertex::parallelism)
               .orElse(
                   Math.min(
-                      computeShardCount(index, vertices), Integer.highestOneBit(getRegionLimit())));
+                      ShardCounts.computeDefaultCount(graph, index, partitionCount, vertices),
+                      Integer.highestOneBit(getRegionLimit())));
       parallelism = write.sink().withDefaultShardCount(defaultShardCount).getShardCount();
     }
     checkRange(id, "parallelism", parallelism, MAX_PARALLELISM);
@@ -174,19 +173,6 @@ public final class Planner {
         .mapToInt(RegionDeclaration::maxParallelism)
         .findFirst()
         .orElse(Integer.MAX_VALUE);
-  }
-
-  /** Returns a power of two, so that shards share the usual partition counts evenly. */
-  private int computeShardCount(int sinkIndex, JobPlan.Vertex[] vertices) {
-    int producerCount =
-        graph.getEdges().stream()
-            .filter(edge -> edge.targetVertex() == sinkIndex)
-            .mapToInt(edge -> vertices[edge.sourceVertex()].parallelism())
-            .sum();
-    return Math.clamp(
-        Integer.highestOneBit(producerCount / PRODUCERS_PER_SHARD),
-        MIN_SHARD_COUNT,
-        NARROW_PARALLELISM);
   }
 
   /** Returns the most tasks for a vertex that feeds one with {@code targetParallelism} tasks. */

@@ -1,0 +1,46 @@
+package io.weir.runtime.plan;
+
+import io.weir.api.graph.Operation;
+import io.weir.protocol.job.JobPlan;
+
+/** Chooses the shard count of a new sink. See journal/window-close.md. */
+final class ShardCounts {
+  private static final int MIN_SHARD_COUNT = 8;
+  private static final int MAX_SHARD_COUNT = 64;
+  private static final int PRODUCERS_PER_SHARD = 64;
+
+  /** A window close is a burst, and one shard has only one connection to each server. */
+  private static final int MAX_BURST_SHARD_COUNT = 32;
+
+  private ShardCounts() {}
+
+  /**
+   * Returns a power of two, so that shards share the usual partition counts evenly. For bursts, it
+   * adds only shards that own whole partitions. {@code vertices} must have the sink's producers.
+   */
+  static int computeDefaultCount(
+      PhysicalGraph graph, int sinkIndex, int partitionCount, JobPlan.Vertex[] vertices) {
+    int producerCount = 0;
+    int burstProducerCount = 0;
+    for (PhysicalGraph.Edge edge : graph.getEdges()) {
+      if (edge.targetVertex() == sinkIndex) {
+        int taskCount = vertices[edge.sourceVertex()].parallelism();
+        Operation producer = graph.getVertices().get(edge.sourceVertex()).head().operation();
+        producerCount += taskCount;
+        burstProducerCount +=
+            producer instanceof Operation.Combining && !(producer instanceof Operation.IntervalJoin)
+                ? taskCount
+                : 0;
+      }
+    }
+    int burstShardCount =
+        Math.min(
+            MAX_BURST_SHARD_COUNT,
+            Math.min(
+                Integer.highestOneBit(burstProducerCount), Integer.lowestOneBit(partitionCount)));
+    return Math.clamp(
+        Math.max(burstShardCount, Integer.highestOneBit(producerCount / PRODUCERS_PER_SHARD)),
+        MIN_SHARD_COUNT,
+        MAX_SHARD_COUNT);
+  }
+}

@@ -36,7 +36,7 @@ final class CompilerOptions {
           "connector.kafka.KafkaSink",
           "runtime.operator.keyed.",
           "runtime.operator.window.",
-          "runtime.task.PackingSinkEdge",
+          "runtime.edge.SinkEdge",
           "state.keyed.Namespace",
           "state.memory.");
 
@@ -71,7 +71,7 @@ final class CompilerOptions {
   private static final List<String> LARGE_METHODS =
       List.of(
           "codec.json.GeneratedEncoder*::encodeValue",
-          "runtime.task.PackingSinkEdge::writeRecord",
+          "runtime.edge.SinkEdge::writeRecord",
           "state.keyed.Drain::pollEntry",
           "state.keyed.Layers::getValue",
           "state.keyed.Namespace::appendElements",

@@ -7,6 +7,8 @@ import io.weir.api.graph.Input;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.protocol.job.JobPlan;
+import io.weir.runtime.edge.KeyedEdge;
+import io.weir.runtime.edge.OutputEdge;
 import io.weir.runtime.operator.Emitter;
 import io.weir.runtime.operator.LoadingOperator;
 import io.weir.runtime.operator.Operator;
@@ -269,8 +271,7 @@ final class OperatorChain {
   private OutputEdge createOutputEdge(int edgeIndex, int operatorCount) {
     OutputEdge edge =
         OutputEdge.createEdge(
-            setup,
-            edgeIndex,
+            setup.createEdgeSetup(edgeIndex),
             new OutputEdge.ProgressSource() {
               @Override
               public long getTime() {

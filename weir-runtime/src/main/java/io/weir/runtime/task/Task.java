@@ -10,6 +10,7 @@ import io.weir.runtime.channel.Frames;
 import io.weir.runtime.channel.Marker;
 import io.weir.runtime.channel.TaskSignals;
 import io.weir.runtime.checkpoint.BacklogLimits;
+import io.weir.runtime.edge.OutputEdge;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.operator.source.SourceOperator;

@@ -4,6 +4,7 @@ import io.weir.api.graph.Operation;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.channel.Marker;
 import io.weir.runtime.channel.OutputChannel;
+import io.weir.runtime.edge.OutputEdge;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.source.SourceOperator;
 import io.weir.runtime.pacing.EdgeDemand;

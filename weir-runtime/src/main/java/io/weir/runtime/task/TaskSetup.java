@@ -1,15 +1,13 @@
 package io.weir.runtime.task;
 
-import io.weir.api.connector.ChunkBuilder;
-import io.weir.api.connector.Sink;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.channel.ChannelContext;
 import io.weir.runtime.channel.ChannelId;
+import io.weir.runtime.edge.EdgeSetup;
 import io.weir.runtime.operator.OperatorContext;
-import io.weir.runtime.operator.RecordEncoder;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.state.KeyedStore;
 import java.util.function.LongSupplier;
@@ -32,21 +30,14 @@ public record TaskSetup(
     LongSupplier channelMemoryBytes,
     @Nullable KeyedStore store,
     long reserveBytes) {
-  /** Returns an encoder for the keyed outgoing edge {@code edgeIndex}. */
-  RecordEncoder createEncoder(int edgeIndex) {
-    PhysicalGraph.Edge edge = graph.getEdges().get(edgeIndex);
-    return new RecordEncoder(
-        getPlan().vertices().get(edge.targetVertex()),
-        edge.consumer(),
-        edge.input(),
-        context.record(),
-        graph.carriesStamps(edge));
-  }
-
-  /** Returns a builder for {@code sink}, which is the target of edge {@code edgeIndex}. */
-  ChunkBuilder createChunkBuilder(int edgeIndex, Sink<?> sink) {
-    int sinkVertex = graph.getEdges().get(edgeIndex).targetVertex();
-    return sink.createChunkBuilder(getPlan().vertices().get(sinkVertex).partitionCount());
+  /** Returns the setup of the outgoing edge {@code edgeIndex}. */
+  public EdgeSetup createEdgeSetup(int edgeIndex) {
+    return new EdgeSetup(
+        graph,
+        edgeIndex,
+        context,
+        channelMemoryBytes.getAsLong(),
+        targetTask -> createChannelContext(edgeIndex, context.getTaskIndex(), targetTask));
   }
 
   JobPlan getPlan() {

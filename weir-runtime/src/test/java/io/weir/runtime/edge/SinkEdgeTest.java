@@ -1,4 +1,4 @@
-package io.weir.runtime.task;
+package io.weir.runtime.edge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class UnkeyedSinkEdgeTest {
+class SinkEdgeTest {
   @Test
   void spreadsTheTasksOfAWorkerOverItsShards() {
     assertThat(selectShards(List.of(0, 1, 0, 1, 0), List.of(1, 0, 1, 0)))
@@ -20,7 +20,7 @@ class UnkeyedSinkEdgeTest {
 
   private static int[] selectShards(List<Integer> taskWorkers, List<Integer> shardWorkers) {
     return IntStream.range(0, taskWorkers.size())
-        .map(taskIndex -> UnkeyedSinkEdge.selectShard(taskWorkers, taskIndex, shardWorkers))
+        .map(taskIndex -> SinkEdge.selectLocalShard(taskWorkers, taskIndex, shardWorkers))
         .toArray();
   }
 }

@@ -1,4 +1,4 @@
-package io.weir.runtime.task;
+package io.weir.runtime.edge;
 
 import io.weir.api.Aggregation;
 import io.weir.api.Windows;
@@ -46,19 +46,14 @@ final class WindowEdge extends OutputEdge {
 
   @SuppressWarnings("unchecked")
   WindowEdge(
-      TaskSetup setup,
-      int edgeIndex,
-      ProgressSource progress,
-      Operation.AggregateWindows<?, ?, ?> operation) {
-    super(setup, edgeIndex, progress);
+      EdgeSetup setup, ProgressSource progress, Operation.AggregateWindows<?, ?, ?> operation) {
+    super(setup, progress);
     var aggregation = (Aggregation<Object, Object>) operation.aggregation();
-    encoder = setup.createEncoder(edgeIndex);
+    encoder = setup.createEncoder();
     record = setup.context().record();
     combinedRecord = new CurrentRecord(record.getTaskIndex());
     createAccumulator = aggregation.createAccumulator();
-    var keyType =
-        (Class<Object>)
-            StateCatalog.getKey(setup.graph().getEdges().get(edgeIndex).consumer(), 0).type();
+    var keyType = (Class<Object>) StateCatalog.getKey(setup.getEdge().consumer(), 0).type();
     cache =
         HotKeyCache.supportsTypes(keyType, aggregation.type())
             ? createCache(keyType, aggregation, operation.windows())
@@ -75,15 +70,12 @@ final class WindowEdge extends OutputEdge {
                 this::writeCombined)
             : null;
     latenessMillis =
-        setup
-            .graph()
-            .getInputProperties(setup.graph().getEdges().get(edgeIndex).consumer(), 0)
-            .latenessMillis();
-    section = SECTION_PREFIX + edgeIndex;
+        setup.graph().getInputProperties(setup.getEdge().consumer(), 0).latenessMillis();
+    section = SECTION_PREFIX + setup.edgeIndex();
     if (combiner != null) {
       combiner.flushSnapshot(
           setup.context().restored(),
-          SECTION_PREFIX + setup.context().deployment().findBaseEdge(edgeIndex));
+          SECTION_PREFIX + setup.context().deployment().findBaseEdge(setup.edgeIndex()));
     }
   }
 
@@ -93,12 +85,12 @@ final class WindowEdge extends OutputEdge {
   }
 
   @Override
-  Consumer<Object> getInput() {
+  public Consumer<Object> getInput() {
     return cache == null ? this : cache;
   }
 
   @Override
-  long getRecordCount() {
+  public long getRecordCount() {
     return super.getRecordCount() + (cache == null ? 0 : cache.getRecordCount());
   }
 
@@ -143,7 +135,7 @@ final class WindowEdge extends OutputEdge {
   }
 
   @Override
-  void writeSnapshot(SnapshotWriter snapshot) {
+  public void writeSnapshot(SnapshotWriter snapshot) {
     if (combiner != null) {
       combiner.writeSnapshot(snapshot, section);
     }
@@ -204,9 +196,10 @@ final class WindowEdge extends OutputEdge {
   }
 
   /** A worker's combiners share half as much heap as all its other buffers. */
-  private static long computeCombinerBytes(TaskSetup setup) {
+  private static long computeCombinerBytes(EdgeSetup setup) {
     Placement placement = setup.context().deployment().placement();
-    int workerIndex = placement.getWorkerIndex(setup.vertexIndex(), setup.context().getTaskIndex());
+    int workerIndex =
+        placement.getWorkerIndex(setup.getEdge().sourceVertex(), setup.context().getTaskIndex());
     int[] taskCounts =
         placement.workerIndexes().stream()
             .mapToInt(indexes -> Collections.frequency(indexes, workerIndex))

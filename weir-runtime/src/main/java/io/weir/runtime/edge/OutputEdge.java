@@ -1,4 +1,4 @@
-package io.weir.runtime.task;
+package io.weir.runtime.edge;
 
 import io.weir.api.graph.Operation;
 import io.weir.api.io.ByteWriter;
@@ -23,7 +23,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** A task's channels on one outgoing edge. Subclasses encode and route the records. */
-abstract class OutputEdge implements Consumer<Object> {
+public abstract class OutputEdge implements Consumer<Object> {
   private static final int MAX_BATCH_BYTES = 16 * 1024;
   private static final int MAX_RECORD_BYTES = 64 * 1024 * 1024;
 
@@ -31,20 +31,20 @@ abstract class OutputEdge implements Consumer<Object> {
   private static final int MAX_CHANNELS_WITH_EAGER_FLUSH = 64;
 
   /** The progress of the records on an edge. */
-  interface ProgressSource {
+  public interface ProgressSource {
     long getTime();
 
     Frontier computeFrontier();
   }
 
-  final OutputChannel[] channels;
+  public final OutputChannel[] channels;
   private final Map<Link, BundlingLink> links = new LinkedHashMap<>();
   private final int edgeIndex;
   private final JobPlan.Edge plan;
   final String consumerName;
   private final boolean carriesFrontier;
   final boolean carriesStamps;
-  final boolean hasLog;
+  public final boolean hasLog;
 
   /**
    * Output is visible only at a commit, so only what records wait for gains from an early flush:
@@ -56,27 +56,25 @@ abstract class OutputEdge implements Consumer<Object> {
   private final ProgressSource progress;
   private long recordCount;
 
-  OutputEdge(TaskSetup setup, int edgeIndex, ProgressSource progress) {
-    PhysicalGraph.Edge edge = setup.graph().getEdges().get(edgeIndex);
-    this.edgeIndex = edgeIndex;
-    this.plan = setup.getPlan().edges().get(edgeIndex);
+  OutputEdge(EdgeSetup setup, ProgressSource progress) {
+    PhysicalGraph.Edge edge = setup.getEdge();
+    this.edgeIndex = setup.edgeIndex();
+    this.plan = setup.getPlannedEdge();
     this.consumerName = edge.consumer().name();
     this.carriesFrontier = setup.graph().carriesFrontier(edge);
     this.carriesStamps = setup.graph().carriesStamps(edge);
-    this.hasLog = setup.host().getEdgeLog(edgeIndex) != null;
+    this.hasLog = setup.channelFactory().apply(0).log() != null;
     this.progress = progress;
-    channels = new OutputChannel[setup.getPlan().vertices().get(edge.targetVertex()).parallelism()];
+    channels = new OutputChannel[setup.getTargetVertex().parallelism()];
     carriesVersions =
         edge.input().port() == 1 && edge.consumer().operation() instanceof Operation.TemporalJoin;
     flushesEagerly =
         (edge.input().port() == 1 || carriesStamps)
             && channels.length <= MAX_CHANNELS_WITH_EAGER_FLUSH;
     int maxBatchBytes =
-        (int)
-            Math.min(MAX_BATCH_BYTES, setup.channelMemoryBytes().getAsLong() / 4 / channels.length);
+        (int) Math.min(MAX_BATCH_BYTES, setup.channelMemoryBytes() / 4 / channels.length);
     for (int targetTask = 0; targetTask < channels.length; targetTask++) {
-      ChannelContext context =
-          setup.createChannelContext(edgeIndex, setup.context().getTaskIndex(), targetTask);
+      ChannelContext context = setup.channelFactory().apply(targetTask);
       channels[targetTask] =
           new OutputChannel(
               context.withLink(links.computeIfAbsent(context.link(), BundlingLink::new)),
@@ -84,29 +82,22 @@ abstract class OutputEdge implements Consumer<Object> {
     }
   }
 
-  static OutputEdge createEdge(TaskSetup setup, int edgeIndex, ProgressSource progress) {
-    return switch (setup.graph().getEdges().get(edgeIndex).consumer().operation()) {
-      case Operation.Write<?> write when !write.sink().isKeyed() ->
-          new UnkeyedSinkEdge(setup, edgeIndex, progress, write.sink());
-      case Operation.Write<?> write ->
-          PackingSinkEdge.supportsEdge(setup, edgeIndex)
-                  && !setup.graph().carriesStamps(setup.graph().getEdges().get(edgeIndex))
-              ? new PackingSinkEdge(setup, edgeIndex, progress, write.sink())
-              : new SinkEdge(setup, edgeIndex, progress);
-      case Operation.AggregateWindows<?, ?, ?> windows ->
-          new WindowEdge(setup, edgeIndex, progress, windows);
-      default -> new KeyedEdge(setup, edgeIndex, progress);
+  public static OutputEdge createEdge(EdgeSetup setup, ProgressSource progress) {
+    return switch (setup.getEdge().consumer().operation()) {
+      case Operation.Write<?> write -> new SinkEdge(setup, progress, write.sink());
+      case Operation.AggregateWindows<?, ?, ?> windows -> new WindowEdge(setup, progress, windows);
+      default -> new KeyedEdge(setup, progress);
     };
   }
 
   abstract void writeRecord(Object value);
 
   /** Returns the consumer that the operator before this edge calls. */
-  Consumer<Object> getInput() {
+  public Consumer<Object> getInput() {
     return this;
   }
 
-  long getRecordCount() {
+  public long getRecordCount() {
     return recordCount;
   }
 
@@ -117,7 +108,7 @@ abstract class OutputEdge implements Consumer<Object> {
    * Does one step of {@link #prepareSnapshot} early, so that the marker need not wait for it.
    * Returns false if none was left.
    */
-  boolean packRecords() {
+  public boolean packRecords() {
     return false;
   }
 
@@ -125,7 +116,7 @@ abstract class OutputEdge implements Consumer<Object> {
   void advanceTime() {}
 
   /** Stores the records that {@link #prepareSnapshot} has kept. */
-  void writeSnapshot(SnapshotWriter snapshot) {}
+  public void writeSnapshot(SnapshotWriter snapshot) {}
 
   /** Returns a lower bound on the log time of the records that are not yet in a batch. */
   long getTime() {
@@ -140,11 +131,11 @@ abstract class OutputEdge implements Consumer<Object> {
     return false;
   }
 
-  final long getProducerTime() {
+  public final long getProducerTime() {
     return progress.getTime();
   }
 
-  final boolean flushesEagerly() {
+  public final boolean flushesEagerly() {
     return flushesEagerly;
   }
 
@@ -183,12 +174,12 @@ abstract class OutputEdge implements Consumer<Object> {
    * Sends partial batches and progress. Before a marker, it also queues the batches that have no
    * credit.
    */
-  final void flushChannels(boolean beforeMarker) {
+  public final void flushChannels(boolean beforeMarker) {
     flushChannels(beforeMarker ? FlushMode.FORCE_RECORDS : FlushMode.WITHIN_CREDIT);
   }
 
   /** Sends the versions and progress that the records in a temporal join wait for. */
-  final void flushVersions() {
+  public final void flushVersions() {
     if (carriesVersions) {
       flushChannels(FlushMode.WITHIN_CREDIT);
     }
@@ -212,7 +203,7 @@ abstract class OutputEdge implements Consumer<Object> {
    * attempt's last, so progress is then queued even without credit: consumers hold records until it
    * arrives.
    */
-  final void flushBefore(Marker marker) {
+  public final void flushBefore(Marker marker) {
     releaseHeldRecords(marker);
     flushChannels(marker.requiresEmptyChannels() ? FlushMode.FORCE_ALL : FlushMode.FORCE_RECORDS);
   }
@@ -221,7 +212,7 @@ abstract class OutputEdge implements Consumer<Object> {
    * Sends partial batches and progress as far as the credit allows, and returns true if nothing is
    * left. With {@code releaseAll}, that includes all held records.
    */
-  final boolean flushWithoutMarker(boolean releaseAll) {
+  public final boolean flushWithoutMarker(boolean releaseAll) {
     try {
       if (releaseAll) {
         prepareSnapshot(true);
@@ -242,7 +233,7 @@ abstract class OutputEdge implements Consumer<Object> {
   }
 
   /** Sends {@code marker} and what precedes it, and adds each channel's unsent frames. */
-  final void sendMarkers(Marker marker, List<ChannelState> unsentFrames) {
+  public final void sendMarkers(Marker marker, List<ChannelState> unsentFrames) {
     releaseHeldRecords(marker);
     links.values().forEach(BundlingLink::openBundle);
     flushChannels(true);
@@ -253,14 +244,14 @@ abstract class OutputEdge implements Consumer<Object> {
   }
 
   /** Lets the next batches carry the current frontier, if that is only a stamp and so is cheap. */
-  final void refreshStamp() {
+  public final void refreshStamp() {
     if (carriesStamps && !carriesFrontier) {
       updateFrontier();
     }
   }
 
   /** Sends the references of completed appends. */
-  final void pollLog() {
+  public final void pollLog() {
     if (hasLog) {
       for (OutputChannel channel : channels) {
         channel.sendFrames();
@@ -268,7 +259,7 @@ abstract class OutputEdge implements Consumer<Object> {
     }
   }
 
-  final AttemptReport.EdgeReport createReport() {
+  public final AttemptReport.EdgeReport createReport() {
     var transports = new TreeSet<String>();
     long byteCount = 0;
     long usedCreditBytes = 0;

@@ -1,4 +1,4 @@
-package io.weir.runtime.task;
+package io.weir.runtime.edge;
 
 import io.weir.protocol.job.JobPlan;
 import io.weir.runtime.channel.OutputChannel;
@@ -6,15 +6,15 @@ import io.weir.runtime.operator.RecordEncoder;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each record to the task that owns its key, or to all tasks on a broadcast edge. */
-final class KeyedEdge extends OutputEdge {
+public final class KeyedEdge extends OutputEdge {
   private final RecordEncoder encoder;
   private final boolean broadcast;
   private final boolean leavesSource;
 
-  KeyedEdge(TaskSetup setup, int edgeIndex, ProgressSource progress) {
-    super(setup, edgeIndex, progress);
-    encoder = setup.createEncoder(edgeIndex);
-    broadcast = setup.getPlan().edges().get(edgeIndex).routing() == JobPlan.Routing.BROADCAST;
+  KeyedEdge(EdgeSetup setup, ProgressSource progress) {
+    super(setup, progress);
+    encoder = setup.createEncoder();
+    broadcast = setup.getPlannedEdge().routing() == JobPlan.Routing.BROADCAST;
     leavesSource = setup.context().vertex().kind() == JobPlan.VertexKind.SOURCE;
   }
 
@@ -32,7 +32,7 @@ final class KeyedEdge extends OutputEdge {
   }
 
   /** Deletes {@code key} from the versions of a temporal join. */
-  void writeDeletion(Object key) {
+  public void writeDeletion(Object key) {
     routeRecord(encoder.encodeSelectedKey(key).hash, null);
   }
 

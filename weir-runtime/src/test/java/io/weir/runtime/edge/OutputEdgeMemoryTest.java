@@ -1,4 +1,4 @@
-package io.weir.runtime.task;
+package io.weir.runtime.edge;
 
 import static io.weir.runtime.TestTasks.createStub;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -52,8 +52,8 @@ final class OutputEdgeMemoryTest {
   private OutputEdge createEdge(int edgeIndex) {
     Scheduler scheduler = createStub(Scheduler.class, Map.of("getNanoTime", 0L));
     return OutputEdge.createEdge(
-        TestTasks.createSetup(createJob(), edgeIndex, null, scheduler, MEMORY_BYTES),
-        edgeIndex,
+        TestTasks.createSetup(createJob(), edgeIndex, null, scheduler, MEMORY_BYTES)
+            .createEdgeSetup(edgeIndex),
         createStub(OutputEdge.ProgressSource.class, Map.of("getTime", 0L)));
   }
 

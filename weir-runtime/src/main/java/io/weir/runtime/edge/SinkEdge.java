@@ -1,0 +1,231 @@
+package io.weir.runtime.edge;
+
+import static java.util.Objects.requireNonNull;
+
+import io.weir.api.connector.ChunkBuilder;
+import io.weir.api.connector.Sink;
+import io.weir.api.connector.SinkEncoder;
+import io.weir.api.io.ByteWriter;
+import io.weir.api.io.Bytes;
+import io.weir.protocol.job.JobPlan;
+import io.weir.runtime.channel.OutputChannel;
+import io.weir.runtime.operator.OperatorException;
+import io.weir.runtime.record.CurrentRecord;
+import io.weir.runtime.record.Records;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes each record for a sink and sends it to its shard. Where it can, it packs records into the
+ * sink's chunks, so that the shard visits none of them.
+ */
+final class SinkEdge extends OutputEdge {
+  /** Smaller chunks would cost the destination more requests than they save the shard. */
+  private static final int MIN_CHUNK_INPUT_BYTES = 32 * 1024;
+
+  private static final int MAX_CHUNK_INPUT_BYTES = 512 * 1024;
+
+  /** Keeps most uncompressed chunks below half of the largest credit window, so in one frame. */
+  private static final int MAX_UNKEYED_INPUT_BYTES = 192 * 1024;
+
+  /** The form in which records leave. */
+  private enum Mode {
+    /** For a shard that reorders. The sink's hash serves as the key. */
+    RECORDS_WITH_HEADERS,
+    /** Too few for chunks. In a buffer, they would only wait for the marker. */
+    BARE_RECORDS,
+    /** During a burst, each shard has a buffer, which leaves as a chunk if it is large. */
+    CHUNKS_OR_BARE_RECORDS,
+    /** To one shard of an unkeyed sink. */
+    CHUNKS
+  }
+
+  private final SinkEncoder<Object> encoder;
+  private final @Nullable ChunkBuilder builder;
+  private final CurrentRecord record;
+
+  /** The shard of all records, or -1 if their hashes select it. */
+  private final int fixedShard;
+
+  private final long maxInputBytes;
+  private final ByteWriter[] buffers;
+  private final byte[] key = new byte[Integer.BYTES];
+  private final ByteWriter encoded = new ByteWriter();
+
+  /** The output between two snapshots that makes a burst. */
+  private final long minBurstBytes;
+
+  private Mode mode;
+  private long intervalBytes;
+  private int builderBytes;
+  private int builderRecordCount;
+
+  @SuppressWarnings("unchecked")
+  SinkEdge(EdgeSetup setup, ProgressSource progress, Sink<?> sink) {
+    super(setup, progress);
+    encoder = ((Sink<Object>) sink).createEncoder();
+    record = setup.context().record();
+    JobPlan.Edge edge = setup.getPlannedEdge();
+    if (sink.isKeyed()) {
+      maxInputBytes =
+          Math.min(MAX_CHUNK_INPUT_BYTES, setup.context().memoryBytes() / channels.length);
+      mode =
+          carriesStamps || setup.graph().needsReordering(setup.getEdge().consumer())
+              ? Mode.RECORDS_WITH_HEADERS
+              : Mode.BARE_RECORDS;
+      fixedShard = edge.routing() == JobPlan.Routing.FIRST_SHARD ? 0 : -1;
+    } else {
+      maxInputBytes = Math.min(MAX_UNKEYED_INPUT_BYTES, setup.channelMemoryBytes() / 4);
+      mode = Mode.CHUNKS;
+      var workerIndexes = setup.context().deployment().placement().workerIndexes();
+      fixedShard =
+          selectLocalShard(
+              workerIndexes.get(edge.sourceVertex()),
+              setup.context().getTaskIndex(),
+              workerIndexes.get(edge.targetVertex()));
+    }
+    // A source's partitions limit its parallelism, so it leaves the packing to the shards.
+    boolean packsBursts =
+        mode == Mode.BARE_RECORDS
+            && setup.context().vertex().kind() == JobPlan.VertexKind.KEYED
+            && maxInputBytes >= MIN_CHUNK_INPUT_BYTES;
+    minBurstBytes = packsBursts ? (long) MIN_CHUNK_INPUT_BYTES * channels.length : Long.MAX_VALUE;
+    buffers = new ByteWriter[packsBursts ? channels.length : 0];
+    Arrays.setAll(buffers, _ -> new ByteWriter());
+    builder =
+        mode == Mode.CHUNKS || packsBursts
+            ? sink.createChunkBuilder(setup.getTargetVertex().partitionCount())
+            : null;
+  }
+
+  /** Spreads a worker's tasks over its shards, or over all shards if it has none. */
+  static int selectLocalShard(
+      List<Integer> taskWorkers, int taskIndex, List<Integer> shardWorkers) {
+    int worker = taskWorkers.get(taskIndex);
+    int[] localShards =
+        IntStream.range(0, shardWorkers.size())
+            .filter(shard -> shardWorkers.get(shard) == worker)
+            .toArray();
+    int localRank = Collections.frequency(taskWorkers.subList(0, taskIndex), worker);
+    return localShards.length == 0
+        ? taskIndex % shardWorkers.size()
+        : localShards[localRank % localShards.length];
+  }
+
+  @Override
+  void writeRecord(Object value) {
+    encoded.setPosition(0);
+    int hash = encoder.encodeRecord(value, encoded);
+    int shard = fixedShard < 0 ? Math.floorMod(hash, channels.length) : fixedShard;
+    intervalBytes += encoded.getPosition();
+    if (mode == Mode.BARE_RECORDS && intervalBytes >= minBurstBytes) {
+      mode = Mode.CHUNKS_OR_BARE_RECORDS;
+    }
+    switch (mode) {
+      case RECORDS_WITH_HEADERS -> writeWithHeader(fixedShard < 0 ? hash : 0, channels[shard]);
+      case BARE_RECORDS -> {
+        writeBareRecord(channels[shard].getBatch());
+        finishRecord(channels[shard]);
+      }
+      case CHUNKS_OR_BARE_RECORDS -> {
+        writeBareRecord(buffers[shard]);
+        if (buffers[shard].getPosition() >= maxInputBytes) {
+          sendBuffer(shard);
+        }
+      }
+      case CHUNKS -> {
+        addToChunk(encoded.getArray(), 0, encoded.getPosition());
+        if (builderBytes >= maxInputBytes) {
+          sendChunk(channels[shard]);
+        }
+      }
+    }
+  }
+
+  /** Progress leaves only behind all held records, so it never overtakes one. */
+  @Override
+  void prepareSnapshot(boolean emptyChannels) {
+    if (builderRecordCount > 0) {
+      sendChunk(channels[fixedShard]);
+    }
+    for (int shard = 0; shard < buffers.length; shard++) {
+      sendBuffer(shard);
+    }
+    if (mode == Mode.CHUNKS_OR_BARE_RECORDS && intervalBytes < minBurstBytes) {
+      mode = Mode.BARE_RECORDS;
+    }
+    intervalBytes = 0;
+  }
+
+  @Override
+  public boolean packRecords() {
+    for (int shard = 0; shard < buffers.length; shard++) {
+      if (buffers[shard].getPosition() >= MIN_CHUNK_INPUT_BYTES) {
+        try {
+          sendBuffer(shard);
+        } catch (RuntimeException failure) {
+          throw OperatorException.attribute(consumerName, failure);
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void writeWithHeader(int hash, OutputChannel channel) {
+    Bytes.putInt(key, 0, hash);
+    ByteWriter batch = channel.getBatch();
+    int start = Records.startRecord(batch, record, key, 0, key.length);
+    batch.writeBytes(encoded.getArray(), 0, encoded.getPosition());
+    if (carriesStamps) {
+      Records.finishStampedRecord(batch, start, record.getStamp());
+    } else {
+      Records.finishRecord(batch, start);
+    }
+    finishRecord(channel);
+  }
+
+  private void writeBareRecord(ByteWriter output) {
+    int start = Records.startBareRecord(output);
+    output.writeBytes(encoded.getArray(), 0, encoded.getPosition());
+    Records.finishRecord(output, start);
+  }
+
+  private void sendBuffer(int shard) {
+    OutputChannel channel = channels[shard];
+    byte[] array = buffers[shard].getArray();
+    int end = buffers[shard].getPosition();
+    if (end < MIN_CHUNK_INPUT_BYTES) {
+      channel.getBatch().writeBytes(array, 0, end);
+      finishRecord(channel);
+    } else {
+      for (int start = 0; start < end; start += Records.getLength(array, start)) {
+        addToChunk(array, start + Integer.BYTES, Records.getLength(array, start) - Integer.BYTES);
+      }
+      channel.getBatch().writeInt(Records.CHUNK_PREFIX);
+      sendChunk(channel);
+    }
+    buffers[shard].setPosition(0);
+    if (array.length > 2 * maxInputBytes) {
+      // Otherwise each shard's buffer would keep the size of its largest record.
+      buffers[shard] = new ByteWriter();
+    }
+  }
+
+  private void addToChunk(byte[] array, int offset, int length) {
+    requireNonNull(builder).addRecord(array, offset, length);
+    builderRecordCount++;
+    builderBytes += length + 1;
+  }
+
+  private void sendChunk(OutputChannel channel) {
+    Records.writeChunk(
+        channel.getBatch(), builderRecordCount, requireNonNull(builder).finishChunk());
+    builderBytes = 0;
+    builderRecordCount = 0;
+    finishRecord(channel);
+  }
+}

@@ -10,8 +10,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * Pauses a source task while it is far ahead of another task's backlog in log time.
  *
- * <p>The task that sets the limit never pauses. If that task stops reading, its limit lapses. So no
- * cycle of waits lasts. See journal/input-alignment.md.
+ * <p>A task that holds the watermark below the limit never pauses, nor does the one that sets the
+ * limit. If that task stops reading, its limit lapses. So no cycle of waits lasts. See
+ * journal/input-alignment.md.
  */
 final class BacklogAlignment {
   private static final long MIN_LEAD_MILLIS = TimeUnit.SECONDS.toMillis(30);
@@ -30,7 +31,7 @@ final class BacklogAlignment {
   private final int group;
   private final Scheduler scheduler;
   private final Runnable wakeUp;
-  private long snapshotTime = Times.UNKNOWN;
+
   private long previousBacklogTime = Times.END;
   private long previousRecordCount;
   private long caughtUpNanos;
@@ -73,7 +74,7 @@ final class BacklogAlignment {
     pausedSinceReport = paused;
     previousRecordCount = recordCount;
     previousBacklogTime = backlogTime;
-    snapshotTime = backlogTime == Times.END ? outputTime : backlogTime;
+
     reportedLimit = Times.END;
     if (group == SourceGroups.NONE
         || backlogTime == Times.END
@@ -99,7 +100,7 @@ final class BacklogAlignment {
     boolean wasPaused = paused;
     paused =
         outputTime != Times.END
-            && Math.max(snapshotTime, outputTime) > limit
+            && outputTime > limit
             && scheduler.getNanoTime() - limitNanos < PAUSE_TIMEOUT_NANOS;
     if (paused && !wasPaused) {
       pausedSinceReport = true;

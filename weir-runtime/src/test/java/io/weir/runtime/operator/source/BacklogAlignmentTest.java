@@ -1,0 +1,39 @@
+package io.weir.runtime.operator.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.protocol.concurrent.Scheduler;
+import io.weir.runtime.TestTasks;
+import io.weir.runtime.checkpoint.BacklogLimits;
+import io.weir.runtime.record.Times;
+import java.lang.reflect.InvocationHandler;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+final class BacklogAlignmentTest {
+  private static final BacklogLimits LIMITS = new BacklogLimits(Map.of(0, 100_000L));
+
+  private long nowNanos;
+  private final InvocationHandler clock = (_, _, _) -> nowNanos;
+  private final BacklogAlignment alignment =
+      new BacklogAlignment(
+          0, TestTasks.createStub(Scheduler.class, Map.of("getNanoTime", clock)), () -> {});
+
+  @Test
+  void continuesWhileOneOfItsPartitionsHoldsTheWatermark() {
+    var _ = alignment.reportLimit(900_000, Times.UNKNOWN, 1);
+    alignment.applyLimits(LIMITS);
+    assertThat(alignment.mustPause(Times.UNKNOWN)).isFalse();
+    assertThat(alignment.mustPause(100_000)).isFalse();
+    assertThat(alignment.mustPause(100_001)).isTrue();
+  }
+
+  @Test
+  void resumesIfNoFurtherLimitArrives() {
+    alignment.applyLimits(LIMITS);
+    assertThat(alignment.mustPause(900_000)).isTrue();
+    nowNanos += TimeUnit.SECONDS.toNanos(10);
+    assertThat(alignment.mustPause(900_000)).isFalse();
+  }
+}

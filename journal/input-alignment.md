@@ -1,0 +1,31 @@
+# Backlogs whose inputs are far apart in event time
+
+A day of feeder events is read in seconds, and a day of readings in hours. The temporal join kept each key's whole history as one list, decoded on the heap,
+and emptied its cache when that was full. With 24 h of events, most lookups reloaded a history. One key with 20 million versions exhausted the heap.
+
+## Histories in segments
+
+| option | verdict |
+| --- | --- |
+| the join stops accepting versions that are far ahead | not built: it blocks the source's other consumers and the other join tasks, and a silent partition makes that permanent |
+| spill future versions to a queue, and apply them when records need them | not built: a silent partition of the records stops pruning, and the applied history grows again |
+| store a history as segments of 32 to 64 versions, with an index of their start times | chosen |
+
+A lookup loads one segment. A full cache first drops segments and keeps each key's latest result. The first segment is the list of format version 1, so old state needs no migration.
+The index of one key stays on the heap, at 12 bytes per segment.
+
+## Pausing
+
+Segments bound the memory, but each broadcast task still stored all events before it needed them. Each source task with a backlog now reports a limit with its
+snapshot. The limits merge up the checkpoint tree and return with the next trigger, so alignment adds no message.
+
+| attempt | result |
+| --- | --- |
+| pause for an interval if the time at the last snapshot was beyond the limit | reacts after two intervals of 700 ms, in which a task reads hours of events |
+| pause as soon as the time passes the limit | two equally fast tasks paused each other in turn, since a pause lowered the measured rate and so the next limit: 7,100 of 10,000 records in the simulator's test |
+| keep the rate from before a pause | passes that test |
+| compare the lowest time of the partitions with a backlog | paused a task whose second partition was not yet fetched. The join filled its 256 MiB and waited for 9 s: 2.0 instead of 4.6 million readings/s in one run of three |
+| compare the lowest time of all partitions | chosen |
+
+No limit exists before the first checkpoint, and the task that sets it is exempt. So a source can still lead by what it reads in about two intervals, whatever the backlog's length.
+Partitions within one task are aligned only by their reader: Kafka's by batch timestamps, and files not at all.

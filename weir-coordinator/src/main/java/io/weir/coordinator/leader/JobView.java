@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * A job as the leader sees it.
  *
  * @param running true if all tasks of the current attempt run
- * @param commitAgeMillis the time since this leader last committed, or since it took over
+ * @param commitAgeMillis the time since the job last committed or had nothing to commit, or since
+ *     this leader took over
  * @param stallCause why a job that should run makes no progress, or null
  * @param reports by worker index; null where none has arrived
  * @param regions empty unless the job has several; {@code record} and {@code reports} are then

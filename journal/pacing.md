@@ -1,0 +1,47 @@
+# When to checkpoint, and how much to fire
+
+**Problem.** A job checkpointed at its shortest interval whenever any record or heartbeat moved. No change coalesced, so the grid job wrote 77 to 140 bytes per reading to the store on real machines,
+and an idle job sent 18 PUT/s. Four classes estimated the interval, and the 22 ms limit on firing windows switched itself off at intervals above 46 ms.
+
+## The interval
+
+| option | result |
+| --- | --- |
+| A longer fixed interval for a job with only windows. | Not built. Each close would wait for it twice: once for the watermark, and once for the output. |
+| Progress that can fire a timer requests a checkpoint. | Not built. Heartbeats would keep an idle job at 40 checkpoints/s. |
+| A source requests a checkpoint when its time closes a window, and the marker flushes. | Not built. Sources cross the close up to a heartbeat apart, so the last would wait for the first one's write. |
+| **Only records request a checkpoint. Progress moves on a timer, and at once at a close.** | Chosen. Timers have a resolution of 100 ms while no record flows. |
+
+The interval without a request follows the attempt's age, not the time since the last request. Otherwise each request would be followed by five more checkpoints.
+
+Paths with stamps or offset frontiers still request a checkpoint for each record, even in front of a window: their reorder buffers advance with markers.
+A backlog keeps 700 ms instead of a share of the time, because checkpoints carry the limits that align its sources. `efficiency.md` measured 3 ns per reading for 5 s.
+
+The bound of 30 s could hide a missing request. With that bound at 8 hours, the simulator's seeds 1 to 1,000 all finished.
+One first reported a P4 violation, because the simulator's ledger added up the channels of two jobs with the same attempt number.
+
+## The budget
+
+| option | result |
+| --- | --- |
+| Feedback on a checkpoint's duration. | Not built. It has no baseline in a job whose other checkpoints are large deltas. |
+| Feedback on the sinks' unpublished bytes. | Not built. That integrates the error, and can leave the publisher without work. |
+| **1.5 times the slower of the measured write and publish rates.** | Chosen. Deltas measure the write rate before the first close. |
+
+A small transfer measures mostly latency. A budget of the rate alone would then shrink the next transfer, and so on to zero. The factor, a smallest sample and a lowest rate prevent that.
+
+## What failed
+
+- **Lag and rate had different units.** A file's lag is in bytes, and the rate was in records. A requested marker arrives while the source is in the middle of a block, so a few unread lines looked like a backlog.
+  A job that copied 100 rows/s committed 240 checkpoints in 150 s, against 860 before, which the same error already slowed. With both in offsets, and no rate taken from an idle interval, it committed 2,425.
+- A relay held bundled frames until their markers came, and a link held a full frame that a marker had overtaken. Both relied on the next checkpoint, and now flush.
+- An immediate request for the first record after a pause did not bring the mean acknowledgment delay of sparse input under 100 ms, and would add a checkpoint to each stall. Not kept.
+
+## Measurements
+
+All runs shared a 32-core machine with builds and tests. *Before* is cbccb7f.
+
+| an idle job on 4 workers, one run of 20 s | PUT/s | GET/s | USD per 30 days |
+| --- | --- | --- | --- |
+| before | 17.7 | 21.4 | 266 |
+| interval rule | 0.3 | 11.4 | 17 |

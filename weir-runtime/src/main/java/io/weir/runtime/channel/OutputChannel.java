@@ -157,7 +157,7 @@ public final class OutputChannel {
   }
 
   /** Returns the bytes that have been passed to the link or the log, after compression. */
-  public long getBatchedBytes() {
+  public long getSentBytes() {
     return sentBytes;
   }
 

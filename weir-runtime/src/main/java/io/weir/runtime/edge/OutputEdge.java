@@ -101,6 +101,15 @@ public abstract class OutputEdge implements Consumer<Object> {
     return recordCount;
   }
 
+  /** Returns the bytes that this edge has sent, and those that its held records will add. */
+  public long estimateOutputBytes() {
+    long byteCount = 0;
+    for (OutputChannel channel : channels) {
+      byteCount += channel.getSentBytes() + channel.getBatch().getPosition();
+    }
+    return byteCount;
+  }
+
   /** Moves held records into batches: all of them if {@code emptyChannels} is set. */
   void prepareSnapshot(boolean emptyChannels) {}
 
@@ -268,7 +277,7 @@ public abstract class OutputEdge implements Consumer<Object> {
     for (int index = 0; index < channels.length; index++) {
       OutputChannel channel = channels[index];
       transports.add(hasLog ? plan.transport() : channel.getTransportName());
-      byteCount += channel.getBatchedBytes();
+      byteCount += channel.getSentBytes();
       usedCreditBytes += channel.getUsedCreditBytes();
       creditBytes += channel.getWindowBytes();
       blockingTaskIndex = channel.isBlocked() ? index : blockingTaskIndex;

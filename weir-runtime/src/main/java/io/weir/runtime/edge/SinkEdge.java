@@ -63,6 +63,9 @@ final class SinkEdge extends OutputEdge {
   private int builderBytes;
   private int builderRecordCount;
 
+  /** The size of the latest chunk, divided by that of its records. */
+  private double packingRatio = 1;
+
   @SuppressWarnings("unchecked")
   SinkEdge(EdgeSetup setup, ProgressSource progress, Sink<?> sink) {
     super(setup, progress);
@@ -145,6 +148,15 @@ final class SinkEdge extends OutputEdge {
     }
   }
 
+  @Override
+  public long estimateOutputBytes() {
+    long heldBytes = builderBytes;
+    for (ByteWriter buffer : buffers) {
+      heldBytes += buffer.getPosition();
+    }
+    return super.estimateOutputBytes() + (long) (packingRatio * heldBytes);
+  }
+
   /** Progress leaves only behind all held records, so it never overtakes one. */
   @Override
   void prepareSnapshot(boolean emptyChannels) {
@@ -222,8 +234,9 @@ final class SinkEdge extends OutputEdge {
   }
 
   private void sendChunk(OutputChannel channel) {
-    Records.writeChunk(
-        channel.getBatch(), builderRecordCount, requireNonNull(builder).finishChunk());
+    byte[] chunk = requireNonNull(builder).finishChunk();
+    Records.writeChunk(channel.getBatch(), builderRecordCount, chunk);
+    packingRatio = (double) chunk.length / builderBytes;
     builderBytes = 0;
     builderRecordCount = 0;
     finishRecord(channel);

@@ -3,7 +3,6 @@ package io.weir.runtime.task;
 import io.weir.api.graph.Operation;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.channel.Marker;
-import io.weir.runtime.channel.OutputChannel;
 import io.weir.runtime.edge.OutputEdge;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.source.SourceOperator;
@@ -209,9 +208,7 @@ final class TaskPacer {
     long byteCount = 0;
     for (PacedEdge paced : edges) {
       if (paced.demand().needsMarker()) {
-        for (OutputChannel channel : paced.edge().channels) {
-          byteCount += channel.getBatchedBytes();
-        }
+        byteCount += paced.edge().estimateOutputBytes();
       }
     }
     return byteCount;

@@ -48,6 +48,33 @@ final class OutputEdgeMemoryTest {
     assertThat(bufferLengths.getLast()).isLessThan(4 * MEMORY_BYTES);
   }
 
+  @Test
+  void buffersSinkRecordsOnlyUntilAnIntervalWithoutABurst() {
+    OutputEdge edge = createEdge(SINK_EDGE);
+    edge.accept("x".repeat(MEMORY_BYTES));
+    edge.prepareSnapshot(false);
+    edge.flushChannels(true);
+
+    edge.accept("x");
+    assertThat(edge.channels[0].hasRecords()).isFalse();
+
+    edge.prepareSnapshot(false);
+    edge.flushChannels(true);
+    edge.accept("x");
+    assertThat(edge.channels[0].hasRecords()).isTrue();
+  }
+
+  @Test
+  void countsBufferedSinkRecordsAsOutput() {
+    OutputEdge edge = createEdge(SINK_EDGE);
+    long initialBytes = edge.estimateOutputBytes();
+
+    edge.accept("x".repeat(40_000));
+
+    assertThat(bufferLengths).isEmpty();
+    assertThat(edge.estimateOutputBytes() - initialBytes).isEqualTo(40_000 + Integer.BYTES);
+  }
+
   /** Edge {@code edgeIndex} starts at the vertex with the same index. */
   private OutputEdge createEdge(int edgeIndex) {
     Scheduler scheduler = createStub(Scheduler.class, Map.of("getNanoTime", 0L));

@@ -126,6 +126,16 @@ final class RegionPlacementTest {
   }
 
   @Test
+  void movesBothRegionsOffAStarvedHost() {
+    startJob(6, 3, 152, 2);
+    String hostLabel = getSmallWorker().hostLabel();
+
+    starveWorkers(listWorkerIds(hostLabel), 100, 10_000);
+
+    assertThat(listTaskCounts(hostLabel)).containsOnly(0);
+  }
+
+  @Test
   void movesNothingWhileAllWorkersAreStarved() {
     startJob(5, 1, 60, 2);
     starveWorkers(workers.keySet(), 100, 60_000);
@@ -139,7 +149,9 @@ final class RegionPlacementTest {
     assertThat(getDeployment(true).placement().workers()).hasSize(1);
 
     workers.values().forEach(worker -> worker.nanosPerRecord *= 10);
-    advanceClock(40_000);
+    advanceClock(15_000);
+    assertThat(listAttempts()).containsExactly(1, 1);
+    advanceClock(50_000);
     assertThat(getDeployment(true).placement().workers())
         .hasSize(4)
         .doesNotContainAnyElementsOf(getDeployment(false).placement().workers());
@@ -231,11 +243,14 @@ final class RegionPlacementTest {
     return List.of(getDeployment(false).attempt(), getDeployment(true).attempt());
   }
 
-  private List<Integer> listTaskCounts(String hostLabel) {
+  private List<String> listWorkerIds(String hostLabel) {
     return workers.keySet().stream()
         .filter(id -> nodes.get(id).getLocalAddress().hostLabel().equals(hostLabel))
-        .map(id -> workers.get(id).getTaskCount())
         .toList();
+  }
+
+  private List<Integer> listTaskCounts(String hostLabel) {
+    return listWorkerIds(hostLabel).stream().map(id -> workers.get(id).getTaskCount()).toList();
   }
 
   private void advanceClock(int millis) {

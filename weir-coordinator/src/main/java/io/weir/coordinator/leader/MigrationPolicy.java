@@ -39,6 +39,9 @@ final class MigrationPolicy {
   /** A small region catches up for this long before another region moves without a failure. */
   private static final long CATCH_UP_MILLIS = 5000;
 
+  /** The check visits every worker and task, and commits wait for it in the mailbox. */
+  private static final long POOL_CHECK_MILLIS = 1000;
+
   private final LeaderContext context;
   private final WorkerTable workers;
   private final Deployment deployment;
@@ -48,6 +51,7 @@ final class MigrationPolicy {
   private final RegionScaler scaler;
   private final long startMillis;
   private long windowStartMillis;
+  private long nextPoolCheckMillis;
 
   MigrationPolicy(LeaderContext context, Deployment deployment) {
     this.context = context;
@@ -60,6 +64,7 @@ final class MigrationPolicy {
       context.placer.recordSmallStart(deployment.job());
     }
     windowStartMillis = startMillis;
+    nextPoolCheckMillis = startMillis + REBALANCE_MILLIS;
   }
 
   long getAttemptMillis() {
@@ -118,8 +123,11 @@ final class MigrationPolicy {
       context.placer.requestWorkerCount(deployment.job(), workerCount);
       return workerCount != members.size();
     }
-    return getAttemptMillis() > REBALANCE_MILLIS
-        && !isSmallSiblingCatchingUp()
+    if (workers.getMillis() <= nextPoolCheckMillis) {
+      return false;
+    }
+    nextPoolCheckMillis = workers.getMillis() + POOL_CHECK_MILLIS;
+    return !isSmallSiblingCatchingUp()
         && (usesReservedWorker()
             || (workers.countResponsive() > members.size()
                 && canUseMoreWorkers(workers.listStable(REBALANCE_MILLIS))));

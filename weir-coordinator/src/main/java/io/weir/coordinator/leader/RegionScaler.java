@@ -11,7 +11,9 @@ import java.util.Map;
 final class RegionScaler {
   private static final long WINDOW_MILLIS = 2000;
   private static final double SATURATION_RATIO = 0.75;
-  private static final int SATURATED_WINDOW_COUNT = 3;
+
+  /** Longer than the catch-up after a recovery, which a rollback would only prolong. */
+  private static final int SATURATED_WINDOW_COUNT = 10;
 
   /** Half as many workers are then twice as busy, which is still far from saturation. */
   private static final double UNDERUSE_RATIO = 0.15;

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -206,8 +207,9 @@ public final class WorkerTable {
   }
 
   /**
-   * Makes the starved workers unavailable until they have run normally for 30 s. Returns false, and
-   * does nothing, unless at least half of all workers have no stalls.
+   * Makes the starved workers, and those with stalls on the same hosts, unavailable until they have
+   * run normally for 30 s. Returns false, and does nothing, unless at least half of all workers
+   * have no stalls.
    */
   boolean avoidStarvedWorkers() {
     long healthyCount =
@@ -215,8 +217,16 @@ public final class WorkerTable {
     if (healthyCount == 0 || 2 * healthyCount < countResponsive()) {
       return false;
     }
+    Set<String> starvedHosts =
+        workers.keySet().stream()
+            .filter(this::isStarved)
+            .map(NodeAddress::hostLabel)
+            .collect(Collectors.toSet());
     workers.values().stream()
-        .filter(worker -> isStarved(worker.address))
+        .filter(
+            worker ->
+                worker.heartbeat.stallScore() > 0
+                    && starvedHosts.contains(worker.address.hostLabel()))
         .forEach(worker -> worker.starvationEndMillis = getMillis() + QUARANTINE_MILLIS);
     return true;
   }

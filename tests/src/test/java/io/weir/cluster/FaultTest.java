@@ -138,6 +138,26 @@ final class FaultTest {
     cluster.waitForCommit("grid");
   }
 
+  @Test
+  void changesItsRegionsAndItsJoin() throws IOException {
+    cluster.runWeir("savepoint create grid").requireSuccess();
+    assertThat(getAttempt()).as("a savepoint causes no restart").isEqualTo(1);
+
+    cluster.runWeir("job update grid --param regions=false --param join=keyed").requireSuccess();
+    assertThat(listRegionNames()).containsExactly("main");
+
+    Path savepoint = cluster.directory.resolve("savepoint");
+    cluster.runWeir("job stop grid --savepoint " + savepoint).requireSuccess();
+    cluster.runWeir("job cancel grid").requireSuccess();
+    cluster.submitGridJob("grid", JOB_OPTIONS, "--savepoint " + savepoint).requireSuccess();
+    assertThat(listRegionNames()).containsExactly("main", "alerts");
+    assertThat(cluster.runWeir("job status grid").output()).contains("REGION", "alerts/readings");
+  }
+
+  private List<String> listRegionNames() throws IOException {
+    return cluster.getJobStatus("grid").path("regions").findValuesAsText("name");
+  }
+
   /** Stops all the workers before the first one ends, and removes their data directories. */
   private void destroyWorkers(String... ids) throws IOException {
     List<JsonNode> workers =

@@ -46,7 +46,7 @@ final class GridRulesTest {
   @ParameterizedTest
   @CsvSource({
     "none, ''",
-    "lz4, --param join=broadcast",
+    "lz4, --param join=keyed --param regions=false",
     "zstd, --transport *=tcp",
     "gzip, --transport *=shm",
     "snappy, --parallelism 7"
@@ -125,7 +125,7 @@ final class GridRulesTest {
       value = {
         "--param window-ms=0 | window-ms=0 is not an integer from 1",
         "--param topic-prefix=absent. | cannot find topic absent.",
-        "--transport *=local | edge readings->join cannot use transport=local",
+        "--transport *=local | edge feeder-events->join cannot use transport=local",
         "--transport *=udp | there is no such transport",
         "--transport nothing=tcp | matches none of the edges",
         "--param kafka.isolation.level=x | is not supported"

@@ -9,19 +9,24 @@ import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
+import java.util.stream.Stream;
 
 /** Packages the jobs of tests. */
 final class JobJars {
   private JobJars() {}
 
-  /** Writes a JAR with {@code job} and its nest to {@code directory}. */
-  static Path writeJar(Class<? extends Job> job, Path directory) throws IOException {
+  /** Writes a JAR with the nests of {@code job} and {@code dependencies} to {@code directory}. */
+  static Path writeJar(Class<? extends Job> job, Path directory, Class<?>... dependencies)
+      throws IOException {
     var manifest = new Manifest();
     manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
     manifest.getMainAttributes().putValue("Weir-Job", job.getName());
     Path file = directory.resolve(job.getSimpleName() + ".jar");
     try (var jar = new JarOutputStream(Files.newOutputStream(file), manifest)) {
-      for (Class<?> member : job.getNestMembers()) {
+      for (Class<?> member :
+          Stream.concat(Stream.of(job), Stream.of(dependencies))
+              .flatMap(host -> Stream.of(host.getNestMembers()))
+              .toList()) {
         String name = member.getName().replace('.', '/') + ".class";
         jar.putNextEntry(new JarEntry(name));
         try (InputStream bytes = job.getResourceAsStream("/" + name)) {

@@ -70,6 +70,11 @@ public final class ReleaseJob implements Job {
 
   @Override
   public void buildGraph(Graph graph, Parameters parameters) {
+    var _ = declareOperators(graph, parameters);
+  }
+
+  /** Returns the results of the join. */
+  static DataStream<Row> declareOperators(Graph graph, Parameters parameters) {
     Properties settings = readSettings();
     String destination = parameters.getString("destination");
     Path directory = Path.of(settings.getProperty("directory"));

@@ -1,9 +1,9 @@
 package io.weir.cluster;
 
-import io.weir.http.Polling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.http.JsonFormat;
+import io.weir.http.Polling;
 import io.weir.testing.server.PostgresServer;
 import io.weir.testing.server.TestPorts;
 import java.io.IOException;
@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Continues from the cluster directory, savepoint and sinks of each earlier release. The job {@code
@@ -26,11 +26,14 @@ final class ReleaseUpgradeTest {
   private static final long VERIFIED_END_TIME = 30_000;
   private static final long INPUT_END_TIME = 35_000;
 
+  private static final long REGIONS_START_TIME = 24_000;
+  private static final long REGIONS_END_TIME = 29_000;
+
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = "0.1.0")
-  void continuesExactly(String release) throws Exception {
+  @CsvSource({"0.1.0, false", "0.1.0, true"})
+  void continuesExactly(String release, boolean usesRegions) throws Exception {
     extractArchive(ReleaseWorkload.FIXTURE_DIRECTORY.resolve(release + ".zip"));
     try (var cluster = new TestCluster(directory);
         var postgres = new PostgresServer()) {
@@ -42,7 +45,8 @@ final class ReleaseUpgradeTest {
               directory.resolve("kafka.json").toFile(), TopicDump[].class)) {
         topic.createTopic(cluster.bootstrapServers);
       }
-      workload.appendInput(ReleaseFixtureWriter.INPUT_END_TIME, INPUT_END_TIME);
+      workload.appendInput(ReleaseFixtureWriter.INPUT_END_TIME, REGIONS_START_TIME);
+      Path regionalJar = JobJars.writeJar(RegionalReleaseJob.class, directory, ReleaseJob.class);
 
       cluster.runWeir("cluster start --base-port " + TestPorts.reservePorts()).requireSuccess();
       assertThat(cluster.runWeir("job resume stopped --param destination=saved").output())
@@ -50,9 +54,21 @@ final class ReleaseUpgradeTest {
       cluster.runWeir("job resume stopped").requireSuccess();
       cluster
           .runWeir(
-              "job submit %s/job.jar --name saved --savepoint %1$s/savepoint --parallelism 3 --param destination=saved"
-                  .formatted(directory))
+              "job submit %s --name saved --savepoint %s/savepoint --parallelism 3 --param destination=saved --param costs-directory=%2$s/costs/saved"
+                  .formatted(usesRegions ? regionalJar : directory.resolve("job.jar"), directory))
           .requireSuccess();
+
+      if (usesRegions) {
+        updateJobs(cluster, "--jar " + regionalJar);
+      }
+      workload.appendInput(REGIONS_START_TIME, REGIONS_END_TIME);
+      if (usesRegions) {
+        for (String name : ReleaseWorkload.JOB_NAMES) {
+          workload.waitForOutput(name, REGIONS_START_TIME);
+        }
+        updateJobs(cluster, "--allow-dropped-state --jar " + directory.resolve("job.jar"));
+      }
+      workload.appendInput(REGIONS_END_TIME, INPUT_END_TIME);
 
       for (String name : ReleaseWorkload.JOB_NAMES) {
         assertThat(cluster.getJobStatus(name).path("errors").findValuesAsText("message"))
@@ -73,6 +89,16 @@ final class ReleaseUpgradeTest {
     }
     assertPrivateFiles(directory.resolve("cluster/store"));
     assertPrivateFiles(directory.resolve("cluster/nodes/coordinator-1"));
+  }
+
+  private void updateJobs(TestCluster cluster, String arguments) throws IOException {
+    for (String name : ReleaseWorkload.JOB_NAMES) {
+      cluster
+          .runWeir(
+              "job update %s %s --param costs-directory=%s/costs/%1$s"
+                  .formatted(name, arguments, directory))
+          .requireSuccess();
+    }
   }
 
   private void extractArchive(Path file) throws IOException {

@@ -29,7 +29,7 @@ final class TransportsTest {
           new Variant("kafka", "--transport *=kafka", List.of("kafka")),
           new Variant(
               "mixed",
-              "--transport *=shm --transport readings->join=kafka --transport join->*=tcp",
+              "--param join=keyed --transport *=shm --transport readings->join=kafka --transport join->*=tcp",
               List.of("kafka", "shm", "tcp")));
 
   @Test

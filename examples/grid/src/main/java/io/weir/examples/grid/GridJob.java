@@ -62,7 +62,7 @@ public final class GridJob implements Job, Bootstrap {
     KeyedStream<String, FeederEvent> eventsByFeeder =
         events.keyBy(String.class, FeederEvent::feeder);
     DataStream<JoinedReading> joined =
-        parameters.getChoice("join", "keyed", "broadcast").equals("keyed")
+        parameters.getChoice("join", "broadcast", "keyed").equals("keyed")
             ? readingsByFeeder.joinTemporal(
                 "join", eventsByFeeder, JoinedReading.class, GridJob::checkReading)
             : readingsByFeeder.joinBroadcast(
@@ -78,7 +78,7 @@ public final class GridJob implements Job, Bootstrap {
         "score", "season-windows", Long.toString(getSeasonWindows(parameters)));
     readings.getRejects().union(events.getRejects()).writeTo("rejects", topics.createRejectSink());
 
-    if (parameters.getChoice("regions", "false", "true").equals("true")) {
+    if (parameters.getChoice("regions", "true", "false").equals("true")) {
       // An alert then waits for no checkpoint of the windows.
       graph
           .addRegion("alerts", "alerts", "rejects")

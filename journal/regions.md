@@ -1,0 +1,41 @@
+# Checkpoint regions
+
+## Problem
+
+An alert of the grid job depends on 72 offsets and a small table, and waited for a checkpoint of all windows on all machines.
+Two jobs would avoid that, but would acknowledge input separately and change their code at different offsets.
+
+## Decision
+
+A region is deployed like a job: it has its own id, store prefix, supervisor and attempts, and the marker protocol is unchanged.
+`RegionGroup` makes the regions one job. Connectors see the job's id, and attempt numbers rise across regions, so a sink that moves keeps its progress and fences its former writers.
+
+| question | chosen | not built, and why |
+| --- | --- | --- |
+| Stored records | One object holds the records of all regions. Each region fences its attempt and waits, and one write changes them all. A new leader restarts fenced attempts, which is the whole recovery of an operation. | A record for each region needs an intent record and its replay. The price of one object: a small region's recovery rewrites the wide region's placement. |
+| Reaching equal offsets | Aligned checkpoints repeat, with the last round's highest offsets as limits, until the committed offsets are equal. Limits are advice that expires. | Pausing, reporting and resuming each source task puts per-task messages on the coordinator, and makes safety depend on their order. |
+| Stopping one partition | The task discards records beyond the limit, and opens a new reader when it needs them. | A pause method on `SourceReader` would exclude existing connectors. |
+| Moving state | The coordinator assembles an ordinary checkpoint under the receiving prefix. Copied files get its id, because a collector that is still running deletes unknown files with old ids. | Tasks that read another prefix need pins that outlive leaders, and savepoints of several checkpoints. |
+| A new partition's start time | Each copy proposes its own time in a checkpoint, and all take the maximum once those have committed. Taking it again gives the same value, so the coordinator stores nothing. | An internal repair would restart all regions. |
+| `reset-time` | A trial attempt restores the state with the repair and writes nothing. All regions apply it only if none refuses. | Applying it to each copy lets a window refuse in one region only, after which the copies disagree about late records. |
+
+A copy of a source takes its rules from the whole job. Otherwise, a region without the join would reject tombstones, and would treat a time jump and a raised lateness differently.
+
+## Tests
+
+Each release of the simulator's `RegionJob` has other regions and another kind of join, and divides one source's records differently between two sinks.
+Their union must hold each record once. The first failing seed of each planted bug:
+
+| bug | seed |
+| --- | --- |
+| acknowledging one region's offsets | 0 |
+| an upgrade at unequal offsets | 11 |
+| a savepoint without a region's channel state | 271 |
+| each region keeps its own start time of a new partition | 16 |
+| a join that becomes a broadcast join does not sort its waiting records | 19 |
+
+## Limits
+
+- A partition that appears during a coordinator outage is not read until the outage ends. The simulator first required that it is, and seed 1475 showed the conflict with committing its start time.
+- A release that fails in one region after another has committed can be rolled back only with `--allow-unequal-offsets`, and only to the same regions.
+- A join that moves sorts each task's waiting records on the heap.

@@ -147,6 +147,7 @@ public final class ReleaseJob implements Job {
         "postgres",
         PostgresSink.ofAppend(settings.getProperty("url"), destination, Row.class, "series")
             .withShardCount(2));
+    return costs;
   }
 
   private static Properties readSettings() {

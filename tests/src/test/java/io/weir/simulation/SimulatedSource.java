@@ -146,11 +146,12 @@ final class SimulatedSource<T> implements Source<T> {
       return new Reader(this, context, wakeUp);
     }
 
+    /** A partition that appears later waits for a commit of its start time. */
     boolean isFullyRead() {
       return readOffsets.values().stream()
           .anyMatch(
               offsets ->
-                  IntStream.range(0, offsets.length)
+                  IntStream.range(0, fetchPartitionCount())
                       .allMatch(index -> offsets[index] == partitions.get(index).size()));
     }
 

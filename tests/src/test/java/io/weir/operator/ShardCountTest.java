@@ -90,8 +90,16 @@ final class ShardCountTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 64, 8", "16, 64, 16", "40, 64, 32", "2800, 64, 32", "40, 48, 16", "40, 1, 8"})
-  void givesWindowsMoreShardsWithWholePartitions(int parallelism, int partitionCount, int expected)
+  @CsvSource({
+    "4, 64, 8",
+    "16, 64, 16",
+    "40, 64, 32",
+    "2800, 64, 32",
+    "40, 8, 32",
+    "40, 12, 16",
+    "40, 1, 8"
+  })
+  void givesWindowsUpToFourShardsPerPartition(int parallelism, int partitionCount, int expected)
       throws IOException {
     Job job =
         (graph, _) ->

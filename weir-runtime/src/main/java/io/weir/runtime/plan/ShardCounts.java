@@ -12,11 +12,14 @@ final class ShardCounts {
   /** A window close is a burst, and one shard has only one connection to each server. */
   private static final int MAX_BURST_SHARD_COUNT = 32;
 
+  private static final int MAX_SHARDS_PER_PARTITION = 4;
+
   private ShardCounts() {}
 
   /**
    * Returns a power of two, so that shards share the usual partition counts evenly. For bursts, it
-   * adds only shards that own whole partitions. {@code vertices} must have the sink's producers.
+   * adds shards only while at most four write to the same partition. {@code vertices} must have the
+   * sink's producers.
    */
   static int computeDefaultCount(
       PhysicalGraph graph, int sinkIndex, int partitionCount, JobPlan.Vertex[] vertices) {
@@ -37,7 +40,8 @@ final class ShardCounts {
         Math.min(
             MAX_BURST_SHARD_COUNT,
             Math.min(
-                Integer.highestOneBit(burstProducerCount), Integer.lowestOneBit(partitionCount)));
+                Integer.highestOneBit(burstProducerCount),
+                MAX_SHARDS_PER_PARTITION * Integer.lowestOneBit(partitionCount)));
     return Math.clamp(
         Math.max(burstShardCount, Integer.highestOneBit(producerCount / PRODUCERS_PER_SHARD)),
         MIN_SHARD_COUNT,

@@ -23,6 +23,12 @@ public final class Combiner {
   /** Converts the memory budget into a key count while the combiner is bypassed. */
   private static final int TYPICAL_ENTRY_BYTES = 96;
 
+  /** A checkpoint may store this much for each record taken, which is what a shuffle would send. */
+  private static final int STORED_BYTES_PER_RECORD = 16;
+
+  /** A smaller table does not delay a checkpoint's write. */
+  private static final int SMALL_TABLE_BYTES = 256 * 1024;
+
   /** Receives a combined accumulator. Its arguments are valid during the call. */
   public interface Output {
     void writeAccumulator(long paneStart, StateKey key, ByteReader accumulator);
@@ -49,7 +55,10 @@ public final class Combiner {
   private final Object[] accumulators = new Object[KeyBatch.MAX_SIZE];
 
   private long minPaneStart = Long.MAX_VALUE;
+
+  /** The records since the last snapshot or flush. */
   private long intervalRecordCount;
+
   private boolean combining = true;
 
   public Combiner(
@@ -104,18 +113,22 @@ public final class Combiner {
     mergeBatch();
     table.drainEntries(output);
     minPaneStart = Long.MAX_VALUE;
+    intervalRecordCount = 0;
     combining = repetition.finishSample();
   }
 
   /**
    * Ends a checkpoint interval. Copying an entry into a checkpoint costs a fraction of shuffling
-   * it, so the entries stay while most of them change in each interval and no pane has closed.
+   * it, so the entries stay while most of them change in each interval and no pane has closed. A
+   * large table stays only if each entry takes many records, since it is stored uncompressed.
    */
   public void prepareSnapshot(long watermark) {
     mergeBatch();
     if (table.getEntryCount() > 0
         && table.getSizeBytes() <= maxBytes
         && 2 * intervalRecordCount >= table.getEntryCount()
+        && table.getEntries().getPosition()
+            <= Math.max(SMALL_TABLE_BYTES, STORED_BYTES_PER_RECORD * intervalRecordCount)
         && !holdsClosedPane(watermark)) {
       var _ = repetition.finishSample();
     } else {

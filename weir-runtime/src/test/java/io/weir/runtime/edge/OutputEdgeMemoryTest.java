@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks what the edges of a source, a window and a sink keep on the heap between markers. */
 final class OutputEdgeMemoryTest {
@@ -37,6 +39,22 @@ final class OutputEdgeMemoryTest {
       edge.prepareSnapshot(false);
     }
     assertThat(edge.channels[0].hasRecords()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "10, true"})
+  void keepsALargeCombinerAtASnapshotOnlyIfKeysRepeatOften(int recordsPerKey, boolean expected) {
+    OutputEdge edge = createEdge(WINDOW_EDGE, 16 << 20);
+    long initialBytes = edge.estimateOutputBytes();
+    int keyCount = 10_000;
+
+    for (int index = 0; index < recordsPerKey * keyCount; index++) {
+      edge.accept(Character.toString(index % keyCount).repeat(30));
+    }
+    edge.prepareSnapshot(false);
+
+    assertThat(edge.estimateOutputBytes() == initialBytes && !edge.channels[0].hasUnsentFrames())
+        .isEqualTo(expected);
   }
 
   @Test
@@ -77,9 +95,13 @@ final class OutputEdgeMemoryTest {
 
   /** Edge {@code edgeIndex} starts at the vertex with the same index. */
   private OutputEdge createEdge(int edgeIndex) {
+    return createEdge(edgeIndex, MEMORY_BYTES);
+  }
+
+  private OutputEdge createEdge(int edgeIndex, int memoryBytes) {
     Scheduler scheduler = createStub(Scheduler.class, Map.of("getNanoTime", 0L));
     return OutputEdge.createEdge(
-        TestTasks.createSetup(createJob(), edgeIndex, null, scheduler, MEMORY_BYTES)
+        TestTasks.createSetup(createJob(), edgeIndex, null, scheduler, memoryBytes)
             .createEdgeSetup(edgeIndex),
         createStub(OutputEdge.ProgressSource.class, Map.of("getTime", 0L)));
   }
@@ -93,7 +115,7 @@ final class OutputEdgeMemoryTest {
               EventTime.withinLogTime(_ -> 0L, Duration.ZERO, Duration.ZERO));
       texts.getRejects().discard();
       texts
-          .keyBy(Integer.class, _ -> 0)
+          .keyBy(Integer.class, text -> text.codePointAt(0))
           .window(Windows.tumbling(Duration.ofDays(1)))
           .aggregate(Aggregation.reduce(String.class, (_, latest) -> latest))
           .<String>process("latest", String.class, (_, text, context) -> context.emit(text))

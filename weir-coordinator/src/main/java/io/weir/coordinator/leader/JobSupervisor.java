@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.coordinator.session.ControlMessage;
 import io.weir.coordinator.state.JobRecord;
-import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CommitProposal;
@@ -13,7 +12,6 @@ import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.RegionRole;
 import io.weir.protocol.job.Repair;
-import io.weir.protocol.job.SourceDirective;
 import io.weir.protocol.net.NodeAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,16 +50,12 @@ final class JobSupervisor {
   private JobRecord record;
   private MigrationPolicy migration;
   private Deployer deployer;
+  private RootSession root;
   private RestartBackoff backoff = new RestartBackoff();
   private boolean inTransition;
   private int updateCount;
-  private long proposedCheckpointId;
+
   private long restartMillis;
-
-  /** The attempt's latest proposal that has committed. */
-  private @Nullable CommitProposal committedProposal;
-
-  private List<SourceDirective> sentDirectives = List.of();
 
   /** Why the attempt must be replaced. */
   private JobRecord.@Nullable Failure failure;
@@ -94,7 +88,7 @@ final class JobSupervisor {
   }
 
   SharedSources.Copy describeCopy() {
-    return new SharedSources.Copy(getRole(), committedProposal);
+    return root.describeCopy();
   }
 
   boolean isStoppedOrFailing() {
@@ -102,17 +96,8 @@ final class JobSupervisor {
         || (failure != null && failure.error().causedByJob());
   }
 
-  /** Returns the checkpoint at which the attempt has halted for the pending request, or null. */
   CommitProposal.@Nullable Aligned findAligned() {
-    if (committedProposal == null || inTransition || !halts.requiresHalt()) {
-      return null;
-    }
-    long requestId = halts.getRequestId(record.version());
-    CommitProposal.Aligned aligned =
-        committedProposal.finished()
-            ? new CommitProposal.Aligned(requestId, committedProposal.checkpointId(), true)
-            : committedProposal.aligned();
-    return aligned != null && aligned.requestId() == requestId ? aligned : null;
+    return inTransition ? null : root.findAligned();
   }
 
   private String getName() {
@@ -130,7 +115,7 @@ final class JobSupervisor {
     boolean failing =
         !errors.isEmpty()
             && errors.getLast().error().causedByJob()
-            && errors.getLast().attempt() >= deployment.attempt() - 1;
+            && errors.getLast().attempt() >= deployment.attempt() - group.listRegions().size();
     boolean advanced =
         getState().committedCheckpointId() > (base == null ? 0 : base.checkpointId());
     if (record.state() == JobRecord.State.RUNNING && (!failing || advanced)) {
@@ -174,10 +159,10 @@ final class JobSupervisor {
         group.advanceRequest();
         reconcileJob();
       } else if (status.proposal() != null) {
-        if (isUpToDate(sender) || hasFinished()) {
+        if (root.isUpToDate()) {
           progress.recordUpToDate(context.workers.getMillis());
         }
-        handleProposal(status.proposal());
+        root.handleProposal(status.proposal(), progress, this::handleCommit);
       } else if (deployment.mode() != Deployment.Mode.PROCESS && deployer.isRunningOnAllMembers()) {
         reconcileJob();
       }
@@ -283,17 +268,6 @@ final class JobSupervisor {
         new RepairLog(record).applyCheckpoint(getReportedCheckpointId()).listEntries());
   }
 
-  private boolean isUpToDate(NodeAddress root) {
-    WorkerTable.Worker worker = context.workers.getWorker(root);
-    return worker != null
-        && worker.reports.stream()
-            .anyMatch(
-                report ->
-                    report.upToDate()
-                        && report.jobId().equals(jobId)
-                        && report.attempt() == record.deployment().attempt());
-  }
-
   private JobObservation observeJob() {
     return new JobObservation(
         createCurrentRecord(),
@@ -384,31 +358,10 @@ final class JobSupervisor {
     return planning.warmUpWorkers(deployment.job(), deployment.plan(), deployment);
   }
 
-  private void handleProposal(CommitProposal proposal) {
-    if (proposal.checkpointId() > proposedCheckpointId) {
-      proposedCheckpointId = proposal.checkpointId();
-      context.continueAfter(
-          context.services.log().appendEntry(new LogEntry.Commit(jobId, proposal.checkpointId())),
-          _ -> {
-            progress.recordCommit(context.workers.getMillis());
-            answerProposal(proposal);
-          });
-    } else {
-      answerProposal(proposal);
-    }
-  }
-
-  private void answerProposal(CommitProposal proposal) {
-    if (hasCommitted() && getState().committedCheckpointId() == proposal.checkpointId()) {
-      committedProposal = proposal;
-    }
-    sendDirective();
-    for (JobSupervisor region : group.listRegions()) {
-      if (!region.equals(this)
-          && !region.sentDirectives.equals(group.createDirectives(region.getRole()))) {
-        region.sendDirective();
-      }
-    }
+  private void handleCommit() {
+    group.listRegions().stream()
+        .filter(region -> !region.equals(this))
+        .forEach(region -> region.root.refreshDirective());
     CommitProposal.Aligned aligned = findAligned();
     if (group.listRegions().stream().allMatch(JobSupervisor::hasFinished)) {
       group.listRegions().forEach(region -> region.endJob(JobRecord.State.FINISHED));
@@ -421,23 +374,11 @@ final class JobSupervisor {
   }
 
   private boolean hasFinished() {
-    return !inTransition && committedProposal != null && committedProposal.finished();
+    return !inTransition && root.hasFinished();
   }
 
   private void sendDirective() {
-    if (record.state() == JobRecord.State.RUNNING) {
-      sentDirectives = group.createDirectives(getRole());
-      context.sendMessage(
-          record.deployment().placement().workers().getFirst(),
-          new ControlMessage.Directive(
-                  jobId,
-                  record.deployment().attempt(),
-                  Math.min(getState().committedCheckpointId(), halts.getMaxNotifiedCheckpointId()),
-                  halts.getRequestId(record.version()),
-                  halts.requiresHalt(),
-                  sentDirectives)
-              .encodeMessage());
-    }
+    root.sendDirective();
   }
 
   private void recordFailure(JobError error) {
@@ -449,7 +390,7 @@ final class JobSupervisor {
     restartMillis =
         context.workers.getMillis()
             + backoff.computeDelayMillis(
-                error.causedByJob(), migration.getAttemptMillis(), proposedCheckpointId != 0);
+                error.causedByJob(), migration.getAttemptMillis(), root.hasProposed());
   }
 
   /** Ends the attempt, and continues as the pending request demands. */
@@ -509,13 +450,13 @@ final class JobSupervisor {
   }
 
   private void activateRecord(JobRecord next) {
-    committedProposal = null;
+
     record = next;
     migration = new MigrationPolicy(context, next.deployment());
     deployer = new Deployer(context, next.deployment());
     inTransition = false;
     failure = null;
-    proposedCheckpointId = 0;
+    root = new RootSession(context, group, halts, next);
     if (record.state() == JobRecord.State.RUNNING) {
       deployer.startDeployment();
     } else if (!record.isActive()) {

@@ -7,6 +7,7 @@ import io.weir.protocol.job.OperatorDescription;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,25 +42,13 @@ final class RegionPlans {
     }
     var vertices = new LinkedHashMap<String, JobPlan.Vertex>();
     var operators = new LinkedHashMap<String, OperatorDescription>();
-    var edges = new LinkedHashMap<String, JobPlan.Edge>();
+
     for (JobPlan plan : ordered) {
       plan.vertices()
           .forEach(vertex -> vertices.merge(vertex.id(), vertex, RegionPlans::mergeStates));
       plan.operators().forEach(operator -> operators.putIfAbsent(operator.id(), operator));
-      List<String> ids = List.copyOf(vertices.keySet());
-      for (JobPlan.Edge edge : plan.edges()) {
-        edges.putIfAbsent(
-            edge.name(),
-            new JobPlan.Edge(
-                edge.name(),
-                ids.indexOf(plan.vertices().get(edge.sourceVertex()).id()),
-                ids.indexOf(plan.vertices().get(edge.targetVertex()).id()),
-                edge.routing(),
-                edge.transport(),
-                edge.scope()));
-      }
     }
-    return new JobPlan(List.copyOf(vertices.values()), List.copyOf(edges.values()), 0)
+    return connectVertices(List.copyOf(vertices.values()))
         .withOperators(List.copyOf(operators.values()))
         .withInputRules(ordered.getFirst().inputRules());
   }
@@ -109,8 +98,8 @@ final class RegionPlans {
    */
   JobPlan describeSelection(JobChange target) {
     JobPlan merged = requireNonNull(mergePlans(target.spec().region().name()));
-    var selected =
-        new JobPlan(selectVertices(target).stream().map(Selection::vertex).toList(), List.of(), 0);
+    JobPlan selected =
+        connectVertices(selectVertices(target).stream().map(Selection::vertex).toList());
     return selected
         .withInputRules(merged.inputRules())
         .withOperators(
@@ -120,6 +109,24 @@ final class RegionPlans {
                         operator instanceof OperatorDescription.RemovedSource
                             || selected.listOperatorIds().contains(operator.id()))
                 .toList());
+  }
+
+  /** Returns a plan with the edges that the regions have between {@code vertices}. */
+  private JobPlan connectVertices(List<JobPlan.Vertex> vertices) {
+    List<String> ids = vertices.stream().map(JobPlan.Vertex::id).toList();
+    var edges = new LinkedHashSet<JobPlan.Edge>();
+    for (JobPlan plan : plans.values()) {
+      for (JobPlan.Edge edge : plan.edges()) {
+        int source = ids.indexOf(plan.vertices().get(edge.sourceVertex()).id());
+        int target = ids.indexOf(plan.vertices().get(edge.targetVertex()).id());
+        if (source >= 0 && target >= 0) {
+          edges.add(
+              new JobPlan.Edge(
+                  edge.name(), source, target, edge.routing(), edge.transport(), edge.scope()));
+        }
+      }
+    }
+    return new JobPlan(vertices, List.copyOf(edges), 0);
   }
 
   /** A region prefers its own copy of an operator. */

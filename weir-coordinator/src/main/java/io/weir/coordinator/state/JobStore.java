@@ -154,8 +154,15 @@ public final class JobStore {
     deletePrefix(StoreLayout.getPinPrefix(jobId));
   }
 
+  /** Includes the job's declared regions, for which an interrupted update may have copied state. */
   public void deleteState(String jobId) throws IOException {
     deletePrefix(StoreLayout.getJobPrefix(jobId));
+    String regionsPrefix = StoreLayout.getJobPrefix(jobId).replaceFirst("/$", ".");
+    store.deleteObjects(
+        store.listObjects(regionsPrefix, "").stream()
+            .map(ObjectInfo::name)
+            .filter(name -> name.substring(regionsPrefix.length()).matches("[^./]+\\.[0-9]+/.*"))
+            .toList());
   }
 
   private void deletePrefix(String prefix) throws IOException {

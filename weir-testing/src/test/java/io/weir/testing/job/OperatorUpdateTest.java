@@ -145,14 +145,11 @@ final class OperatorUpdateTest {
   }
 
   @Test
-  void refusesToMoveOrReplaceTheStateOfABroadcastJoin() {
+  void refusesToReplaceTheStateOfABroadcastJoin() {
     try (var driver =
         startJob(
             graph -> addConsumer(graph, Consumer.BROADCAST_VERSIONS, readSources(graph, "a")))) {
-      assertRefusal(
-          driver,
-          createJob(graph -> addConsumer(graph, Consumer.VERSIONS, readSources(graph, "a"))),
-          "cannot move");
+
       assertRefusal(
           driver,
           createJob(

@@ -126,7 +126,7 @@ final class TopicMonitor {
 
   private void completePartitionCounts(
       BrokerClient client, List<Operation<String, Integer>> operations) throws IOException {
-    int partitionCount = client.fetchLeaders(topic).size();
+    int partitionCount = PartitionCounts.fetchMaxCount(client, topic);
     operations.forEach(operation -> operation.result().complete(partitionCount));
     LockSupport.parkNanos(PARTITION_COUNT_INTERVAL_NANOS);
   }

@@ -1,0 +1,83 @@
+package io.weir.connector.kafka;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+
+/**
+ * Finds a partition count that covers every partition with records. The metadata of any broker can
+ * be stale, but a partition's leader knows that partition, so all brokers are asked.
+ */
+final class PartitionCounts {
+  /** The metadata of one broker. {@code brokers} omits those that it knows to be fenced. */
+  record View(int partitionCount, Set<Node> brokers) {}
+
+  interface ViewFetcher {
+    /** Returns the views of those {@code brokers} that respond. */
+    Map<Node, View> fetchViews(Set<Node> brokers) throws IOException;
+  }
+
+  private PartitionCounts() {}
+
+  static int fetchMaxCount(BrokerClient client, String topic) throws IOException {
+    MetadataResponse response = client.fetchMetadata(topic);
+    var first =
+        new View(BrokerClient.getLeaders(response, topic).size(), Set.copyOf(response.brokers()));
+    return findMaxCount(first, brokers -> fetchViews(client, topic, brokers));
+  }
+
+  /** Throws an IOException while a broker neither responds nor is fenced. */
+  static int findMaxCount(View first, ViewFetcher fetcher) throws IOException {
+    var views = new ArrayList<>(List.of(first));
+    var requested = new HashSet<Node>();
+    var responded = new HashSet<Node>();
+    for (int index = 0; index < views.size(); index++) {
+      var brokers = new HashSet<>(views.get(index).brokers());
+      brokers.removeAll(requested);
+      if (requested.addAll(brokers)) {
+        Map<Node, View> responses = fetcher.fetchViews(brokers);
+        responded.addAll(responses.keySet());
+        views.addAll(responses.values());
+      }
+    }
+    for (Node broker : requested) {
+      if (!responded.contains(broker)
+          && views.stream().allMatch(view -> view.brokers().contains(broker))) {
+        throw new IOException(
+            "the watermark waits for the partition count of broker="
+                + broker
+                + ", unless the source has EventTime.withFixedPartitions()");
+      }
+    }
+    return views.stream().mapToInt(View::partitionCount).max().orElseThrow();
+  }
+
+  private static Map<Node, View> fetchViews(BrokerClient client, String topic, Set<Node> brokers)
+      throws IOException {
+    var views = new HashMap<Node, View>();
+    for (Node broker : brokers) {
+      client.startFallibleRequest(
+          broker,
+          new MetadataRequest.Builder(List.of(topic), false),
+          request -> {
+            try {
+              MetadataResponse response = request.getResponse();
+              int partitionCount =
+                  response.topicMetadata().iterator().next().partitionMetadata().size();
+              views.put(broker, new View(partitionCount, Set.copyOf(response.brokers())));
+            } catch (IOException _) {
+              // The other views show whether the broker is fenced.
+            }
+          });
+    }
+    client.awaitResponses();
+    return views;
+  }
+}

@@ -60,6 +60,7 @@ public final class Planner {
       throws IOException {
     var _ = StoreReadLimit.parseLimit(job);
     List<PhysicalGraph> regions = graph.listRegionGraphs();
+    regions.forEach(VersionOrder::checkEdges);
     List<OperatorDescription> jobOperators =
         regions.stream()
             .flatMap(region -> OperatorDescriptions.describeOperators(region).stream())

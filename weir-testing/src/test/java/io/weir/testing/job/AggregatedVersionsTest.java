@@ -4,12 +4,15 @@ import static io.weir.testing.job.OperatorUpdateTest.createJob;
 import static io.weir.testing.job.OperatorUpdateTest.keyByValue;
 import static io.weir.testing.job.OperatorUpdateTest.readSources;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.weir.api.Aggregation;
+import io.weir.api.DataStream;
 import io.weir.api.Job;
 import io.weir.api.KeyedStream;
 import io.weir.api.function.TemporalJoinFunction;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,7 +24,35 @@ final class AggregatedVersionsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void joinsTheLastUpdateAndNoneThatCountsALaterRecord(boolean broadcast) {
-    Job job = joinCounts(broadcast);
+    assertVersions(joinCounts(broadcast, counts -> counts));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesUpdatesBehindAFurtherOperatorUnlessTheyAreReduced(boolean join) {
+    UnaryOperator<DataStream<Long>> forward =
+        counts -> {
+          KeyedStream<Long, Long> shuffled = counts.keyBy(Long.class, count -> count);
+          return join
+              ? shuffled.<Long, Long>joinTemporal(
+                  "forward", shuffled, Long.class, (count, _, output) -> output.emit(count))
+              : shuffled.<Long>process(
+                  "forward", Long.class, (count, context) -> context.emit(count));
+        };
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> assertVersions(joinCounts(false, forward)))
+        .withMessageContainingAll("through operator forward", "reduce(");
+    assertVersions(
+        joinCounts(
+            false,
+            counts ->
+                forward
+                    .apply(counts)
+                    .keyBy(String.class, _ -> "key")
+                    .reduce("last", (_, next) -> next)));
+  }
+
+  private static void assertVersions(Job job) {
     try (var driver = new JobTestDriver(job, Map.of(), Map.of("events", 2))) {
       int[][] partitionsAndTimes = {{1, 1000}, {1, 3000}, {0, 2000}, {0, 3000}, {0, 4000}};
       for (int[] event : partitionsAndTimes) {
@@ -37,12 +68,13 @@ final class AggregatedVersionsTest {
     }
   }
 
-  private static Job joinCounts(boolean broadcast) {
+  private static Job joinCounts(boolean broadcast, UnaryOperator<DataStream<Long>> path) {
     return createJob(
         graph -> {
           KeyedStream<String, Long> counts =
-              keyByValue(readSources(graph, "events"))
-                  .aggregate("count", Aggregation.count(), Long.class, (_, count) -> count)
+              path.apply(
+                      keyByValue(readSources(graph, "events"))
+                          .aggregate("count", Aggregation.count(), Long.class, (_, count) -> count))
                   .keyBy(String.class, _ -> "key");
           KeyedStream<String, String> lookups = keyByValue(readSources(graph, "lookups"));
           return broadcast

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -138,6 +139,16 @@ public final class DirectoryStore implements ScanningStore {
 
   @Override
   public void close() {}
+
+  /**
+   * Returns the inode numbers of an object and its directory. A remount keeps them, unlike a copy.
+   */
+  List<Object> readInodes(String name) throws IOException {
+    Path file = resolveName(name);
+    return List.of(
+        Files.getAttribute(file, "unix:ino"),
+        Files.getAttribute(requireNonNull(file.getParent()), "unix:ino"));
+  }
 
   private boolean writeFile(String name, ObjectContent content, boolean replace)
       throws IOException {

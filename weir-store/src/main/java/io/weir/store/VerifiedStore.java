@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * A store whose operations fail unless its identity object has the expected content. An unmounted
@@ -37,6 +38,7 @@ public final class VerifiedStore implements ObjectStore {
   private final String identityName;
   private final byte[] identity;
   private final WriteCheck writeCheck;
+  private final AtomicReference<List<Object>> originalInodes = new AtomicReference<>(List.of());
   private volatile boolean verified = true;
 
   public VerifiedStore(
@@ -51,9 +53,16 @@ public final class VerifiedStore implements ObjectStore {
   public void verifyIdentity() throws IOException {
     try {
       boolean matches = Arrays.equals(store.readObject(identityName), identity);
-      verified = matches;
+      boolean original = matches && hasOriginalInodes();
+      verified = original;
       if (!matches) {
         throw new ForeignStoreException(identityName);
+      }
+      if (!original) {
+        throw new IOException(
+            "the store is a copy, since object="
+                + identityName
+                + " has another inode: mount the original, or restart all nodes on the copy");
       }
     } catch (NoSuchFileException _) {
       verified = false;
@@ -137,6 +146,15 @@ public final class VerifiedStore implements ObjectStore {
   @Override
   public void close() throws IOException {
     store.close();
+  }
+
+  /** The first verification defines the original of a directory. */
+  private boolean hasOriginalInodes() throws IOException {
+    if (!(store.unwrapStore() instanceof DirectoryStore directory)) {
+      return true;
+    }
+    List<Object> inodes = directory.readInodes(identityName);
+    return inodes.equals(originalInodes.updateAndGet(known -> known.isEmpty() ? inodes : known));
   }
 
   private void verifyIfRequired() throws IOException {

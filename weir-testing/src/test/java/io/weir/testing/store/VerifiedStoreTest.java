@@ -82,6 +82,19 @@ class VerifiedStoreTest {
   }
 
   @Test
+  void reportsOutageWhileACopyIsMounted() throws IOException {
+    mountDirectory("copy");
+    Files.copy(directory.resolve("shared/identity"), directory.resolve("copy/identity"));
+    assertThatThrownBy(() -> store.putObject("b", CONTENT))
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("is a copy");
+    assertThatThrownBy(() -> store.readObject("a")).hasMessageContaining("is a copy");
+    assertThat(directory.resolve("copy/b")).doesNotExist();
+    mountDirectory("shared");
+    assertThat(store.putIfAbsent("b", IDENTITY)).isTrue();
+  }
+
+  @Test
   void copiesByHardLink() throws IOException {
     Path target = Files.createDirectory(directory.resolve("savepoint"));
     new DirectoryStore(target).copyObject(store, new ObjectInfo("a", 1), "a");

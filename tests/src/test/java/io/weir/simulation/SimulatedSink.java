@@ -103,6 +103,11 @@ final class SimulatedSink implements ClaimableSink<String> {
   }
 
   @Override
+  public String getDestination() {
+    return "log=output";
+  }
+
+  @Override
   public int fetchPartitionCount() {
     return 1;
   }

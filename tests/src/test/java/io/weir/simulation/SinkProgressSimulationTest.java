@@ -203,6 +203,20 @@ final class SinkProgressSimulationTest {
     assertStopped("--allow-repeated-output");
   }
 
+  @SeededTest(seedCount = 6)
+  void repeatsNothingInASecondRestoreWithoutProgress(long seed) {
+    startJob(seed, seed % 2 == 0);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    restoreJob("job", savepoint);
+    runFor(1000);
+    cancelJob("job");
+    deleteProgress.run();
+
+    restoreJob(queue.random.nextBoolean() ? "job" : "renamed", savepoint);
+    assertStopped("--allow-repeated-output", "has restored the savepoint");
+  }
+
   @SeededTest(seedCount = 10)
   void repeatsNothingOfAJobThatResumedAfterItsSavepoint(long seed) {
     startJob(seed, seed % 2 == 0);

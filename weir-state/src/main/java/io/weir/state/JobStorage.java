@@ -5,6 +5,7 @@ import io.weir.state.cache.ReadLimit;
 import io.weir.state.keyed.BulkLoader;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One job's state on one worker, across attempts. Thread-safe. Methods that throw IOException block
@@ -52,6 +53,12 @@ public interface JobStorage {
    * Durably writes an object that outlasts the job, with records that a destination has refused.
    */
   void writeDivertedRecords(String name, byte[] content) throws IOException;
+
+  /** Returns the id that {@link #recordRestore} first got for {@code restoreKey}, in any job. */
+  Optional<String> findRestore(String restoreKey) throws IOException;
+
+  /** Durably records that a job has continued a savepoint's output. The record outlasts the job. */
+  void recordRestore(String restoreKey, String submissionId) throws IOException;
 
   /** Reads the index of one object. Each call returns new blobs, which load on demand. */
   List<TaskSnapshot> readCheckpoint(long checkpointId, int objectIndex) throws IOException;

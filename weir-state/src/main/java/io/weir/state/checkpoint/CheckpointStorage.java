@@ -22,10 +22,13 @@ import io.weir.state.keyed.LayeredStore;
 import io.weir.state.keyed.StateResources;
 import io.weir.state.memory.NativeMemory;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** A job's checkpoint objects and keyed stores on one worker. */
@@ -121,6 +124,23 @@ public final class CheckpointStorage implements JobStorage {
   }
 
   @Override
+  public Optional<String> findRestore(String restoreKey) throws IOException {
+    try {
+      return Optional.of(
+          new String(store.readObject(getRestoreObject(restoreKey)), StandardCharsets.UTF_8));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void recordRestore(String restoreKey, String submissionId) throws IOException {
+    var _ =
+        store.putIfAbsent(
+            getRestoreObject(restoreKey), submissionId.getBytes(StandardCharsets.UTF_8));
+  }
+
+  @Override
   public List<TaskSnapshot> readCheckpoint(long checkpointId, int objectIndex) throws IOException {
     return readTasks(checkpointId, objectIndex).stream()
         .map(
@@ -211,5 +231,9 @@ public final class CheckpointStorage implements JobStorage {
 
   private List<Blob> openBlobs(List<BlobLocation> locations) {
     return locations.stream().<Blob>map(location -> new StoredBlob(this, location)).toList();
+  }
+
+  private static String getRestoreObject(String restoreKey) {
+    return "restores/" + UUID.nameUUIDFromBytes(restoreKey.getBytes(StandardCharsets.UTF_8));
   }
 }

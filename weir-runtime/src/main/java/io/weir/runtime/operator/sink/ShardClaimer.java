@@ -11,6 +11,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.sink.ShardOwnership.Permission;
 import io.weir.runtime.operator.sink.ShardOwnership.Predecessor;
+import io.weir.state.JobStorage;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class ShardClaimer {
 
   private final Sink<?> sink;
   private final ConnectorContext context;
+  private final JobStorage storage;
 
   /** False as long as this job has certainly opened no writer. */
   private boolean opened;
@@ -33,6 +35,7 @@ final class ShardClaimer {
   private @Nullable SinkProgress predecessorProgress;
 
   ShardClaimer(OperatorContext operator, Sink<?> sink, String progressName) {
+    storage = operator.storage();
     Deployment deployment = operator.deployment();
     Deployment.Base base = deployment.base();
     this.sink = sink.withDefaultShardCount(operator.vertex().parallelism());
@@ -48,7 +51,39 @@ final class ShardClaimer {
         base == null || deployment.attempt() > CheckpointIds.getAttempt(base.checkpointId()) + 1;
   }
 
+  /**
+   * The store also records a savepoint's restore, since the destination's progress can be deleted.
+   */
   Claim claimShard(ProgressCheck check) throws IOException {
+    if (check.ownership().predecessors().isEmpty() || sink.getDestination().isEmpty()) {
+      return openWriter(check);
+    }
+    Predecessor job = check.ownership().predecessors().getLast();
+    String restoreKey =
+        "%s/%s/%s/%s/%s/%s"
+            .formatted(
+                job.jobId(),
+                job.attempt(),
+                job.lastSequence(),
+                context.operatorId(),
+                check.shard().index(),
+                sink.getDestination());
+    String restoredId = storage.findRestore(restoreKey).orElse(context.jobId());
+    if (!restoredId.equals(context.jobId()) && check.ownership().permission() == Permission.NONE) {
+      throw ProgressCheck.createRepetitionError(
+          "job " + restoredId + " has restored the savepoint to " + sink.getDestination());
+    }
+    Claim claim = openWriter(check);
+    try {
+      storage.recordRestore(restoreKey, context.jobId());
+    } catch (IOException | RuntimeException exception) {
+      claim.writer().close();
+      throw exception;
+    }
+    return claim;
+  }
+
+  private Claim openWriter(ProgressCheck check) throws IOException {
     int shard = check.shard().index();
     if (sink instanceof ClaimableSink<?> claimable) {
       SinkWriter writer = claimable.claimShard(context, shard, check);

@@ -28,6 +28,7 @@ public final class Leader {
   private final StoreProber prober;
   private final JobTable jobs;
   private final JobLauncher launcher;
+  private final RoutingUpgrade routingUpgrade;
   private boolean ready;
 
   Leader(LeaderContext context) {
@@ -37,6 +38,7 @@ public final class Leader {
     prober = new StoreProber(context);
     jobs = new JobTable(context, planning);
     launcher = new JobLauncher(context, planning, savepoints, jobs);
+    routingUpgrade = new RoutingUpgrade(context, planning);
     RecordAdoption.adoptRecords(context, this::startLeading);
   }
 
@@ -147,6 +149,7 @@ public final class Leader {
             .flatMap(job -> job.listRegions().stream())
             .anyMatch(JobSupervisor::isStalled));
     jobs.listJobs().forEach(RegionGroup::reconcileRegions);
+    jobs.listJobs().forEach(routingUpgrade::checkJob);
   }
 
   void handleHeartbeat(NodeAddress sender, ControlMessage.Heartbeat heartbeat) {

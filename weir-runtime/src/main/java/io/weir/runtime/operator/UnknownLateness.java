@@ -11,7 +11,8 @@ import java.util.regex.Pattern;
  * Marks a source whose state of format version 1 was restored without its lateness. A stored form.
  *
  * @param logTime that of the source in that state
- * @param maxClosedTime a record behind it may belong to a window that has fired
+ * @param maxClosedTime a record behind it may belong to a window that has fired, or miss the
+ *     partners of an interval join
  */
 public record UnknownLateness(long logTime, long maxClosedTime) {
   private static final Pattern ENTRY_PATTERN = Pattern.compile("([^:]+):(\\d{1,18})");
@@ -34,7 +35,7 @@ public record UnknownLateness(long logTime, long maxClosedTime) {
 
   public static IllegalStateException createFailure(String sourceId, long timestamp) {
     return new IllegalStateException(
-        "the window of timestamp=%d may have fired under release 0.1.0, whose state lacks the lateness. Declare the lateness that the source had: job update --param %s=%s:MILLISECONDS"
+        "the window of timestamp=%d may have fired, or its join partners may have expired, under release 0.1.0, whose state lacks the lateness. Declare the lateness that the source had: job update --param %s=%s:MILLISECONDS"
             .formatted(timestamp, PREVIOUS_LATENESS, sourceId));
   }
 }

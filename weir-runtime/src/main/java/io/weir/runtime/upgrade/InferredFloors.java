@@ -105,7 +105,10 @@ public final class InferredFloors {
         .reduce(Times.UNKNOWN, Math::max);
   }
 
-  /** Returns the latest end that a closed tumbling window behind the source may have. */
+  /**
+   * Returns the latest time before which a record of the source may belong to a closed tumbling
+   * window, or miss the expired partners of an interval join.
+   */
   private long findMaxClosedTime(String sourceId) {
     long result = Times.UNKNOWN;
     for (Keyed consumer : listConsumers(sourceId)) {
@@ -118,6 +121,8 @@ public final class InferredFloors {
         long lastEnd =
             Times.subtractMillis(watermark, Math.floorMod(watermark, windows.sizeMillis()));
         result = Math.max(result, lastEnd);
+      } else if (consumer.kind() == Kind.INTERVAL_JOIN) {
+        result = Math.max(result, getBounds(sourceId).maxWatermark());
       }
     }
     return result;

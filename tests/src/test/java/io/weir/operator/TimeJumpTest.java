@@ -76,6 +76,53 @@ final class TimeJumpTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("listEventTimes")
+  void ignoresShortJumpsInADensePartitionAcrossRestores(EventTime<Event> eventTime) {
+    Job job = TimeJobs.createCountJob(eventTime);
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      for (long time = 0; time < MINUTE; time += 500) {
+        pipeTimes(driver, "events", time);
+        if (time == 10_000 || time == 53_000) {
+          driver.updateJob(job, Map.of());
+          pipeTimes(driver, "events", time == 10_000 ? 4 * MINUTE : MINUTE);
+          driver.updateJob(job, Map.of());
+        }
+      }
+      driver.finishInput();
+      assertThat(driver.readOutput("rejects", String.class)).isEmpty();
+      assertThat(readResults(driver)).containsExactly("0:120", "1:1", "4:1");
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listEventTimes")
+  void ignoresMisdatedFirstRecordsOfABacklog(EventTime<Event> eventTime) {
+    Job job = TimeJobs.createCountJob(eventTime);
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      for (long time : new long[] {9 * HOUR, 5 * HOUR, HOUR, HOUR + 2 * MINUTE}) {
+        pipeTimes(driver, "events", time);
+        driver.updateJob(job, Map.of());
+      }
+      assertThat(readResults(driver)).containsExactly("60:1");
+      driver.finishInput();
+      assertThat(readResults(driver)).containsExactly("62:1", "300:1", "540:1");
+    }
+  }
+
+  @Test
+  void followsEachRecordOnceADensePartitionHasBecomeSparse() {
+    try (var driver = new JobTestDriver(COUNT_JOB, Map.of())) {
+      pipeTimes(driver, "events", LongStream.range(0, 20).toArray());
+      pipeTimes(driver, "events", 90_000, 150_000, 210_000, 270_000);
+      assertThat(readResults(driver)).containsExactly("0:20", "1:1", "2:1", "3:1");
+      for (long minute = 5; minute < 20; minute++) {
+        pipeTimes(driver, "events", minute * MINUTE + 30_000);
+        assertThat(readResults(driver)).containsExactly((minute - 1) + ":1");
+      }
+    }
+  }
+
   @Test
   void ignoresABatchFromAWrongClockAndRecordsFromAStoppedClock() {
     try (var driver = new JobTestDriver(COUNT_JOB, Map.of())) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * minus the lateness, so an accepted record is never behind the watermark.
  *
  * <p>A time that is more than {@link #DEFAULT_MAX_JUMP} ahead of the log time advances it only once
- * the following records of the partition confirm the jump. See {@link #withMaxJump}.
+ * the following records of the partition confirm the jump. So does a smaller advance that exceeds
+ * the lateness, 1 s and four times the partition's recent gaps. See {@link #withMaxJump}.
  *
  * @param timestampFunction null to use the log time
  * @param logTimeFromValues true if the log time is the largest result of {@code timestampFunction},
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param idleTimeoutMillis 0 for none
  * @param fixedPartitions true if the job declares that the source gains no partitions
  * @param maxJumpMillis 0 for the job's default
- * @param tombstonesAsHeartbeats true if a null value is a heartbeat even in a record with a key
+ * @param tombstonesAsHeartbeats true if a null or empty value is a heartbeat even in a record with
+ *     a key
  */
 public record EventTime<T>(
     @Nullable ToLongFunction<? super T> timestampFunction,
@@ -107,9 +109,9 @@ public record EventTime<T>(
   }
 
   /**
-   * Sets the largest advance of a partition's log time that needs no confirmation. A larger one
-   * takes effect once 4 consecutive records that span 5 seconds, or 1,000 records, are that far
-   * ahead. So a misdated record makes no other record late.
+   * Sets the largest advance of a partition's log time that needs no confirmation, whatever its
+   * recent gaps. A larger one takes effect once 4 consecutive records that span 5 seconds, or 1,000
+   * records, are that far ahead. So a misdated record makes no other record late.
    */
   public EventTime<T> withMaxJump(Duration maxJump) {
     if (maxJump.toMillis() < 1) {
@@ -133,7 +135,10 @@ public record EventTime<T>(
     return withMaxJump(Duration.ofMillis(Long.MAX_VALUE));
   }
 
-  /** Treats a record with a key and a null value as a heartbeat, not as a deletion or a reject. */
+  /**
+   * Treats a record with a key and a null or empty value as a heartbeat, not as a deletion, data or
+   * a reject.
+   */
   public EventTime<T> withTombstonesAsHeartbeats() {
     return new EventTime<>(
         timestampFunction,

@@ -7,7 +7,7 @@ import java.io.IOException;
 public interface SourceOutput<T> {
   /**
    * Consumes {@code record}, decoding its value with {@code decoder}. A null value with a key is a
-   * tombstone. Any other null or empty value is a heartbeat.
+   * tombstone. A null or empty value without a key is a heartbeat.
    *
    * @return false if the reader must return from {@code pollRecords} before the next record
    */

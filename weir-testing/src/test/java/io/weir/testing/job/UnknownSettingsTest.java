@@ -77,6 +77,47 @@ final class UnknownSettingsTest {
         .withMessageContaining("parameter weir.previous-lateness-ms");
   }
 
+  @Test
+  void stopsBeforeAnIntervalJoinMissesAPartnerUntilTheLatenessIsDeclared() throws IOException {
+    try (JobTestDriver driver = restoreIntervalJob("interval", false, Map.of())) {
+      pipeTimestamps(driver, "left", 6000);
+      assertThatThrownBy(() -> driver.readOutput("pairs", String.class))
+          .hasMessageContaining("--param weir.previous-lateness-ms=left:MILLISECONDS");
+    }
+    try (JobTestDriver driver =
+        restoreIntervalJob("interval", false, Map.of("weir.previous-lateness-ms", "left:3000"))) {
+      pipeTimestamps(driver, "left", 6000, 7500);
+      assertThat(driver.readOutput("pairs", String.class)).containsExactly("7500 7500");
+      assertThat(driver.readOutput("left-rejects", String.class)).containsExactly("LATE 1");
+    }
+  }
+
+  @Test
+  void stopsIfAFinishedSourceHasBecomeUnbounded() throws IOException {
+    assertThatThrownBy(() -> readFinishedOutput(false)).hasMessageContaining("keep it bounded");
+    assertThat(readFinishedOutput(true)).isEmpty();
+  }
+
+  private static List<String> readFinishedOutput(boolean bounded) throws IOException {
+    try (JobTestDriver driver = restoreIntervalJob("finished", bounded, Map.of())) {
+      return driver.readOutput("pairs", String.class);
+    }
+  }
+
+  /** Release 0.1.0 wrote "interval" after the saved input, and "finished" after its end. */
+  private static JobTestDriver restoreIntervalJob(
+      String fixtureName, boolean bounded, Map<String, String> parameters) throws IOException {
+    var job = new IntervalJob(new InputLog(1).createSource(Long.class, null, bounded), 9000);
+    var driver =
+        new JobTestDriver(
+            job,
+            parameters,
+            Map.of(),
+            StoredFormatTest.readFixture(FIXTURE.resolveSibling(fixtureName + "-0.1.0.zip")));
+    IntervalJob.pipeSavedInput(driver);
+    return driver;
+  }
+
   private static JobTestDriver restoreJob(Map<String, String> parameters) throws IOException {
     var driver =
         new JobTestDriver(

@@ -56,7 +56,7 @@ final class InlinedSourceEmitter extends SourceEmitter {
 
     current.origin = partition.origin;
     current.offset = partition.offsetBase + record.offset;
-    if (record.valueLength > 0) {
+    if (record.valueLength > 0 || hasEmptyData(record)) {
       try {
         acceptValue(
             partition,

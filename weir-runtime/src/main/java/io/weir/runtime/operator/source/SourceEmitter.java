@@ -30,6 +30,8 @@ abstract class SourceEmitter {
   private static final ClassCopies COPIES =
       new ClassCopies(MethodHandles.lookup(), InlinedSourceEmitter.class);
   private static final int RECORDS_PER_POLL = 256;
+  private static final String EMPTY_VALUE_ADVICE =
+      " (an empty value with a key is a heartbeat only with EventTime.withTombstonesAsHeartbeats())";
 
   private final OperatorContext context;
   private final Emitter output;
@@ -96,6 +98,11 @@ abstract class SourceEmitter {
     return pollEndCount - remainingCount;
   }
 
+  /** Returns true if {@code record} has an empty value that is data, and no heartbeat. */
+  final boolean hasEmptyData(SourceRecord record) {
+    return record.valueLength == 0 && record.keyLength >= 0 && setup.rules().detectsTombstones();
+  }
+
   /** Consumes a heartbeat, a tombstone, or a record that the decoder refused with {@code error}. */
   final void acceptWithoutValue(
       SourcePartition partition, SourceRecord record, @Nullable String error) {
@@ -117,11 +124,16 @@ abstract class SourceEmitter {
       @Nullable Object value,
       @Nullable String error) {
     TimeJumpFilter jumps = partition.jumps;
+    boolean hasOutput = value != null || error != null || isTombstone(record);
     if (record.logAppendTime && !setup.read().eventTime().logTimeFromValues()) {
       jumps.advanceTrustedTime(time);
+    } else if (!hasOutput && time != TimeJumpFilter.NO_TIME) {
+      jumps.acceptHeartbeat(time);
+    } else if (jumps.deferFirstTime(time)) {
+      emitDecoded(partition, record, value, error, time, SourcePartition.clampTime(time));
+      return;
     }
     boolean isJump = jumps.isJump(time);
-    boolean hasOutput = value != null || error != null || isTombstone(record);
     if (hasOutput && (jumps.hasHeldRecords() || (isJump && setup.rules().holdsJumpRecords()))) {
       byte[] decodedValue = value == null ? null : getValueCodec().toBytes(value);
       jumps.addEntry(
@@ -168,7 +180,11 @@ abstract class SourceEmitter {
   private void emitWithoutValue(SourceRecord record, @Nullable String error, long logTime) {
     String detail = isTombstone(record) ? deleteKey(record, logTime) : error;
     if (detail != null) {
-      rejectRecord(record, logTime, RejectedRecord.Reason.MALFORMED, detail);
+      rejectRecord(
+          record,
+          logTime,
+          RejectedRecord.Reason.MALFORMED,
+          hasEmptyData(record) ? detail + EMPTY_VALUE_ADVICE : detail);
     }
   }
 

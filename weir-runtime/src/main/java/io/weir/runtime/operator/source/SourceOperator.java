@@ -24,6 +24,7 @@ import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
+import io.weir.runtime.upgrade.UnknownBoundedness;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,12 +77,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     this.current = context.record();
     this.eventTime = read.eventTime();
     this.emitter = SourceEmitter.createEmitter(setup);
-    this.jumpSettings =
-        new TimeJumpFilter.Settings(
-            setup.rules().maxJumpMillis(),
-            eventTime.latenessMillis(),
-            context.deployment().job().sequence(),
-            emitter::emitHeldRecord);
+    this.jumpSettings = TimeJumpFilter.Settings.deriveSettings(setup, emitter::emitHeldRecord);
     this.storedJumps =
         new StoredTimeJumps(
             read.source().getRecordType(), context.restored(), context::ownsPartition);
@@ -99,6 +95,10 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
             reader, context.scheduler(), context.wakeUp(), eventTime.idleTimeoutMillis());
     this.discovery = new PartitionDiscovery(reader, context.wakeUp(), this::updatePartitionCount);
     restorePartitions(read.source());
+    storedJumps.restoreHistories(this::getPartition);
+    if (partitions.stream().anyMatch(partition -> partition.finished)) {
+      UnknownBoundedness.checkFinishedSource(context.deployment(), read.source());
+    }
     floor = TimestampFloor.restoreFloor(context, time, eventTime.latenessMillis());
     emitter.setFloor(floor);
     lastPartition = partitions.getFirst();

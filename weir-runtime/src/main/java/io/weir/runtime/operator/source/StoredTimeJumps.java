@@ -11,9 +11,17 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
-/** Stores and restores the undecided runs of a source task's {@link TimeJumpFilter}s. */
+/**
+ * Stores and restores the histories and undecided runs of a source task's {@link TimeJumpFilter}s.
+ */
 final class StoredTimeJumps {
   private static final String SECTION = "time-jumps";
+  private static final String HISTORY_SECTION = "time-steps";
+
+  /** The stored form of the histories. */
+  record Histories(List<PartitionHistory> partitions) {}
+
+  record PartitionHistory(int partition, StepHistory history) {}
 
   /** The stored form. {@code schema} is that of the held values, or "" if there are none. */
   record State(String schema, List<Run> runs) {}
@@ -22,18 +30,29 @@ final class StoredTimeJumps {
   record Run(int partition, List<Entry> entries) {}
 
   private final Class<Object> recordType;
+  private final List<PartitionHistory> restoredHistories;
 
   /** A task cannot emit while it is being built, so these wait for its first poll. */
   private final List<Run> restoredRuns = new ArrayList<>();
 
   StoredTimeJumps(Class<Object> recordType, RestoredState restored, IntPredicate ownsPartition) {
     this.recordType = recordType;
+    restoredHistories =
+        restored.readSections(HISTORY_SECTION, Histories.class).stream()
+            .flatMap(section -> section.value().partitions().stream())
+            .filter(stored -> ownsPartition.test(stored.partition()))
+            .toList();
     for (RestoredState.Section<State> section : restored.readSections(SECTION, State.class)) {
       String schema = section.value().schema();
       section.value().runs().stream()
           .filter(run -> ownsPartition.test(run.partition()))
           .forEach(run -> restoredRuns.add(schema.isEmpty() ? run : migrateRun(run, schema)));
     }
+  }
+
+  void restoreHistories(IntFunction<SourcePartition> getPartition) {
+    restoredHistories.forEach(
+        stored -> getPartition.apply(stored.partition()).jumps.restoreHistory(stored.history()));
   }
 
   boolean hasRestoredRuns() {
@@ -49,6 +68,14 @@ final class StoredTimeJumps {
   }
 
   void writeRuns(List<SourcePartition> partitions, SnapshotWriter snapshot) {
+    List<PartitionHistory> histories =
+        partitions.stream()
+            .filter(partition -> !partition.jumps.getHistory().equals(StepHistory.EMPTY))
+            .map(partition -> new PartitionHistory(partition.index, partition.jumps.getHistory()))
+            .toList();
+    if (!histories.isEmpty()) {
+      snapshot.putSection(HISTORY_SECTION, Histories.class, new Histories(histories));
+    }
     var runs = new ArrayList<>(restoredRuns);
     for (SourcePartition partition : partitions) {
       if (!partition.jumps.getRun().isEmpty()) {

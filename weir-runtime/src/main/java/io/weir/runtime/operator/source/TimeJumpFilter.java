@@ -1,5 +1,7 @@
 package io.weir.runtime.operator.source;
 
+import io.weir.api.EventTime;
+import io.weir.runtime.plan.SourceRules;
 import io.weir.runtime.record.Times;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,19 +22,45 @@ final class TimeJumpFilter {
   static final long MIN_CONFIRMATION_SPAN_MILLIS = 5_000;
 
   static final int MAX_RUN_LENGTH = 1_000;
+
+  /** Shorter pauses are common in any producer. */
+  private static final long MIN_JUMP_MILLIS = 1_000;
+
   private static final long MAX_HELD_BYTES = 4 * 1024 * 1024;
 
   /**
    * The settings that a source's partitions share.
    *
+   * @param minJumpMillis a larger advance is a jump if the {@link StepHistory} makes it implausible
+   * @param minTrustedFirstTime a first record with a lower time awaits the second
    * @param submissionMillis replaces the log time in the jump limit of a partition that has none
    * @param output emits a held record at the current log time of the partition
    */
   record Settings(
+      long minJumpMillis,
       long maxJumpMillis,
       long latenessMillis,
+      long minTrustedFirstTime,
       long submissionMillis,
-      BiConsumer<SourcePartition, Entry> output) {}
+      BiConsumer<SourcePartition, Entry> output) {
+    static Settings deriveSettings(SourceSetup setup, BiConsumer<SourcePartition, Entry> output) {
+      SourceRules rules = setup.rules();
+      EventTime<Object> eventTime = setup.read().eventTime();
+      long maxJumpMillis = rules.maxJumpMillis();
+      boolean adaptive = eventTime.maxJumpMillis() == 0 && maxJumpMillis != Long.MAX_VALUE;
+      long submissionMillis = setup.context().deployment().job().sequence();
+      return new Settings(
+          adaptive
+              ? Math.clamp(eventTime.latenessMillis(), MIN_JUMP_MILLIS, maxJumpMillis)
+              : maxJumpMillis,
+          maxJumpMillis,
+          eventTime.latenessMillis(),
+          // A source that holds records would never emit the only record of a partition.
+          adaptive && !rules.holdsJumpRecords() ? submissionMillis - maxJumpMillis : NO_TIME,
+          submissionMillis,
+          output);
+    }
+  }
 
   /** The time of a record, and the record unless it has been emitted. A stored form. */
   record Entry(long time, @Nullable HeldRecord record) {}
@@ -40,6 +68,7 @@ final class TimeJumpFilter {
   private final SourcePartition partition;
   private final Settings settings;
   private List<Entry> run = new ArrayList<>();
+  private StepHistory history = StepHistory.EMPTY;
   private int jumpCount;
   private long minJumpTime = Times.END;
   private long maxJumpTime = Times.UNKNOWN;
@@ -58,7 +87,50 @@ final class TimeJumpFilter {
   private long getJumpLimit() {
     return Times.addMillis(
         partition.logTime == Times.UNKNOWN ? settings.submissionMillis() : partition.logTime,
-        settings.maxJumpMillis());
+        findMaxStep());
+  }
+
+  private long findMaxStep() {
+    return history.findMaxStep(partition.logTime, settings);
+  }
+
+  StepHistory getHistory() {
+    return history;
+  }
+
+  void restoreHistory(StepHistory stored) {
+    history = stored;
+  }
+
+  /**
+   * Returns true if the next record, at {@code time}, starts a backlog. It is then no entry, and
+   * becomes the log time unless the following record is far behind it.
+   */
+  boolean deferFirstTime(long time) {
+    if (time == NO_TIME || partition.logTime != Times.UNKNOWN) {
+      return false;
+    }
+    decideFirstTime(time);
+    if (partition.logTime != Times.UNKNOWN
+        || time >= settings.minTrustedFirstTime()
+        || !isFarBehind(0, time)) {
+      return false;
+    }
+    refuteRun();
+    history = history.withFirstTime(time);
+    return true;
+  }
+
+  /** A heartbeat exists to end a silence, so only {@code maxJumpMillis} limits its advance. */
+  void acceptHeartbeat(long time) {
+    decideFirstTime(time);
+    boolean first = partition.logTime == Times.UNKNOWN;
+    if (first
+        ? !isJump(time)
+        : isJump(time) && time - partition.logTime <= settings.maxJumpMillis()) {
+      confirmRunThrough(time);
+      advanceLogTime(time);
+    }
   }
 
   List<Entry> getRun() {
@@ -82,7 +154,7 @@ final class TimeJumpFilter {
 
   /** Returns the log time of the next record, at {@code jumpTime}, should the run be confirmed. */
   long predictLogTime(long jumpTime) {
-    long limit = Times.addMillis(jumpTime, settings.maxJumpMillis());
+    long limit = Times.addMillis(jumpTime, findMaxStep());
     return SourcePartition.clampTime(
         maxJumpTime <= limit ? Math.max(jumpTime, maxJumpTime) : jumpTime);
   }
@@ -101,18 +173,25 @@ final class TimeJumpFilter {
     } else {
       refuteRun();
       if (time != NO_TIME) {
-        partition.advanceLogTime(time);
+        advanceLogTime(time);
       }
       emitEntry(entry);
     }
     partition.minFilteredTime =
-        run.isEmpty() && partition.logTime != Times.UNKNOWN ? getJumpLimit() : NO_TIME;
+        run.isEmpty()
+                && partition.logTime != Times.UNKNOWN
+                && (history.isComplete() || !isAdaptive())
+            ? Times.addMillis(
+                partition.logTime,
+                isAdaptive() ? StepHistory.getMinGap(settings) : settings.maxJumpMillis())
+            : NO_TIME;
   }
 
   /** Advances the log time to a {@code time} that needs no confirmation. */
   void advanceTrustedTime(long time) {
-    confirmRunThrough(Times.addMillis(time, settings.maxJumpMillis()));
-    partition.advanceLogTime(time);
+    decideFirstTime(time);
+    confirmRunThrough(Times.addMillis(time, findMaxStep()));
+    advanceLogTime(time);
   }
 
   void confirmRunThrough(long time) {
@@ -121,10 +200,36 @@ final class TimeJumpFilter {
     }
   }
 
+  private boolean isAdaptive() {
+    return settings.minJumpMillis() < settings.maxJumpMillis();
+  }
+
+  private void advanceLogTime(long time) {
+    long previousTime = partition.logTime;
+    partition.advanceLogTime(time);
+    if (partition.logTime != previousTime && isAdaptive()) {
+      history = history.addStep(previousTime, partition.logTime, settings);
+    }
+  }
+
+  private void decideFirstTime(long nextTime) {
+    long firstTime = history.firstTime();
+    if (firstTime != NO_TIME) {
+      history = history.withFirstTime(NO_TIME);
+      if (!isFarBehind(nextTime, firstTime)) {
+        advanceLogTime(firstTime);
+      }
+    }
+  }
+
   /** A time far behind the log time proves nothing: it can come from a stopped clock. */
   private boolean refutesRun(long time) {
-    long watermark = Times.subtractMillis(partition.logTime, settings.latenessMillis());
-    return time > Times.subtractMillis(watermark, settings.maxJumpMillis());
+    return !isFarBehind(time, partition.logTime);
+  }
+
+  private boolean isFarBehind(long time, long logTime) {
+    long watermark = Times.subtractMillis(logTime, settings.latenessMillis());
+    return time <= Times.subtractMillis(watermark, settings.maxJumpMillis());
   }
 
   private void extendRun(Entry entry) {
@@ -144,7 +249,7 @@ final class TimeJumpFilter {
 
   /** Confirms the run's lowest time. The entries that are far ahead of it form the next run. */
   private void confirmRun() {
-    partition.advanceLogTime(minJumpTime);
+    advanceLogTime(minJumpTime);
     takeRun().forEach(this::addEntry);
   }
 

@@ -53,22 +53,34 @@ declares the old lateness. The bound is taken over all tasks, since a task witho
 A challenge that a coordinator answers in the store would keep a worker from starting before the coordinators, and would not cover replicas. Each process instead writes its incarnation to its store,
 and a node reads that from its own store before it accepts control or Raft messages. That costs one read for each pair of a coordinator and another process.
 
+### Further variants
+
+| finding | fix | rejected option |
+| --- | --- | --- |
+| A record misdated by less than 5 minutes, or the first of a backlog, made others late. | See [time jumps](time-jumps.md). | |
+| A key with an empty value was a heartbeat. | The decoder gets it, since a format such as Protocol Buffers has valid empty messages. | Always a reject. |
+| One broker's stale partition count released the watermark. | All brokers are asked, since a partition's leader knows it. One that is down holds the watermark until another reports it fenced. | A majority, which need not include the leader. |
+| Updates that passed a stateless shuffle or a join could end on a stale version. | Refused at planning. The `reduce` that the error names takes them in stamp order. | Changing positions upstream leaves ties, which a shuffle reorders. Inserting the operator changes stored plans. |
+| An upsert job of 0.1.0 kept its routing. | The leader plans it again once it runs, and updates it if a sink needs the first shard. | Stopping the sink, whose output must be published before the routing changes. |
+| State of 0.1.0 accepted a higher lateness before an interval join. | A record behind the stored log time asks for the earlier lateness, also in an unchanged job. | |
+| That state accepted a source that had become unbounded. | A finished partition fails it. | |
+| A second restore repeated output once the sink's progress was deleted. | The store records each restore by savepoint, shard and destination name. | Recording every claim, which adds a store write to each recovery. |
+| A copy was mounted over a running node's directory store. | An outage while the identity has other inode numbers. | The device number, which a remount changes. |
+
 ## Not fixed
 
 These were found by reading, and none was reproduced.
 
 | case | effect | why it stays |
 | --- | --- | --- |
-| A record is misdated by less than 5 minutes, is a partition's first and dated before the submission, or is one of a run that confirms itself. | Later records are rejects, or with `ofLogTime` enter later windows. | The log does not distinguish it from a real gap, or only by delaying every partition's first watermark. |
-| The broker that answers metadata requests has not learned of an added partition. | That partition's first records are late. | Asking all brokers would stop the watermark whenever one is down. |
-| A Kafka record has a key and an empty value. | It is a heartbeat, even if the format means something by it. | Programs of 0.1.0 rely on it. |
-| A key of a running aggregate has several partitions, and a join looks it up between their log times. | The version can lack records that arrived later. | The first option above. |
-| Such updates pass a further stateless shuffle or temporal join before they become versions. | A stale one can win. | The position is changed only on the direct edge, since P3 needs the offsets on the others. |
-| State of 0.1.0 without its graph: a higher lateness for an interval join, or a bounded source that becomes unbounded. | Records behind the old watermark miss expired partners; finished partitions stay unread. | The plan and the join's state hold no evidence. |
-| A sink's progress is deleted, and a savepoint with published output is restored again. | The output repeats. | It looks like a first restore to a new destination. |
-| An upsert job of 0.1.0 has keys that the table considers equal. | A stale row can win until the first `job update`. | The routing can change only with empty channels. |
+| A record is misdated by less than 1 s or four times the recent gaps; by less than 5 minutes if it is a heartbeat or among a partition's first 16; or in a run that confirms itself. A first record before a temporal join is misdated but before the submission. | Later records are rejects, or with `ofLogTime` enter later windows. | The log does not distinguish it from a real gap, or only by holding sparse partitions. |
+| A fenced broker still accepts records for an added partition that no responding broker knows. | They are late. | No reachable broker has evidence. |
+| A key of a running aggregate has several partitions, and a join looks it up between their log times. | The version can lack records that arrived later. | The first option for versions above. |
+| State of 0.1.0 without its graph: a custom source without `isBounded` becomes unbounded. | Finished partitions stay unread. | It looks like an unchanged bounded source of 0.1.0. |
+| A sink's progress is deleted, and a savepoint is restored again in another cluster or to a sink without `getDestination`. | The output repeats. | It looks like a first restore to a new destination. |
+| A job continues after its savepoint, its progress is deleted, and the savepoint is restored. | The output repeats. | The same; the destination's name has no address. |
 | A file is added to a `readOnce` directory before an update. | It is read only if its task has not finished. | The source promises only the files of the submission. |
-| A copy is mounted over the store of a running node. | Its checkpoints go to the copy. | Only the start of a process is checked. |
+| A block-level snapshot, or a copied bucket behind the same endpoint, replaces the store of a running node. | Its checkpoints go to the copy. | It has the same inodes or none. Only a read by another node before each commit would tell. |
 
 An edit in the middle of a followed file, which only the next restore detects, skips and repeats no row: the output is that of the bytes that were read.
 

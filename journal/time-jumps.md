@@ -21,4 +21,18 @@ also span 5 s. Meter data often has one timestamp for a whole burst, which the a
 refute every real gap, so those far behind decide nothing.
 
 The first record has no predecessor. Requiring confirmation would give no time to a partition with a single heartbeat, so the job's stored
-submission time serves as the reference. A first record that is misdated but before the submission is not detected.
+submission time serves as the reference. A first record long before the submission starts a backlog, so it can wait for the second, which refutes it if it is far behind.
+That does not apply before a temporal join, where a partition's only record would be held forever.
+
+## Jumps below 5 minutes
+
+The logs `0, 120 s` and `0, 120 s, 1 s` have the same prefix, so any protection delays the watermark after a real gap.
+
+| option | verdict |
+| --- | --- |
+| every advance beyond the lateness is a jump | A partition with one record per minute would always lag by three. |
+| confirm by the wall clock | Rejects would depend on timing. |
+| a jump exceeds four times the partition's largest recent gap | Chosen. A steady sparse or bursty partition never lags, and one that slows down lags once. |
+
+The history changes only in a partition's first 16 advances, and in those beyond the lateness and 1 s. Other records keep the path with one comparison, and restores change no decision.
+A heartbeat keeps the limit of 5 minutes: it is how a producer ends a silence, and may have no successor.

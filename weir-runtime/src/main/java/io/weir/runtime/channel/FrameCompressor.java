@@ -13,8 +13,8 @@ import java.util.Arrays;
  * schema, and covers positions, times, numbers and the digits of keys. See
  * journal/compact-batches.md. Not thread-safe.
  *
- * <p>The first {@code headCount} columns are aligned at the start of each record, and the others at
- * its end. What a longer record has between them is its literal.
+ * <p>Checkpoints store this form. The first {@code headCount} columns are aligned at the start of
+ * each record, and the others at its end. What a longer record has between them is its literal.
  *
  * <pre>
  * the header, time and recordsEnd of the DATA frame

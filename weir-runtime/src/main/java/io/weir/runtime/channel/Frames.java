@@ -18,7 +18,7 @@ import java.util.List;
  * GRANT:     long cumulative credit limit, int windowBytes
  * CONTROL:   a message of the checkpoint tree
  * BUNDLE:    frames of one edge, each after its int length
- * COMPRESSED: a DATA frame on a network link, at the same credit; see {@link FrameCompressor}
+ * COMPRESSED: a DATA frame on a network link or in a checkpoint, at the same credit; see {@link FrameCompressor}
  * </pre>
  *
  * The progress in a DATA frame applies after its records.

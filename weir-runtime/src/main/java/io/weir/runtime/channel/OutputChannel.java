@@ -137,7 +137,7 @@ public final class OutputChannel {
   /** Queues the unsent frames of a checkpoint, addressed to this attempt. */
   public void restoreState(ChannelState state) {
     for (Blob blob : state.frames()) {
-      byte[] frame = blob.readBytes().clone();
+      byte[] frame = FrameCompressor.decompressFrame(blob.readBytes()).clone();
       Frames.writeHeader(context.id(), Frames.getType(frame), frame);
       queueFrame(frame);
     }

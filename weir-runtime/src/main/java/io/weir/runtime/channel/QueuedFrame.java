@@ -7,8 +7,12 @@ import io.weir.state.JobStorage;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A frame in a channel's queue. It becomes a blob only when it is checkpointed or spilled. */
+/**
+ * A frame in a channel's queue. It becomes a compressed blob only when it is checkpointed or
+ * spilled.
+ */
 final class QueuedFrame {
+  /** For a restored frame, that of its blob. */
   final int length;
 
   /** The credit that consuming this frame returns. */
@@ -34,7 +38,7 @@ final class QueuedFrame {
 
   byte[] getBytes() {
     if (bytes == null) {
-      bytes = requireNonNull(blob).readBytes();
+      bytes = FrameCompressor.decompressFrame(requireNonNull(blob).readBytes());
     }
     return bytes;
   }
@@ -60,7 +64,7 @@ final class QueuedFrame {
 
   private Blob getBlob(JobStorage storage) {
     if (blob == null) {
-      blob = storage.createBlob(requireNonNull(bytes));
+      blob = storage.createBlob(FrameCompressor.compressFrame(requireNonNull(bytes)));
     }
     return blob;
   }

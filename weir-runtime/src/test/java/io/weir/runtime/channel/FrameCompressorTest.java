@@ -1,5 +1,6 @@
 package io.weir.runtime.channel;
 
+import static io.weir.runtime.TestTasks.createStub;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.io.ByteWriter;
@@ -8,6 +9,10 @@ import io.weir.codec.Codecs;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Stamp;
+import io.weir.state.Blob;
+import io.weir.state.JobStorage;
+import java.lang.reflect.InvocationHandler;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -50,7 +55,24 @@ class FrameCompressorTest {
     assertThat(FrameCompressor.compressFrame(frame).length).isLessThanOrEqualTo(150 * 35);
   }
 
-  static byte[] createAccumulatorFrame(
+  @Test
+  void storesQueuedFramesCompressed() {
+    byte[] frame = createAccumulatorFrame(new SplittableRandom(1), 150, "M%08d", "F%05d");
+    InvocationHandler createBlob =
+        (_, _, arguments) ->
+            createStub(
+                Blob.class,
+                Map.of("readBytes", arguments[0], "getLength", ((byte[]) arguments[0]).length));
+
+    Blob blob =
+        new QueuedFrame(frame)
+            .retainBlob(createStub(JobStorage.class, Map.of("createBlob", createBlob)));
+
+    assertThat(blob.getLength()).isLessThan(frame.length / 5);
+    assertThat(new QueuedFrame(blob).getBytes()).isEqualTo(frame);
+  }
+
+  private static byte[] createAccumulatorFrame(
       SplittableRandom random, int recordCount, String keyFormat, String groupFormat) {
     ByteWriter batch = createBatch();
     var record = new CurrentRecord(0);

@@ -111,7 +111,7 @@ record KafkaBenchmark(String servers, Admin admin) {
     long startNanos = System.nanoTime();
     double unitCount = transfer.call();
     System.out.printf(
-        "  %-34s %7.1f million %ss/s, %6.2f CPU ns/%s%n",
+        "  %-34s %7.2f million %ss/s, %6.2f CPU ns/%s%n",
         name,
         unitCount * 1e3 / (System.nanoTime() - startNanos),
         unit,

@@ -128,7 +128,9 @@ interface Publisher<C> extends AutoCloseable {
                   "batch.size",
                   512 * 1024,
                   "compression.type",
-                  "lz4"));
+                  "zstd",
+                  "compression.zstd.level",
+                  1));
       producer.initTransactions();
     }
 

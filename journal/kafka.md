@@ -46,6 +46,8 @@ Decompression is native code and is the floor. The CRC was a suspect, and is neg
 
 ## The sink
 
+`kafka-sink.md` continues this section for a replicated cluster.
+
 **Problem.** A transaction takes three sequential requests. Their 5th percentiles were 1.0 ms for `AddPartitionsToTxn`, 1.3 to 1.8 ms for `Produce` and 0.4 to 0.7 ms for `EndTxn`,
 and the markers and the consumer's fetch follow. All of it came after the checkpoint's commit.
 

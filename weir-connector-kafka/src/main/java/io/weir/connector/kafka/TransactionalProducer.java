@@ -220,7 +220,9 @@ final class TransactionalProducer {
       client.limitNextPoll(backoffMillis);
     } else {
       throw new IOException(
-          "the previous transaction of transactional.id=" + transactionalId + " has not completed");
+          "the previous transaction of transactional.id="
+              + transactionalId
+              + " has not completed; one of its partitions may lack a leader or min.insync.replicas");
     }
     return succeeded;
   }

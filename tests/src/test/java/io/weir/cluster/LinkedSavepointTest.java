@@ -3,10 +3,13 @@ package io.weir.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.store.ObjectInfo;
+import io.weir.http.Polling;
+import io.weir.protocol.job.PinnedFiles;
 import io.weir.store.DirectoryStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,9 +50,32 @@ final class LinkedSavepointTest {
                   .output())
           .contains("below the cluster's store");
       cluster.submitGridJob("copy", JOB_OPTIONS, "--savepoint " + exported).requireSuccess();
+      Path pinned = directory.resolve("cluster/store/pinned");
+      moveThroughPinnedSavepoint(cluster, pinned);
       writeAndVerify(cluster, "--readings 30000 --start-ms 1767225616000");
       cluster.runGridcheck("verify --part 3 " + CHECK_OPTIONS).requireSuccess();
+      try (var store = new DirectoryStore(pinned)) {
+        store.deleteObjects(listObjects(pinned).stream().map(ObjectInfo::name).toList());
+      }
+      cluster.runWeir("job stop restored").requireSuccess();
+      cluster.runWeir("savepoint create restored --pin").requireSuccess();
+      Polling.waitUntil(
+          Duration.ofSeconds(30),
+          "the files of job copy remain",
+          () ->
+              listObjects(directory.resolve("cluster/store/jobs")).stream()
+                  .noneMatch(object -> object.name().startsWith("copy-")));
     }
+  }
+
+  private void moveThroughPinnedSavepoint(TestCluster cluster, Path pinned) throws IOException {
+    cluster.runWeir("job stop copy").requireSuccess();
+    cluster.runWeir("savepoint create copy --pin --to " + pinned).requireSuccess();
+    cluster.runWeir("job cancel copy").requireSuccess();
+    assertThat(listObjects(pinned))
+        .anyMatch(object -> object.name().equals(PinnedFiles.OBJECT_NAME))
+        .noneMatch(object -> object.name().contains("/files/"));
+    cluster.submitGridJob("restored", JOB_OPTIONS, "--savepoint " + pinned).requireSuccess();
   }
 
   private void buildHistory(TestCluster cluster, Path location) throws IOException {

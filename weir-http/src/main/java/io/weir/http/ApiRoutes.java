@@ -36,7 +36,7 @@ final class ApiRoutes {
       Pattern.compile("/api/jobs/([^/]+)(/[a-z]+)?(?:/([0-9]{1,9}))?");
 
   /** The body of a savepoint request. */
-  record SavepointRequest(@Nullable String location) {}
+  record SavepointRequest(@Nullable String location, @Nullable Boolean pin) {}
 
   /** The body of a cancellation. */
   record CancelRequest(@Nullable Boolean allowDroppedOutput) {}
@@ -124,10 +124,14 @@ final class ApiRoutes {
           JobStatus.Repair.describeEntry(
               control.repairJob(jobId, parseRequest(body, RepairRequest.class).parseRepair()),
               view.record().deployment().job().name());
-      case "POST/savepoints" ->
-          control.createSavepoint(
-              jobId,
-              body.length == 0 ? null : parseRequest(body, SavepointRequest.class).location());
+      case "POST/savepoints" -> {
+        SavepointRequest request =
+            body.length == 0
+                ? new SavepointRequest(null, null)
+                : parseRequest(body, SavepointRequest.class);
+        yield control.createSavepoint(
+            jobId, request.location(), Objects.requireNonNullElse(request.pin(), false));
+      }
       case "POST/cancel" -> {
         boolean allowDroppedOutput =
             body.length > 0

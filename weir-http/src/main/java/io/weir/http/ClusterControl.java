@@ -37,7 +37,7 @@ public interface ClusterControl {
   PlannedJob restoreJob(JobSpec spec, String savepointLocation);
 
   /** A null {@code location} selects one in the cluster's store. */
-  SavepointStatus createSavepoint(String jobId, @Nullable String location);
+  SavepointStatus createSavepoint(String jobId, @Nullable String location, boolean pinFiles);
 
   boolean setDrained(Set<String> workerIds, boolean drained);
 

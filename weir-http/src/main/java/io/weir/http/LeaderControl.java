@@ -4,15 +4,19 @@ import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.leader.Coordinator;
 import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.leader.Leader;
+import io.weir.coordinator.leader.RefusalException;
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.session.Exclusion;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.PinnedFiles;
+import io.weir.protocol.job.PinningStore;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.net.NodeAddress;
+import io.weir.store.ObjectStores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -20,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -70,15 +75,24 @@ public final class LeaderControl implements ClusterControl {
         "true".equals(spec.parameters().get(RuntimeParameters.LINK_SAVEPOINT))
             ? SavepointLocations.getPrefix(storeLocation, savepointLocation)
             : null;
-    try (ObjectStore store = SavepointLocations.openLocation(savepointLocation, false)) {
-      return callLeader(leader -> leader.restoreJob(spec, store, linkPrefix));
+    try (ObjectStore source = SavepointLocations.openLocation(savepointLocation, false)) {
+      boolean pinned = !source.listObjects(PinnedFiles.OBJECT_NAME, "").isEmpty();
+      if (pinned && linkPrefix != null) {
+        throw new RefusalException(
+            "--link-savepoint needs a savepoint with its own state files, and this one was created with --pin");
+      }
+      String pinPrefix =
+          pinned ? SavepointLocations.getPrefix(storeLocation, savepointLocation) : null;
+      return callWithSavepoint(
+          source, pinPrefix, (leader, store) -> leader.restoreJob(spec, store, linkPrefix));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }
 
   @Override
-  public SavepointStatus createSavepoint(String jobId, @Nullable String location) {
+  public SavepointStatus createSavepoint(
+      String jobId, @Nullable String location, boolean pinFiles) {
     String target =
         location != null
             ? location
@@ -86,8 +100,11 @@ public final class LeaderControl implements ClusterControl {
                 storeLocation,
                 getJob(jobId).record().deployment().job().name(),
                 System.currentTimeMillis());
+    String pinPrefix = pinFiles ? SavepointLocations.getPrefix(storeLocation, target) : null;
     try (ObjectStore store = SavepointLocations.openLocation(target, true)) {
-      Savepoint savepoint = callLeader(leader -> leader.createSavepoint(jobId, store));
+      Savepoint savepoint =
+          callWithSavepoint(
+              store, pinPrefix, (leader, view) -> leader.createSavepoint(jobId, view));
       return new SavepointStatus(
           target,
           savepoint.checkpointId(),
@@ -132,6 +149,22 @@ public final class LeaderControl implements ClusterControl {
   @Override
   public boolean cancelJob(String jobId, boolean allowDroppedOutput) {
     return callLeader(leader -> leader.cancelJob(jobId, allowDroppedOutput));
+  }
+
+  /** {@code pinPrefix} locates a savepoint with pinned files in the cluster's store. */
+  private <T> T callWithSavepoint(
+      ObjectStore savepoint,
+      @Nullable String pinPrefix,
+      BiFunction<Leader, ObjectStore, CompletableFuture<T>> operation)
+      throws IOException {
+    if (pinPrefix == null) {
+      return callLeader(leader -> operation.apply(leader, savepoint));
+    }
+    try (ObjectStore cluster = ObjectStores.openStore(storeLocation)) {
+      PinnedFiles.collectGarbage(cluster);
+      var pinning = new PinningStore(savepoint, cluster, pinPrefix);
+      return callLeader(leader -> operation.apply(leader, pinning));
+    }
   }
 
   private <T> T queryLeader(Function<Leader, T> query) {

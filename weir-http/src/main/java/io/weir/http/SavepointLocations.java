@@ -29,7 +29,7 @@ final class SavepointLocations {
     String path = normalizePath(location);
     if (!path.startsWith(storePath) || !getQuery(location).equals(getQuery(storeLocation))) {
       throw new RefusalException(
-          "--link-savepoint requires a location below the cluster's store "
+          "a linked or pinned savepoint requires a location below the cluster's store "
               + storePath
               + ", with the same URI parameters");
     }

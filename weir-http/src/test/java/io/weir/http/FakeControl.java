@@ -64,7 +64,7 @@ final class FakeControl implements ClusterControl {
   }
 
   @Override
-  public SavepointStatus createSavepoint(String jobId, String location) {
+  public SavepointStatus createSavepoint(String jobId, String location, boolean pinFiles) {
     return new SavepointStatus(location, 1, false, List.of());
   }
 

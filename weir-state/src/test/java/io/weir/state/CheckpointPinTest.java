@@ -1,12 +1,20 @@
 package io.weir.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.weir.api.store.ObjectContent;
+import io.weir.api.store.ObjectInfo;
+import io.weir.api.store.ObjectStore;
 import io.weir.protocol.concurrent.ThreadScheduler;
+import io.weir.protocol.job.PinnedFiles;
+import io.weir.protocol.job.PinningStore;
+import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.StoreLayout;
+import io.weir.store.DirectoryStore;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The collector and the pins of savepoints. */
 final class CheckpointPinTest {
   private static final String JOB_ID = "job";
+  private static final String PIN = StoreLayout.getPinObject(JOB_ID, 3, 1, 7);
 
   @TempDir Path directory;
   private final MemoryStore store = new MemoryStore(() -> {});
@@ -32,18 +41,71 @@ final class CheckpointPinTest {
                 new TaskSnapshot(
                     0, 0, new byte[0], checkpointId <= 3 ? List.of(shared) : List.of(), null)));
       }
-      String pin = StoreLayout.getPinObject(JOB_ID, 3, 1, 7);
-      store.putObject(pin, ObjectContent.wrapBytes(new byte[0]));
+      store.putObject(PIN, ObjectContent.wrapBytes(new byte[0]));
       storage.collectGarbage(5, 1);
       assertThat(listCheckpointIds()).containsExactly(1L, 3L, 5L);
 
-      store.deleteObjects(List.of(pin));
+      store.deleteObjects(List.of(PIN));
       // A deposed leader can pin a checkpoint that is already deleted.
       store.putObject(
           StoreLayout.getPinObject(JOB_ID, 2, 1, 8), ObjectContent.wrapBytes(new byte[0]));
       storage.collectGarbage(5, 1);
       assertThat(listCheckpointIds()).containsExactly(5L);
     }
+  }
+
+  @Test
+  void keepsPinnedFilesUntilTheirLastSavepointIsDeleted() throws IOException {
+    try (var scheduler = new ThreadScheduler("test", 1);
+        var cluster = new DirectoryStore(directory)) {
+      JobStorage storage =
+          new StateBackend(cluster, directory.resolve("local"), 1 << 20, scheduler).openJob(JOB_ID);
+      storage.writeCheckpoint(5, 0, List.of());
+      finishSavepoint(pinFile(cluster, "first"));
+      finishSavepoint(pinFile(cluster, "second"));
+      cluster.deleteObjects(List.of(PIN, "first/" + PinnedFiles.OBJECT_NAME));
+      PinnedFiles.collectGarbage(cluster);
+      storage.collectGarbage(5, 1);
+      PinnedFiles.deleteUnpinned(cluster, StoreLayout.getJobPrefix(JOB_ID));
+      var reopened =
+          new PinningStore(new DirectoryStore(directory.resolve("second")), cluster, "second/");
+      assertThat(reopened.readObject("file")).containsExactly(7);
+
+      cluster.deleteObjects(List.of("second/" + PinnedFiles.OBJECT_NAME));
+      PinnedFiles.collectGarbage(cluster);
+      assertThat(cluster.listObjects("", ""))
+          .extracting(ObjectInfo::name)
+          .containsExactly("first/savepoint", "second/savepoint");
+    }
+  }
+
+  @Test
+  void finishesNoSavepointWhoseCheckpointWasReleased() throws IOException {
+    try (var cluster = new DirectoryStore(directory)) {
+      ObjectStore savepoint = pinFile(cluster, "first");
+      cluster.deleteObjects(List.of(PIN));
+      assertThatIOException()
+          .isThrownBy(() -> finishSavepoint(savepoint))
+          .withMessageContaining("released the checkpoint");
+      assertThat(cluster.listObjects("first/", "")).isEmpty();
+    }
+  }
+
+  private ObjectStore pinFile(ObjectStore cluster, String name) throws IOException {
+    String file = StoreLayout.getJobPrefix(JOB_ID) + StoreLayout.getStateFilePrefix(2) + "task";
+    cluster.putObject(file, ObjectContent.wrapBytes(new byte[] {7}));
+    cluster.putObject(PIN, ObjectContent.wrapBytes(new byte[0]));
+    var savepoint =
+        new PinningStore(
+            new DirectoryStore(Files.createDirectories(directory.resolve(name))),
+            cluster,
+            name + "/");
+    savepoint.copyObject(cluster, new ObjectInfo(file, 1), "file");
+    return savepoint;
+  }
+
+  private static void finishSavepoint(ObjectStore savepoint) throws IOException {
+    savepoint.putObject(Savepoint.JOB_ID, ObjectContent.wrapBytes(new byte[0]));
   }
 
   private List<Long> listCheckpointIds() throws IOException {

@@ -38,9 +38,14 @@ public final class SavepointCommand {
               description =
                   "An empty directory or store URI. Default: savepoints/ in the cluster's store.")
           @Nullable String location,
+      @Option(
+              names = "--pin",
+              description =
+                  "Keep the state files where they are. The savepoint then depends on this cluster's store.")
+          boolean pinFiles,
       @Option(names = "--json", description = "Print JSON.") boolean json)
       throws IOException {
-    JsonNode savepoint = requestSavepoint(target.createClient(), job, location);
+    JsonNode savepoint = requestSavepoint(target.createClient(), job, location, pinFiles);
     System.out.println(json ? savepoint : formatSavepoint(savepoint));
   }
 
@@ -126,11 +131,19 @@ public final class SavepointCommand {
 
   static JsonNode requestSavepoint(ApiClient client, String job, @Nullable String location)
       throws IOException {
+    return requestSavepoint(client, job, location, false);
+  }
+
+  private static JsonNode requestSavepoint(
+      ApiClient client, String job, @Nullable String location, boolean pinFiles)
+      throws IOException {
     JsonNode savepoint =
         client.postBody(
             JobCommand.getPath(job) + "/savepoints",
             JsonFormat.MAPPER.writeValueAsBytes(
-                location == null ? Map.of() : Map.of("location", resolveLocation(location))),
+                location == null
+                    ? Map.of("pin", pinFiles)
+                    : Map.of("pin", pinFiles, "location", resolveLocation(location))),
             false);
     JobCommand.printWarnings(savepoint);
     return savepoint;

@@ -8,6 +8,7 @@ import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.JobStore;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.PinningStore;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.SavepointLink;
 import io.weir.protocol.job.StoreLayout;
@@ -200,12 +201,11 @@ final class Savepoints {
       if (context.end.isDone()) {
         throw new IOException("this replica no longer leads");
       }
-      target
-          .store()
-          .copyObject(
-              source.store(),
-              copy.object(),
-              StoreLayout.getJobPrefix(target.jobId()) + copy.relativeName());
+      PinningStore.copyResolved(
+          source.store(),
+          copy.object(),
+          target.store(),
+          StoreLayout.getJobPrefix(target.jobId()) + copy.relativeName());
     }
   }
 

@@ -5,11 +5,13 @@ import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.PinnedFiles;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.protocol.job.StoredFormat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -154,15 +156,22 @@ public final class JobStore {
     deletePrefix(StoreLayout.getPinPrefix(jobId));
   }
 
-  /** Includes the job's declared regions, for which an interrupted update may have copied state. */
+  /**
+   * Includes the job's declared regions, for which an interrupted update may have copied state.
+   * Spares the files that a savepoint has pinned.
+   */
   public void deleteState(String jobId) throws IOException {
-    deletePrefix(StoreLayout.getJobPrefix(jobId));
     String regionsPrefix = StoreLayout.getJobPrefix(jobId).replaceFirst("/$", ".");
-    store.deleteObjects(
-        store.listObjects(regionsPrefix, "").stream()
-            .map(ObjectInfo::name)
-            .filter(name -> name.substring(regionsPrefix.length()).matches("[^./]+\\.[0-9]+/.*"))
-            .toList());
+    var regionIds = new LinkedHashSet<>(List.of(jobId));
+    store.listObjects(regionsPrefix, "").stream()
+        .map(object -> object.name().substring(regionsPrefix.length()))
+        .filter(suffix -> suffix.matches("[^./]+\\.[0-9]+/.*"))
+        .forEach(suffix -> regionIds.add(jobId + "." + suffix.substring(0, suffix.indexOf('/'))));
+    for (String regionId : regionIds) {
+      deletePins(regionId);
+      PinnedFiles.deleteUnpinned(store, StoreLayout.getJobPrefix(regionId));
+    }
+    PinnedFiles.collectGarbage(store);
   }
 
   private void deletePrefix(String prefix) throws IOException {

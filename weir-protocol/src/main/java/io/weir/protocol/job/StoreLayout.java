@@ -1,6 +1,7 @@
 package io.weir.protocol.job;
 
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Object names in the store. A checkpoint is durable once its objects with indexes below {@link
@@ -10,6 +11,10 @@ public final class StoreLayout {
   /** Follows the job's prefix in the name of a state file. */
   static final String STATE_FILE_PREFIX = "files/";
 
+  static final String JOBS_PREFIX = "jobs/";
+  static final String CHECKPOINT_PREFIX = "checkpoints/";
+  static final String PIN_PREFIX = "pins/";
+
   private static final int ID_DIGIT_COUNT = 19;
   private static final Pattern NAME_WITH_ID =
       Pattern.compile(".*/(checkpoints|files)/[0-9]{19}-[^/]*");
@@ -18,7 +23,7 @@ public final class StoreLayout {
 
   /** Returns the prefix of all objects that the job's workers write. */
   public static String getJobPrefix(String jobId) {
-    return "jobs/" + jobId + "/";
+    return JOBS_PREFIX + jobId + "/";
   }
 
   /** Returns the prefix of the records that the job's sinks have diverted. Nothing deletes them. */
@@ -27,7 +32,7 @@ public final class StoreLayout {
   }
 
   public static String getCheckpointPrefix(String jobId) {
-    return getJobPrefix(jobId) + "checkpoints/";
+    return getJobPrefix(jobId) + CHECKPOINT_PREFIX;
   }
 
   /** Returns a name that sorts by {@code checkpointId}. */
@@ -43,13 +48,21 @@ public final class StoreLayout {
     return STATE_FILE_PREFIX + formatId(checkpointId) + "-";
   }
 
+  /** Returns the job prefix in the name of a state file, or null for another object. */
+  static @Nullable String findStateFileOwner(String objectName) {
+    int start = objectName.lastIndexOf('/') + 1 - STATE_FILE_PREFIX.length();
+    return hasCheckpointId(objectName) && objectName.startsWith(STATE_FILE_PREFIX, start)
+        ? objectName.substring(0, start)
+        : null;
+  }
+
   static String getSavepointLinkObject(String jobId) {
     return getJobPrefix(jobId) + "savepoint-link";
   }
 
   /** Returns the prefix of the empty objects that keep the collector from deleting a checkpoint. */
   public static String getPinPrefix(String jobId) {
-    return getJobPrefix(jobId) + "pins/";
+    return getJobPrefix(jobId) + PIN_PREFIX;
   }
 
   /** Returns the name of a pin. {@code pinId} distinguishes the pins of one checkpoint. */

@@ -5,6 +5,7 @@ import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.KeyGroupRange;
+import io.weir.protocol.job.PinnedFiles;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.Blob;
 import io.weir.state.CheckpointPart;
@@ -183,6 +184,7 @@ public final class CheckpointStorage implements JobStorage {
     for (ObjectInfo pin : store.listObjects(StoreLayout.getPinPrefix(jobId), "")) {
       addPinnedNames(pin.name(), referenced);
     }
+    PinnedFiles.visitNames(store, StoreLayout.getJobPrefix(jobId), referenced::addName);
     var garbage = new ArrayList<String>();
     store.scanObjects(
         StoreLayout.getJobPrefix(jobId),

@@ -14,6 +14,7 @@ import io.weir.simulation.Flow.Event;
 import io.weir.store.MemoryStore;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -85,6 +86,13 @@ final class RegionJob extends CheckedJob {
           new SimulatedSink(
               queue, commits, outputs.get(Math.min(index, outputs.size() - 1)), sinkFaults));
     }
+  }
+
+  /** Makes sure that two regions of the first release read the first source. */
+  RegionJob separateJoinedSink() {
+    Collections.fill(releases.getFirst().regionIndexes(), -1);
+    releases.getFirst().regionIndexes().set(SINK_IDS.indexOf("joined"), 0);
+    return this;
   }
 
   @Override

@@ -13,6 +13,8 @@ import io.weir.protocol.job.OperatorDescription.Keyed;
 import io.weir.protocol.job.OperatorDescription.Kind;
 import io.weir.runtime.operator.TimestampFloor;
 import io.weir.runtime.operator.UnknownLateness;
+import io.weir.runtime.plan.OperatorDescriptions;
+import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.state.JobStorage;
@@ -23,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -56,23 +59,40 @@ public final class InferredFloors {
   private final Map<String, Operation> operationById;
   private final JobStorage storage;
   private final Function<String, List<TaskSnapshot>> snapshotReader;
+  private final Set<String> unsharedIds;
   private final Map<String, Bounds> boundsById = new HashMap<>();
 
   /**
-   * {@code snapshotReader} returns the snapshots of all tasks that the base has for a vertex id.
+   * Infers the floor of the vertex {@code vertexId}. All copies of a source must get the same, so
+   * it reads only the operators that each of their regions has.
+   *
+   * @param snapshotReader returns the snapshots of all tasks that the base has for an operator id
    */
   public InferredFloors(
       JobPlan plan,
-      List<Node> nodes,
+      PhysicalGraph graph,
+      String vertexId,
       JobStorage storage,
       Function<String, List<TaskSnapshot>> snapshotReader) {
-    this.plan = plan;
+    List<PhysicalGraph> regions =
+        graph.listRegionGraphs().stream().filter(region -> hasOperator(region, vertexId)).toList();
+    this.plan =
+        plan.withOperators(
+            regions.stream()
+                .flatMap(region -> OperatorDescriptions.describeOperators(region).stream())
+                .distinct()
+                .toList());
     this.storage = storage;
     this.snapshotReader = snapshotReader;
     operationById =
-        nodes.stream()
+        regions.stream()
+            .flatMap(region -> region.getLogicalGraph().nodes().stream())
             .filter(node -> !(node.operation() instanceof Operation.Stateless))
-            .collect(Collectors.toMap(Node::name, Node::operation));
+            .collect(Collectors.toMap(Node::name, Node::operation, (first, _) -> first));
+    unsharedIds =
+        operationById.keySet().stream()
+            .filter(id -> !regions.stream().allMatch(region -> hasOperator(region, id)))
+            .collect(Collectors.toSet());
   }
 
   /** Returns true if the plan of {@code deployment} was made without the settings of its base. */
@@ -97,6 +117,10 @@ public final class InferredFloors {
               .addTo(snapshot);
       case null, default -> snapshot;
     };
+  }
+
+  private static boolean hasOperator(PhysicalGraph region, String id) {
+    return region.getLogicalGraph().nodes().stream().anyMatch(node -> node.name().equals(id));
   }
 
   private long findMinWatermark(String id) {
@@ -134,7 +158,9 @@ public final class InferredFloors {
         .filter(Keyed.class::isInstance)
         .map(Keyed.class::cast)
         .filter(keyed -> listUpstreamIds(keyed).contains(id))
-        .filter(keyed -> !snapshotReader.apply(keyed.vertexId()).isEmpty())
+        .filter(
+            keyed ->
+                unsharedIds.contains(keyed.id()) || !snapshotReader.apply(keyed.id()).isEmpty())
         .toList();
   }
 
@@ -147,12 +173,13 @@ public final class InferredFloors {
   }
 
   private Bounds getBounds(String id) {
-    return boundsById.computeIfAbsent(id, this::readBounds);
+    return unsharedIds.contains(id)
+        ? Bounds.NONE
+        : boundsById.computeIfAbsent(id, this::readBounds);
   }
 
   private Bounds readBounds(String id) {
-    List<TaskSnapshot> snapshots =
-        snapshotReader.apply(plan.findOperator(id) instanceof Keyed keyed ? keyed.vertexId() : id);
+    List<TaskSnapshot> snapshots = snapshotReader.apply(id);
     return switch (requireNonNull(operationById.get(id))) {
       case Operation.Read<?> _ ->
           new Bounds(Times.UNKNOWN, readTimes(snapshots, "source").maxWatermark());

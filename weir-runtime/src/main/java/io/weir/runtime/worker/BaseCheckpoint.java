@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the snapshots that tasks need from an attempt's base checkpoint in the store. Thread-safe.
@@ -28,7 +27,7 @@ final class BaseCheckpoint {
   private final JobStorage storage;
   private final boolean samePlan;
   private final Map<Integer, List<TaskSnapshot>> snapshotsByObject = new HashMap<>();
-  private @Nullable InferredFloors floors;
+  private final Map<String, InferredFloors> floorsByVertex = new HashMap<>();
 
   BaseCheckpoint(Deployment deployment, JobStorage storage) {
     this.deployment = deployment;
@@ -93,23 +92,21 @@ final class BaseCheckpoint {
       }
     }
     if (InferredFloors.isNeeded(deployment)) {
-      snapshots.replaceAll(snapshot -> getFloors(graph).addFloor(vertex.id(), snapshot));
+      snapshots.replaceAll(
+          snapshot -> getFloors(graph, vertex.id()).addFloor(vertex.id(), snapshot));
     }
     return new RestoredState(snapshots, rescaled);
   }
 
-  private synchronized InferredFloors getFloors(PhysicalGraph graph) {
-    if (floors == null) {
-      floors =
-          new InferredFloors(
-              deployment.plan(), graph.getLogicalGraph().nodes(), storage, this::readVertex);
-    }
-    return floors;
+  private synchronized InferredFloors getFloors(PhysicalGraph graph, String vertexId) {
+    return floorsByVertex.computeIfAbsent(
+        vertexId,
+        _ -> new InferredFloors(deployment.plan(), graph, vertexId, storage, this::readVertex));
   }
 
   private List<TaskSnapshot> readVertex(String id) {
     Deployment.Base base = requireNonNull(deployment.base());
-    int vertexIndex = base.plan().findVertex(id);
+    int vertexIndex = base.plan().findStateVertex(id);
     int taskCount = vertexIndex < 0 ? 0 : base.plan().vertices().get(vertexIndex).parallelism();
     var snapshots = new ArrayList<TaskSnapshot>();
     try {

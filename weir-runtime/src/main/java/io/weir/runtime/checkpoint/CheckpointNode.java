@@ -125,6 +125,10 @@ public final class CheckpointNode {
     }
   }
 
+  public void reportCaughtUp(long checkpointId) {
+    sendUpward(new TreeMessage.CaughtUp(checkpointId));
+  }
+
   /** Releases the snapshots of a checkpoint that not all local tasks have finished. */
   public void abandonCheckpoint() {
     writer.abandonWrites();
@@ -140,6 +144,7 @@ public final class CheckpointNode {
       }
       case TreeMessage.Durable durable -> countDurable(durable);
       case TreeMessage.Request request -> requestCheckpoint(request.checkpointId());
+      case TreeMessage.CaughtUp caughtUp -> reportCaughtUp(caughtUp.checkpointId());
       case TreeMessage.Commit commit -> {
         sendMessage(children, message);
         Runnable listener =

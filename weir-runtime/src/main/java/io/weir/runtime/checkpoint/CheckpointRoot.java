@@ -99,6 +99,7 @@ public final class CheckpointRoot {
     var marker =
         new Marker(
             checkpointId, alignmentNanos, intervalNanos, budget.getBudgetBytes(intervalNanos));
+    intervalRule.recordStart();
     tree.accept(new TreeMessage.Trigger(marker, limits));
   }
 
@@ -175,6 +176,12 @@ public final class CheckpointRoot {
         && state == State.IDLE) {
       state = State.REQUESTED;
       scheduleCheckpoint();
+    } else if (message instanceof TreeMessage.CaughtUp caughtUp
+        && caughtUp.checkpointId() == nextCheckpointId - 1) {
+      intervalRule.recordCaughtUpTask();
+      if (state == State.REQUESTED) {
+        scheduleCheckpoint();
+      }
     } else if (message instanceof TreeMessage.Published published
         && request != null
         && request.checkpointId == published.checkpointId()) {

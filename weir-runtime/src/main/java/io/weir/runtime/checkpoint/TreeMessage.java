@@ -37,6 +37,9 @@ public sealed interface TreeMessage {
   /** Up: a task needs the checkpoint after {@code checkpointId}. */
   record Request(long checkpointId) implements TreeMessage {}
 
+  /** Up: one source task has finished the replay that it reported in {@code checkpointId}. */
+  record CaughtUp(long checkpointId) implements TreeMessage {}
+
   /**
    * Down: the checkpoint has committed.
    *

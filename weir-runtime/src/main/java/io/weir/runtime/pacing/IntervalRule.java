@@ -42,7 +42,8 @@ public final class IntervalRule {
 
   private long minIntervalNanos;
   private boolean longBacklog;
-  private long previousLag;
+  private SourceLoad lastLoad = SourceLoad.NONE;
+  private int caughtUpTaskCount;
   private long attemptAgeNanos;
 
   public IntervalRule(JobPlan plan) {
@@ -67,19 +68,30 @@ public final class IntervalRule {
     markerNanos += (Math.min(limitNanos, snapshotNanos) - markerNanos) / 4;
     // Sources without a lag may have been idle for most of a long interval.
     long backlogNanos =
-        load.estimateBacklogNanos(previousLag > 0 ? intervalNanos : minIntervalNanos);
-    previousLag = load.lag();
+        load.estimateBacklogNanos(lastLoad.lag() > 0 ? intervalNanos : minIntervalNanos);
+    lastLoad = load;
     long backlogIntervalNanos =
         load.isReplay()
             ? backlogNanos
             : Math.min(backlogNanos / CHECKPOINTS_PER_BACKLOG, 2 * minIntervalNanos);
     minIntervalNanos =
         Math.max(
-            Math.max(configuredNanos, markerNanos * 3 / 2),
+            getLiveIntervalNanos(),
             uncommittedNanos > OUTAGE_THRESHOLD_NANOS
                 ? OUTAGE_INTERVAL_NANOS
                 : Math.min(backlogIntervalNanos, MAX_BACKLOG_INTERVAL_NANOS));
     longBacklog = load.isReplay() || backlogNanos > LONG_BACKLOG_NANOS;
+  }
+
+  public void recordStart() {
+    caughtUpTaskCount = 0;
+  }
+
+  /**
+   * Counts a task whose replay has ended since the latest checkpoint, which need not be durable.
+   */
+  public void recordCaughtUpTask() {
+    caughtUpTaskCount++;
   }
 
   /** Returns true if the next checkpoint needs no request. */
@@ -93,10 +105,16 @@ public final class IntervalRule {
   }
 
   public long getMinIntervalNanos() {
-    return minIntervalNanos;
+    return lastLoad.isReplay() && caughtUpTaskCount >= lastLoad.replayingTaskCount()
+        ? getLiveIntervalNanos()
+        : minIntervalNanos;
   }
 
   public long getAlignmentNanos() {
     return Math.max(Math.max(MIN_ALIGNMENT_NANOS, markerNanos), minIntervalNanos / 4);
+  }
+
+  private long getLiveIntervalNanos() {
+    return Math.max(configuredNanos, markerNanos * 3 / 2);
   }
 }

@@ -9,9 +9,10 @@ import java.util.concurrent.TimeUnit;
  * @param replayedOffsetCount the part of {@code offsetCount} from backlogs that are over a minute
  *     old
  */
-public record SourceLoad(long offsetCount, long lag, long replayedOffsetCount) {
+public record SourceLoad(
+    long offsetCount, long lag, long replayedOffsetCount, int replayingTaskCount) {
   /** The identity of {@link #mergeWith}. */
-  public static final SourceLoad NONE = new SourceLoad(0, 0, 0);
+  public static final SourceLoad NONE = new SourceLoad(0, 0, 0, 0);
 
   /** The longest interval of a backlog adds about 1% to the delay of records this old. */
   private static final long MIN_REPLAY_AGE_MILLIS = TimeUnit.MINUTES.toMillis(1);
@@ -22,14 +23,15 @@ public record SourceLoad(long offsetCount, long lag, long replayedOffsetCount) {
   public static SourceLoad describeTask(
       long offsetCount, long lag, long logTime, long epochMillis) {
     boolean replaying = lag > 0 && logTime < epochMillis - MIN_REPLAY_AGE_MILLIS;
-    return new SourceLoad(offsetCount, lag, replaying ? offsetCount : 0);
+    return new SourceLoad(offsetCount, lag, replaying ? offsetCount : 0, replaying ? 1 : 0);
   }
 
   public SourceLoad mergeWith(SourceLoad other) {
     return new SourceLoad(
         offsetCount + other.offsetCount,
         lag + other.lag,
-        replayedOffsetCount + other.replayedOffsetCount);
+        replayedOffsetCount + other.replayedOffsetCount,
+        replayingTaskCount + other.replayingTaskCount);
   }
 
   /** Returns the time that {@code lag} takes at the rate of {@code offsetCount} per interval. */

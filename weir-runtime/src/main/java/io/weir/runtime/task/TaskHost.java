@@ -22,5 +22,8 @@ public interface TaskHost {
   /** Requests the checkpoint after {@code snapshotId}, unless it has started. */
   void requestCheckpoint(long snapshotId);
 
+  /** Reports the end of the replay that the snapshot {@code snapshotId} has described. */
+  void reportCaughtUp(long snapshotId);
+
   void reportFailure(JobError error);
 }

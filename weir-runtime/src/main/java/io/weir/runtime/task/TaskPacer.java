@@ -41,6 +41,7 @@ final class TaskPacer {
   private long requestedAfterId;
   private long snapshotInputPosition;
   private boolean reportedFinished;
+  private boolean replaying;
   private boolean hasFired;
   private long nextYieldNanos;
 
@@ -146,6 +147,10 @@ final class TaskPacer {
         delayNanos = Math.min(delayNanos, requestDelayNanos);
       }
     }
+    if (replaying && chain.source != null && chain.source.getLag() == 0) {
+      replaying = false;
+      setup.host().reportCaughtUp(snapshotId);
+    }
     long timerDelayNanos = timerNanos - nowNanos;
     if (delayNanos != RequestRule.NEVER && (timerDelayNanos <= 0 || delayNanos < timerDelayNanos)) {
       timerNanos = nowNanos + delayNanos;
@@ -200,8 +205,11 @@ final class TaskPacer {
   private SourceLoad measureLoad(SourceOperator source) {
     long offsetCount = source.sumOffsets() - snapshotInputPosition;
     snapshotInputPosition += offsetCount;
-    return SourceLoad.describeTask(
-        offsetCount, source.getLag(), source.getMaxLogTime(), scheduler.getEpochMillis());
+    var load =
+        SourceLoad.describeTask(
+            offsetCount, source.getLag(), source.getMaxLogTime(), scheduler.getEpochMillis());
+    replaying = load.replayingTaskCount() > 0;
+    return load;
   }
 
   private long countOutputBytes() {

@@ -226,6 +226,11 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   }
 
   @Override
+  public void reportCaughtUp(long snapshotId) {
+    executeInMailbox(() -> checkpointNode.reportCaughtUp(snapshotId));
+  }
+
+  @Override
   public void requestCheckpoint(long snapshotId) {
     executeInMailbox(() -> checkpointNode.requestCheckpoint(snapshotId));
   }

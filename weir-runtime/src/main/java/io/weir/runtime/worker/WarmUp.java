@@ -51,6 +51,9 @@ final class WarmUp {
     public void requestCheckpoint(long snapshotId) {}
 
     @Override
+    public void reportCaughtUp(long snapshotId) {}
+
+    @Override
     public void reportFailure(JobError error) {
       LOGGER.warn("the warm-up of operator={} failed", error.operator());
     }

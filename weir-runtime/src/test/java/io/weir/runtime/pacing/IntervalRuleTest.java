@@ -52,7 +52,7 @@ final class IntervalRuleTest {
   void doublesTheIntervalOfARecentBacklogUpToItsLimit() {
     var intervalsMillis = new ArrayList<Long>();
     for (int count = 0; count < 6; count++) {
-      rule.recordCheckpoint(new SourceLoad(10, 1_000_000, 0), rule.getMinIntervalNanos(), 0, 0);
+      rule.recordCheckpoint(new SourceLoad(10, 1_000_000, 0, 0), rule.getMinIntervalNanos(), 0, 0);
       intervalsMillis.add(NANOSECONDS.toMillis(rule.getMinIntervalNanos()));
     }
     assertThat(intervalsMillis).containsExactly(50L, 100L, 200L, 400L, 700L, 700L);
@@ -64,14 +64,23 @@ final class IntervalRuleTest {
   void endsTheIntervalOfAReplayWithItsBacklog(long lag, long replayedCount, long expectedMillis) {
     for (int count = 0; count < 2; count++) {
       rule.recordCheckpoint(
-          new SourceLoad(1000, lag, replayedCount), MILLISECONDS.toNanos(100), 0, 0);
+          new SourceLoad(1000, lag, replayedCount, 1), MILLISECONDS.toNanos(100), 0, 0);
     }
     assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
   }
 
   @Test
   void findsNoBacklogInAFewRecordsAfterAnIdleInterval() {
-    rule.recordCheckpoint(new SourceLoad(1, 1, 1), SECONDS.toNanos(20), 0, 0);
+    rule.recordCheckpoint(new SourceLoad(1, 1, 1, 1), SECONDS.toNanos(20), 0, 0);
+    assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(25));
+  }
+
+  @Test
+  void endsTheIntervalOfAReplayWhenItsLastTaskHasCaughtUp() {
+    rule.recordCheckpoint(new SourceLoad(1, 1_000_000, 1, 2), 1, 0, 0);
+    rule.recordCaughtUpTask();
+    assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(700));
+    rule.recordCaughtUpTask();
     assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(25));
   }
 

@@ -34,6 +34,7 @@ A small transfer measures mostly latency. A budget of the rate alone would then 
 
 - **Lag and rate had different units.** A file's lag is in bytes, and the rate was in records. A requested marker arrives while the source is in the middle of a block, so a few unread lines looked like a backlog.
   A job that copied 100 rows/s committed 240 checkpoints in 150 s, against 860 before, which the same error already slowed. With both in offsets, and no rate taken from an idle interval, it committed 2,425.
+- **The estimate of a replay's remaining time cannot replace the sources' report of its end.** The first rate includes the job's start. Nexmark query 7, with 20 million events, then waited out 700 ms, and fell from 61 to 26 million events/s. The report is back; that was not timed again.
 - A relay held bundled frames until their markers came, and a link held a full frame that a marker had overtaken. Both relied on the next checkpoint, and now flush.
 - An immediate request for the first record after a pause did not bring the mean acknowledgment delay of sparse input under 100 ms, and would add a checkpoint to each stall. Not kept.
 
@@ -45,3 +46,15 @@ All runs shared a 32-core machine with builds and tests. *Before* is cbccb7f.
 | --- | --- | --- | --- |
 | before | 17.7 | 21.4 | 266 |
 | interval rule | 0.3 | 11.4 | 17 |
+
+Backlogs, at a load average of about 100, without the report of a replay's end. No difference in CPU time exceeds the noise.
+
+| millions per CPU-second | before | interval rule and budget |
+| --- | --- | --- |
+| grid with the broadcast join, 40 million readings, one run: cold; warm | 0.35; 0.87 | 0.34; 0.90 |
+| Nexmark from the generator, range of three runs: query 3 | 7.5-11.2 | 5.5-12.4 |
+| query 5 | 2.46-2.51 | 2.48-2.72 |
+| query 7 | 12.9-16.3 | 15.0-17.4 |
+| query 8 | 8.0-8.3 | 8.4-8.7 |
+
+A comparison of a single region's alert delay was void: the output was exact, but the load generator fell 25 to 40 s behind its schedule.

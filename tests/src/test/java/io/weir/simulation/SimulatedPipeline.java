@@ -39,7 +39,7 @@ final class SimulatedPipeline implements PipelinedWriter {
   @Override
   public void publishChunks(List<byte[]> chunks, long lastSequence) throws IOException {
     if (publishedSequence < lastSequence) {
-      int start = (int) (publishedSequence - (lastSequence - chunks.size()));
+      int start = (int) Math.max(0, publishedSequence - (lastSequence - chunks.size()));
       writer.publishChunks(chunks.subList(start, chunks.size()), lastSequence);
       publishedSequence = lastSequence;
     }

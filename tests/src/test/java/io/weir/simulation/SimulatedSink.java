@@ -30,6 +30,12 @@ import java.util.stream.Stream;
 final class SimulatedSink implements ClaimableSink<String> {
   private static final class Shard {
     int epoch;
+
+    /**
+     * That of the last writer without a claim, whose first publication can start at any sequence.
+     */
+    int unclaimedEpoch;
+
     final Map<String, SinkProgress> progressByName = new HashMap<>();
     final Map<Long, SinkProgress> progressByJob = new HashMap<>();
 
@@ -179,7 +185,8 @@ final class SimulatedSink implements ClaimableSink<String> {
               throw new RecordRefusedException("injected refusal", null);
             }
             SinkProgress progress = shard.progressByName.get(context.jobName());
-            if (lastSequence - chunks.size() != progress.sequence()) {
+            boolean lacksStart = epoch == shard.unclaimedEpoch && progress.sequence() == 0;
+            if (lastSequence - chunks.size() != progress.sequence() && !lacksStart) {
               queue.reportViolation(
                   "P2: sequence=" + lastSequence + " does not continue " + progress);
             }
@@ -210,6 +217,13 @@ final class SimulatedSink implements ClaimableSink<String> {
           public void close() {}
         };
     return (epoch + shardIndex) % 2 == 0 ? new SimulatedPipeline(writer) : writer;
+  }
+
+  @Override
+  public SinkWriter openWriter(ConnectorContext context, int shardIndex) throws IOException {
+    SinkWriter writer = ClaimableSink.super.openWriter(context, shardIndex);
+    shards.get(shardIndex).unclaimedEpoch = shards.get(shardIndex).epoch;
+    return writer;
   }
 
   /** Returns an action that restores the present progress. */

@@ -85,9 +85,10 @@ final class SinkProgressSimulationTest {
           Proxy.newProxyInstance(
               Sink.class.getClassLoader(),
               new Class<?>[] {Sink.class},
-              (_, method, arguments) -> {
+              (proxy, method, arguments) -> {
                 try {
-                  return method.invoke(sink, arguments);
+                  Object result = method.invoke(sink, arguments);
+                  return result instanceof Sink ? proxy : result;
                 } catch (InvocationTargetException exception) {
                   throw exception.getCause();
                 }

@@ -1,5 +1,8 @@
 # Alert delay
 
+These are the decisions of release 0.1.0, in which alerts and windows shared their checkpoints. A *drain* here is the firing of a closed window.
+[Regions](regions.md) now separate the two, [a byte budget](pacing.md) has replaced the time budget, and [the flush rules](state-deltas.md) have changed.
+
 **Problem.** An alert is visible only after a commit, and every 30 s a window close adds 8 million records to the same checkpoints.
 The close lasts about a tenth of the time, so it alone decides p99.
 

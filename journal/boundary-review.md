@@ -2,7 +2,7 @@
 
 ## Method
 
-The fixes for positions, event time, sink progress, updates, update order, store identity and connectors were checked independently of their authors:
+The fixes for positions, event time, sink progress, updates, update order, store identity and connectors were checked in a separate review, after they were written:
 
 1. The reproductions of the faults were run once each, on a shared and heavily loaded machine.
 2. The caveats in the manual's pages on behavior, and the longer Javadoc comments of the public modules, were read. The other pages were searched for caveats.

@@ -29,3 +29,17 @@ snapshot. The limits merge up the checkpoint tree and return with the next trigg
 
 No limit exists before the first checkpoint, and the task that sets it is exempt. So a source can still lead by what it reads in about two intervals, whatever the backlog's length.
 Partitions within one task are aligned only by their reader: Kafka's by batch timestamps, and files not at all.
+
+## Measurements
+
+The grid job read 36 million readings on 2 workers with 2 threads each, with and without 24 h of later feeder events. The two alternated in one cluster, after one warm-up pair.
+Other work shared the 32 cores, and the output was not verified. Figures are million readings/s.
+
+| build | load average | join | short backlog | 24 h |
+| --- | --- | --- | --- | --- |
+| first attempt | 25 to 44 | broadcast | 6.69, 7.00, 5.79 | 5.53, 5.18, 5.27 |
+| | | keyed | 4.04, 3.89, 3.60 | 4.05, 3.60, 4.04 |
+| fourth attempt | 80 to 106 | broadcast | 5.29, 5.25, 4.61 | 4.53, 4.68, 2.01 |
+| | | keyed | 3.29, 2.61, 2.78 | 2.94, 3.00, 2.78 |
+
+With segments alone, one run of the broadcast join over 12 million readings took 9 s instead of 3. The chosen rule was not timed.

@@ -10,3 +10,10 @@ And a source sent its versions and progress at most four times per checkpoint in
   Waiting for a batch's last record would delay its earlier ones. The reader copies a kept batch, since fetch buffers are reused.
   A batch is read anyway if it is over 1 s ahead of the versions, after 250 ms without their progress, or beyond one fetch of kept bytes.
   A snapshot waits for the batches that the last versions have released; otherwise their alerts would miss the checkpoint.
+
+## A failed comparison
+
+Four builds ran at once on one machine at 50,000 readings/s each, three times: no change, the flush, the flush with deferral of whole batches, and those with a join that snapshots
+at the trigger instead of at the versions' markers. All 12 outputs were exact. At a load average of 88 to 164 on 32 cores, the broker acknowledged readings after 4 to 26 s at the median,
+so no reading waited for the join, and the runs show no gain or loss of either change.
+The snapshot at the trigger shortened the median marker phase from 5.8, 4.9 and 5.8 ms to 5.1, 4.3 and 5.2. It was not adopted: it also moves the cut earlier, and turns versions in flight into channel state.

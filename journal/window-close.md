@@ -36,3 +36,13 @@ Shards that share a partition delay each other's visibility until both have comm
 
 An object above 8 MiB goes to S3 in parts of at least 5 MiB, on up to 8 connections. Each part starts as soon as it has been written to the temporary file.
 That costs two more requests in sequence, and a killed worker leaves an incomplete upload, which any node that uploads in parts aborts later.
+
+Three alternating runs against SeaweedFS on loopback, behind a proxy with S3's delays and 100 MB/s per connection, in ms, after one warm-up upload.
+The machine had up to seven runnable threads per core, so CPU time probably set the rate. They show a small gain for large objects, and a loss at 20 MB.
+
+| object | one PUT | parts |
+| --- | --- | --- |
+| 20 MB | 601, 482, 557 | 645, 677, 630 |
+| 40 MB | 1,113, 833, 991 | 1,143, 633, 753 |
+| 100 MB | 2,081, 1,898, 2,216 | 1,674, 1,922, 1,842 |
+| 100 MB again | 1,449, 1,676, 1,663 | 1,164, 1,669, 1,264 |

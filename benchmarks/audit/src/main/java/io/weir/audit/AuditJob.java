@@ -27,12 +27,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AuditJob implements Job {
   static final String NAME = "audit";
+  static final String SECOND_REGION = "second";
   static final String INPUT_TOPIC = "input";
   static final String VERSION_TOPIC = "versions";
   static final int PARTITION_COUNT = 8;
   static final int VERSION_PARTITION_COUNT = 2;
   static final int ROUTE_COUNT = 1024;
   static final int GROUP_COUNT = 4096;
+  static final int RUNNING_KEY_COUNT = 61;
   static final int LATENESS_MILLIS = 1000;
   static final long NO_VERSION = -1;
   static final int KEY_COUNT = 1_000_000;
@@ -40,6 +42,7 @@ public final class AuditJob implements Job {
   static final long WINDOW_MILLIS = 5000;
   static final int HISTORY_LENGTH = 3;
   private static final ValueSpec<Long> CHECKSUM = new ValueSpec<>("checksum", Long.class);
+  private static final ValueSpec<Totals> TOTALS = new ValueSpec<>("totals", Totals.class);
   private static final ListSpec<Long> HISTORY =
       new ListSpec<>("history", Long.class, HISTORY_LENGTH);
 
@@ -114,6 +117,42 @@ public final class AuditJob implements Job {
         graph
             .readFrom("versions", createSource(kafka, VERSION_TOPIC, Version.class))
             .keyBy(Long.class, Version::route));
+    sumUpdates(routed)
+        .writeTo(
+            "running", createSink(kafka, Rows.Running.class, Rows.Running::key).withShardCount(2));
+    inputs
+        .<Rows.Regional>flatMap(
+            Rows.Regional.class,
+            (input, output) ->
+                output.emit(
+                    new Rows.Regional(
+                        input.key(),
+                        output.getPartition(),
+                        output.getOffset(),
+                        System.currentTimeMillis())))
+        .writeTo("regional", createSink(kafka, Rows.Regional.class, Rows.Regional::key));
+    graph.addRegion(SECOND_REGION, "regional", "broadcast", "combined");
+  }
+
+  /** Consecutive updates of a key take different paths to the sink. */
+  private static DataStream<Rows.Running> sumUpdates(DataStream<Stamped> routed) {
+    return routed
+        .keyBy(Long.class, record -> record.key() % RUNNING_KEY_COUNT)
+        .process(
+            "sum",
+            Rows.Running.class,
+            (record, context) -> {
+              ValueState<Totals> state = context.getState(TOTALS);
+              Totals previous = Objects.requireNonNullElse(state.get(), new Totals(0, 0));
+              var totals = new Totals(previous.total() + record.amount(), previous.count() + 1);
+              state.set(totals);
+              context.emit(new Rows.Running(context.getKey(), totals.total(), totals.count()));
+            },
+            TOTALS)
+        .keyBy(Long.class, Rows.Running::count)
+        .process("by-count", Rows.Running.class, (row, context) -> context.emit(row))
+        .keyBy(Long.class, Rows.Running::total)
+        .process("by-total", Rows.Running.class, (row, context) -> context.emit(row));
   }
 
   private static void joinVersions(

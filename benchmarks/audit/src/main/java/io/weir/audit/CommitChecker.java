@@ -41,7 +41,9 @@ final class CommitChecker {
     this.clockErrorMillis = clockErrorMillis;
   }
 
-  void checkCommits(Trace trace, List<Sample> samples, List<Rows.Outage> majorityOutages)
+  /** {@code readType} and {@code samples} belong to one region. */
+  <R extends Record & Rows.Read> void checkCommits(
+      Trace trace, Class<R> readType, List<Sample> samples, List<Rows.Outage> majorityOutages)
       throws IOException {
     majorityOutages.forEach(outage -> outages.put(outage.startMillis(), outage.endMillis()));
     checkMonotonicity(samples);
@@ -49,7 +51,7 @@ final class CommitChecker {
     List<long[]> readMillis =
         input.partitions.stream().map(partition -> new long[partition.keys().size()]).toList();
     trace.readRows(
-        Rows.Routed.class,
+        readType,
         (row, visibleMillis) -> {
           if (input.containsRecord(row.partition(), row.offset(), row.key())) {
             readMillis.get((int) row.partition())[(int) row.offset()] = row.readMillis();

@@ -29,6 +29,12 @@ final class InputModel {
   final WindowModel keyWindows = new WindowModel(AuditJob.WINDOW_KEY_COUNT);
   final WindowModel groupWindows = new WindowModel(AuditJob.GROUP_COUNT);
 
+  /** The last update of each running aggregate. */
+  final Rows.Running[] lastUpdates =
+      IntStream.range(0, AuditJob.RUNNING_KEY_COUNT)
+          .mapToObj(key -> new Rows.Running(key, 0, 0))
+          .toArray(Rows.Running[]::new);
+
   /** By route, the number of the last version with each timestamp. */
   private final List<TreeMap<Long, Long>> versions =
       IntStream.range(0, AuditJob.ROUTE_COUNT)
@@ -74,6 +80,9 @@ final class InputModel {
         .versionNumbers()
         .addLong(versions.get((int) row.route()).floorEntry(row.time()).getValue());
     keyWindows.addRecord(key % AuditJob.WINDOW_KEY_COUNT, row.time(), row.amount());
+    Rows.Running previous = lastUpdates[key % AuditJob.RUNNING_KEY_COUNT];
+    lastUpdates[(int) previous.key()] =
+        new Rows.Running(previous.key(), previous.total() + row.amount(), previous.count() + 1);
     groupWindows.addRecord((int) row.group(), row.time(), row.amount());
   }
 }

@@ -98,7 +98,7 @@ final class LoadGenerator {
   }
 
   long getExpectedOutputCount() {
-    return 5 * recordCount + keyWindows.windowCount + groupWindows.windowCount;
+    return 7 * recordCount + keyWindows.windowCount + groupWindows.windowCount;
   }
 
   private void sendInput() {

@@ -3,6 +3,7 @@ package io.weir.audit;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
@@ -21,11 +22,9 @@ final class OutputChecker {
   }
 
   void checkOutput(Trace trace) throws IOException {
-    var routed = new Coverage(true);
-    trace.readRows(
-        Rows.Routed.class,
-        (row, _) -> routed.addRecord(row, row.key(), row.partition(), row.offset()));
-    routed.checkCompleteness(Rows.Routed.class);
+    checkReads(trace, Rows.Routed.class);
+    checkReads(trace, Rows.Regional.class);
+    checkUpdates(trace);
     var chained = new Coverage(true);
     trace.readRows(
         Rows.Chained.class,
@@ -57,6 +56,35 @@ final class OutputChecker {
         Rows.Unkeyed.class,
         (row, _) -> unkeyed.addRecord(row, row.key(), row.partition(), row.offset()));
     unkeyed.checkCompleteness(Rows.Unkeyed.class);
+  }
+
+  private <R extends Record & Rows.Read> void checkReads(Trace trace, Class<R> type)
+      throws IOException {
+    var coverage = new Coverage(true);
+    trace.readRows(
+        type, (row, _) -> coverage.addRecord(row, row.key(), row.partition(), row.offset()));
+    coverage.checkCompleteness(type);
+  }
+
+  private void checkUpdates(Trace trace) throws IOException {
+    var lastRows = new HashMap<Long, Rows.Running>();
+    trace.readRows(
+        Rows.Running.class,
+        (row, _) -> {
+          Rows.Running previous = lastRows.put(row.key(), row);
+          report.checkRule(
+              "P3 a key's updates are in emission order",
+              row.count() == (previous == null ? 0 : previous.count()) + 1,
+              () -> row + " follows " + previous);
+        });
+    for (Rows.Running expected : input.lastUpdates) {
+      Rows.Running last =
+          lastRows.getOrDefault(expected.key(), new Rows.Running(expected.key(), 0, 0));
+      report.checkRule(
+          "P3 a key's last record is its last update",
+          last.equals(expected),
+          () -> last + " is not " + expected);
+    }
   }
 
   private void checkJoins(Trace trace) throws IOException {

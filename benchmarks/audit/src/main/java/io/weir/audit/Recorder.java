@@ -36,6 +36,8 @@ final class Recorder implements Closeable {
   private static final Map<String, Class<? extends Record>> OUTPUT_TYPES =
       Stream.<Class<? extends Record>>of(
               Rows.Routed.class,
+              Rows.Regional.class,
+              Rows.Running.class,
               Rows.Chained.class,
               Rows.Windowed.class,
               Rows.Joined.class,
@@ -195,13 +197,16 @@ final class Recorder implements Closeable {
                             - edge.required("credit_bytes").asLong())
                 .max()
                 .orElse(0);
-        trace.appendRow(
-            new Rows.Status(
-                startMillis,
-                nodeIndex,
-                status.required("attempt").asLong(),
-                status.required("committed_checkpoint").asLong(),
-                creditExcessBytes));
+        for (JsonNode region : status.required("regions")) {
+          trace.appendRow(
+              new Rows.Status(
+                  startMillis,
+                  nodeIndex,
+                  region.required("attempt").asLong(),
+                  region.required("committed_checkpoint").asLong(),
+                  creditExcessBytes,
+                  region.required("name").asText().equals(AuditJob.SECOND_REGION) ? 1 : 0));
+        }
         workerCount =
             status.required("state").asText().equals("RUNNING")
                 ? status.required("worker_count").asInt()

@@ -27,7 +27,24 @@ final class Rows {
   record WrittenVersion(long route, long timestamp, long number) {}
 
   /** Output for each input record, with the time of the read that no rollback has undone. */
-  record Routed(long key, long partition, long offset, long readMillis) {}
+  interface Read {
+    long key();
+
+    long partition();
+
+    long offset();
+
+    long readMillis();
+  }
+
+  /** The reads of the main region. */
+  record Routed(long key, long partition, long offset, long readMillis) implements Read {}
+
+  /** The reads of the second region. */
+  record Regional(long key, long partition, long offset, long readMillis) implements Read {}
+
+  /** An update of a running aggregate, for each input record. */
+  record Running(long key, long total, long count) {}
 
   /** Output for each input record, with a checksum over its key's records so far. */
   record Chained(long key, long partition, long offset, long checksum, long processMillis) {}
@@ -50,9 +67,17 @@ final class Rows {
   /** An offset of the job's consumer group. */
   record Acknowledged(long partition, long nextOffset) {}
 
-  /** The job's status, from a request to one coordinator that started at {@code startMillis}. */
+  /**
+   * A region's status, from a request to one coordinator that started at {@code startMillis}.
+   * {@code regionIndex} is 0 for the main region, and 1 for the second.
+   */
   record Status(
-      long startMillis, long nodeIndex, long attempt, long checkpointId, long creditExcessBytes) {}
+      long startMillis,
+      long nodeIndex,
+      long attempt,
+      long checkpointId,
+      long creditExcessBytes,
+      long regionIndex) {}
 
   /** A time without a coordinator majority. {@code isolated} is 1 if no other fault overlapped. */
   record Outage(long startMillis, long endMillis, long isolated) {}

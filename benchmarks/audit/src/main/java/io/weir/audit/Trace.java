@@ -20,7 +20,7 @@ import java.util.function.ObjLongConsumer;
  * its format version, and then each row after the time at which it was observed. Thread-safe.
  */
 final class Trace implements Closeable {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private final Path directory;
   private final Map<Class<?>, DataOutputStream> outputs = new HashMap<>();

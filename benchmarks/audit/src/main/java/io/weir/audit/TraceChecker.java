@@ -27,7 +27,12 @@ final class TraceChecker {
         !samples.isEmpty() && !input.getPartition(0).keys().isEmpty(),
         () -> "statusCount=" + samples.size());
     new OutputChecker(input, report).checkOutput(trace);
-    new CommitChecker(input, report, clockErrorMillis).checkCommits(trace, samples, outages);
+    List<CommitChecker.Sample> mainSamples = selectRegion(samples, 0);
+    List<CommitChecker.Sample> secondSamples = selectRegion(samples, 1);
+    new CommitChecker(input, report, clockErrorMillis)
+        .checkCommits(trace, Rows.Routed.class, mainSamples, outages);
+    new CommitChecker(input, report, clockErrorMillis)
+        .checkCommits(trace, Rows.Regional.class, secondSamples, outages);
     samples.forEach(
         sample ->
             report.checkRule(
@@ -43,8 +48,14 @@ final class TraceChecker {
                 memory::toString));
     List<Rows.Outage> isolated = outages.stream().filter(outage -> outage.isolated() != 0).toList();
     checkFlow(trace, input, isolated, report);
-    isolated.forEach(outage -> checkAdoption(samples, outage, report));
+    isolated.forEach(outage -> checkAdoption(mainSamples, outage, report));
+    isolated.forEach(outage -> checkAdoption(secondSamples, outage, report));
     return report;
+  }
+
+  private static List<CommitChecker.Sample> selectRegion(
+      List<CommitChecker.Sample> samples, int regionIndex) {
+    return samples.stream().filter(sample -> sample.status().regionIndex() == regionIndex).toList();
   }
 
   private static void checkFlow(

@@ -32,10 +32,10 @@ final class TraceCheckerTest {
           new Observation(new Rows.Windowed(8, 0, 12, List.of().hashCode()), 6000),
           new Observation(new Rows.Acknowledged(0, 1), 500),
           new Observation(new Rows.Acknowledged(0, 2), 4500),
-          new Observation(new Rows.Status(40, 0, 1, 1, 0), 50),
-          new Observation(new Rows.Status(300, 0, 1, 1, 0), 310),
-          new Observation(new Rows.Status(400, 0, 1, 2, 0), 410),
-          new Observation(new Rows.Status(4400, 1, 1, 3, 0), 4410),
+          new Observation(new Rows.Status(40, 0, 1, 1, 0, 0), 50),
+          new Observation(new Rows.Status(300, 0, 1, 1, 0, 0), 310),
+          new Observation(new Rows.Status(400, 0, 1, 2, 0, 0), 410),
+          new Observation(new Rows.Status(4400, 1, 1, 3, 0, 0), 4410),
           new Observation(new Rows.Memory(100, 200), 6000),
           new Observation(new Rows.Outage(1000, 4000, 1), 4000),
           new Observation(new Rows.Written(0, 0, 100, 8, 5, 3, 4, 100), 105),
@@ -49,12 +49,37 @@ final class TraceCheckerTest {
           new Observation(new Rows.Broadcast(8, 0, 1, 1), 4500),
           new Observation(new Rows.Unkeyed(8, 0, 1), 4500),
           new Observation(new Rows.Unkeyed(8, 0, 0), 4500),
-          new Observation(new Rows.Combined(4, 0, 12, 2), 6000));
+          new Observation(new Rows.Combined(4, 0, 12, 2), 6000),
+          new Observation(new Rows.Regional(8, 0, 0, 110), 500),
+          new Observation(new Rows.Regional(8, 0, 1, 2510), 4500),
+          new Observation(new Rows.Running(8, 5, 1), 500),
+          new Observation(new Rows.Running(8, 12, 2), 4500),
+          new Observation(new Rows.Status(40, 0, 1, 1, 0, 1), 50),
+          new Observation(new Rows.Status(300, 0, 1, 1, 0, 1), 310),
+          new Observation(new Rows.Status(700, 0, 1, 2, 0, 1), 710),
+          new Observation(new Rows.Status(4400, 1, 1, 3, 0, 1), 4410));
 
   @TempDir Path directory;
 
   static Stream<Arguments> listViolations() {
     return Stream.of(
+        replaceRow(
+            "P1 an acknowledged record is never read again",
+            25,
+            new Rows.Regional(8, 0, 0, 600),
+            800),
+        replaceRow(
+            "P1 a commit lies between a read and its acknowledgment",
+            30,
+            new Rows.Status(600, 0, 1, 1, 0, 1),
+            610),
+        changeTrace("P2 no record is missing", trace -> trace.remove(26)),
+        changeTrace(
+            "P3 a key's updates are in emission order", trace -> Collections.swap(trace, 27, 28)),
+        replaceRow(
+            "P3 a key's last record is its last update", 28, new Rows.Running(8, 17, 2), 4500),
+        replaceRow(
+            "P6 no leader has lost a commit", 32, new Rows.Status(4400, 1, 1, 1, 0, 1), 4410),
         replaceRow(
             "P1 an acknowledged record is never read again", 5, new Rows.Acknowledged(0, 2), 500),
         replaceRow(
@@ -110,7 +135,7 @@ final class TraceCheckerTest {
             24,
             new Rows.Combined(4, 0, 12, 3),
             6000),
-        replaceRow("P4 an edge is within its credit", 7, new Rows.Status(40, 0, 1, 1, 1), 50),
+        replaceRow("P4 an edge is within its credit", 7, new Rows.Status(40, 0, 1, 1, 1, 0), 50),
         replaceRow("P4 a worker is within its memory", 11, new Rows.Memory(201, 200), 6000),
         replaceRow(
             "P5 nothing read without a majority is confirmed without one",
@@ -125,9 +150,10 @@ final class TraceCheckerTest {
         replaceRow(
             "P5 a new leader adopts the running attempt",
             10,
-            new Rows.Status(4400, 1, 2, 3, 0),
+            new Rows.Status(4400, 1, 2, 3, 0, 0),
             4410),
-        replaceRow("P6 no leader has lost a commit", 10, new Rows.Status(4400, 1, 1, 1, 0), 4410));
+        replaceRow(
+            "P6 no leader has lost a commit", 10, new Rows.Status(4400, 1, 1, 1, 0, 0), 4410));
   }
 
   @Test

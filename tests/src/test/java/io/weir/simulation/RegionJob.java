@@ -95,6 +95,13 @@ final class RegionJob extends CheckedJob {
     return this;
   }
 
+  /** Returns a job in which the copies of a source can have different times at equal offsets. */
+  static RegionJob createWithDelayedCounts(EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector sinkFaults) {
+    var job = new RegionJob(queue, commits, sinkFaults);
+    job.sources.forEach(source -> source.delayPartitionCounts(1 << (5 + queue.random.nextInt(6))));
+    return job;
+  }
+
   @Override
   public void buildGraph(Graph graph, Parameters parameters) {
     graph.setCheckpointInterval(Duration.ofMillis(intervalMillis));

@@ -19,8 +19,8 @@ final class SeedRunner {
     List<CheckedJob.Factory> jobs =
         switch (System.getenv().getOrDefault("SIMULATION_JOB", "")) {
           case "random" -> List.of(RandomJob::new);
-          case "regions" -> List.of(RegionJob::new);
-          default -> List.of(RandomJob::new, RegionJob::new);
+          case "regions" -> List.of(RegionJob::new, RegionJob::createWithDelayedCounts);
+          default -> List.of(RandomJob::new, RegionJob::new, RegionJob::createWithDelayedCounts);
         };
     var nextSeed = new AtomicLong(firstSeed);
     var passCount = new AtomicLong();

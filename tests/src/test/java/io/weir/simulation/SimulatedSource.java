@@ -37,6 +37,8 @@ final class SimulatedSource<T> implements Source<T> {
   /** When readers can discover the last partition, or 0 if planning does. */
   private long discoveryMillis;
 
+  private int maxCountDelayMillis;
+
   SimulatedSource(
       EventQueue queue,
       CommitHistory commits,
@@ -104,6 +106,11 @@ final class SimulatedSource<T> implements Source<T> {
   /** Lets the last of several partitions appear at {@code millis}, with its earlier records. */
   void delayLastPartition(long millis) {
     discoveryMillis = partitions.size() > 1 ? millis : 0;
+  }
+
+  /** Answers each request for the partition count after up to {@code millis}, as brokers do. */
+  void delayPartitionCounts(int millis) {
+    maxCountDelayMillis = millis;
   }
 
   /** Lets a job start from a savepoint that precedes acknowledged records. */
@@ -211,8 +218,13 @@ final class SimulatedSource<T> implements Source<T> {
 
     @Override
     public CompletableFuture<Integer> fetchPartitionCount() {
-      return CompletableFuture.completedFuture(
-          queue.getMillis() < discoveryMillis ? 0 : partitions.size());
+      int count = queue.getMillis() < discoveryMillis ? 0 : partitions.size();
+      if (maxCountDelayMillis == 0) {
+        return CompletableFuture.completedFuture(count);
+      }
+      var result = new CompletableFuture<Integer>();
+      queue.scheduleAfterMillis(queue.random.nextInt(maxCountDelayMillis), () -> result.complete(count));
+      return result;
     }
 
     @Override

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Plants one violation of each rule in a correct trace. */
 final class TraceCheckerTest {
-  private record Observation(Record row, long millis) {}
+  record Observation(Record row, long millis) {}
 
   private static final long FIRST_CHECKSUM = AuditJob.extendChecksum(0, 0, 5);
   private static final long SECOND_CHECKSUM = AuditJob.extendChecksum(FIRST_CHECKSUM, 1, 7);

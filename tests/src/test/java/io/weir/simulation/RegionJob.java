@@ -96,7 +96,8 @@ final class RegionJob extends CheckedJob {
   }
 
   /** Returns a job in which the copies of a source can have different times at equal offsets. */
-  static RegionJob createWithDelayedCounts(EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector sinkFaults) {
+  static RegionJob createWithDelayedCounts(
+      EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector sinkFaults) {
     var job = new RegionJob(queue, commits, sinkFaults);
     job.sources.forEach(source -> source.delayPartitionCounts(1 << (5 + queue.random.nextInt(6))));
     return job;

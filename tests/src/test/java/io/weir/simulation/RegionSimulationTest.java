@@ -19,6 +19,11 @@ final class RegionSimulationTest {
     new Simulation(seed, directory, RegionJob::new).runSimulation();
   }
 
+  @SeededTest(seedCount = 60)
+  void keepsPromisesIfTheTimesOfSourcesLagTheirOffsets(long seed) {
+    new Simulation(seed, directory, RegionJob::createWithDelayedCounts).runSimulation();
+  }
+
   @SeededTest(seedCount = 6)
   void updatesAFailingJobOnlyWithConsentToUnequalOffsets(long seed) {
     var queue = new EventQueue(seed);

@@ -223,7 +223,8 @@ final class SimulatedSource<T> implements Source<T> {
         return CompletableFuture.completedFuture(count);
       }
       var result = new CompletableFuture<Integer>();
-      queue.scheduleAfterMillis(queue.random.nextInt(maxCountDelayMillis), () -> result.complete(count));
+      queue.scheduleAfterMillis(
+          queue.random.nextInt(maxCountDelayMillis), () -> result.complete(count));
       return result;
     }
 

@@ -13,9 +13,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings regions to a <em>cut</em>: checkpoints with empty channels at equal offsets of their
- * shared sources. It pauses the sources, and repeats aligned checkpoints while each region reads up
- * to the highest offsets of the last ones. Only committed offsets prove the cut.
+ * Brings regions to a <em>cut</em>: checkpoints with empty channels at equal offsets and times of
+ * their shared sources. It pauses the sources, and repeats aligned checkpoints while each region
+ * reads up to the highest offsets of the last ones. Only committed positions prove the cut.
  */
 final class CutSearch {
   /** The sources pause only if no region is further behind than this. */
@@ -92,7 +92,7 @@ final class CutSearch {
 
   private void compareOffsets() {
     var sources = new SharedSources(regions.stream().map(JobSupervisor::describeCopy).toList());
-    if (sources.hasEqualOffsets()) {
+    if (sources.hasEqualOffsets() && sources.hasEqualTimes()) {
       state = State.REACHED;
       for (JobSupervisor region : regions) {
         CommitProposal.Aligned aligned = requireNonNull(region.findAligned());

@@ -71,6 +71,25 @@ final class SharedSources {
             });
   }
 
+  /**
+   * Returns true if all copies of each source have sent the same time, which decides the records
+   * that a temporal join still holds.
+   */
+  boolean hasEqualTimes() {
+    var timesBySourceId = new TreeMap<String, Long>();
+    for (Copy region : regions) {
+      Map<String, Long> times =
+          streamPositions(region)
+              .collect(
+                  Collectors.toMap(SharedPosition::sourceId, SharedPosition::taskTime, Math::min));
+      times.forEach(timesBySourceId::putIfAbsent);
+      if (!timesBySourceId.entrySet().containsAll(times.entrySet())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private SourceDirective createDirective(
       RegionRole region, String sourceId, @Nullable Map<Integer, Long> offsetLimits) {
     List<Copy> copies =

@@ -5,9 +5,11 @@ package io.weir.protocol.job;
  *
  * @param nextOffset negative before the reader has resolved the start of the log
  * @param startTime the log time at which a partition that was discovered later starts
+ * @param taskTime the time that the partition's task has sent. It follows the offsets only once a
+ *     partition count has confirmed it.
  */
 public record SharedPosition(
-    String sourceId, int partition, Phase phase, long nextOffset, long startTime) {
+    String sourceId, int partition, Phase phase, long nextOffset, long startTime, long taskTime) {
   /** Whether the partition is read. */
   public enum Phase {
     /** Not before all regions have committed a start time, of which each takes the maximum. */

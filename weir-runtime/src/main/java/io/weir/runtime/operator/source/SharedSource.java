@@ -66,12 +66,9 @@ public final class SharedSource implements LimitedReader.Limits {
     var state = new RestoredState(List.of(snapshot), false);
     Map<Integer, Start> starts = readStarts(state);
     var result = new ArrayList<SharedPosition>();
-    for (SourcePartition.Position position :
-        state
-            .readSections(SourceOperator.SECTION, SourceOperator.State.class)
-            .getFirst()
-            .value()
-            .positions()) {
+    SourceOperator.State source =
+        state.readSections(SourceOperator.SECTION, SourceOperator.State.class).getFirst().value();
+    for (SourcePartition.Position position : source.positions()) {
       Start start =
           starts.getOrDefault(
               position.partition(), new Start(position.partition(), Times.UNKNOWN, true));
@@ -83,7 +80,8 @@ public final class SharedSource implements LimitedReader.Limits {
               position.partition(),
               position.finished() ? SharedPosition.Phase.FINISHED : unfinished,
               position.nextOffset(),
-              start.logTime()));
+              start.logTime(),
+              source.time()));
     }
     return result;
   }

@@ -36,6 +36,14 @@ Their union must hold each record once. A failing seed of each planted bug, when
 
 The grid job of 0.1.0 was upgraded to regions under a load of 10,000 readings/s, and a savepoint of it was restored in another cluster. Both outputs matched the oracle.
 
+## Equal offsets are not enough
+
+The first cut compared only offsets. A source's time also waits for a partition count, which Kafka answers asynchronously and the simulated source answered at once.
+So one copy of a temporal join could still hold a record that another had released, and a sink that moved between them lost or repeated it.
+A review predicted this. With counts delayed by up to a second, 12 of 387 seeds failed, one of them without any fault.
+
+The cut now also compares each source's time. Holding an aligned snapshot until the count arrives was not built: an unreachable broker would then block every stop and rescaling.
+
 ## Limits
 
 - A partition that appears during a coordinator outage is not read until the outage ends. The simulator first required that it is, and seed 1475 showed the conflict with committing its start time.

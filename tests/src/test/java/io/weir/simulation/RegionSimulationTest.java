@@ -2,16 +2,20 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.RuntimeParameters;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs jobs with regions under random faults and operations. */
 final class RegionSimulationTest {
+  private static final int TIMEOUT_MILLIS = 300_000;
+
   @TempDir Path directory;
 
   @SeededTest(seedCount = 80)
@@ -19,9 +23,27 @@ final class RegionSimulationTest {
     new Simulation(seed, directory, RegionJob::new).runSimulation();
   }
 
-  @SeededTest(seedCount = 60)
-  void keepsPromisesIfTheTimesOfSourcesLagTheirOffsets(long seed) {
-    new Simulation(seed, directory, RegionJob::createWithDelayedCounts).runSimulation();
+  @SeededTest(seedCount = 30)
+  void movesSinksWhileTheTimesOfSourcesLagTheirOffsets(long seed) {
+    var queue = new EventQueue(seed);
+    var cluster = new SimulatedCluster(queue, directory, RegionJob::createWithDelayedCounts);
+    var faults = new FaultSchedule(queue, cluster);
+    queue.runUntil(600, () -> false);
+    var spec = new JobSpec("", 0, "job", "", Map.of(), List.of(), 3);
+    assertThat(
+            queue.runUntil(
+                TIMEOUT_MILLIS, cluster.callLeader(leader -> leader.submitJob(spec))::isDone))
+        .isTrue();
+    BooleanSupplier finished = () -> cluster.getLastRecord().state() == JobRecord.State.FINISHED;
+    for (int index = 0; index < 6 && !queue.runUntil(500, finished); index++) {
+      var update = cluster.callLeader(leader -> leader.updateJob("job", faults::drawRelease));
+      assertThat(queue.runUntil(TIMEOUT_MILLIS, update::isDone)).isTrue();
+      if (index == 0) {
+        assertThat(update).isCompleted();
+      }
+    }
+    assertThat(queue.runUntil(TIMEOUT_MILLIS, finished)).as(cluster::describeProgress).isTrue();
+    cluster.job.checkCompleteness();
   }
 
   @SeededTest(seedCount = 6)

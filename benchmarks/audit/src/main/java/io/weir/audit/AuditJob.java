@@ -17,6 +17,7 @@ import io.weir.connector.kafka.KafkaSettings;
 import io.weir.connector.kafka.KafkaSink;
 import io.weir.connector.kafka.KafkaSource;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,15 @@ public final class AuditJob implements Job {
   static final int WINDOW_KEY_COUNT = 16_000;
   static final long WINDOW_MILLIS = 5000;
   static final int HISTORY_LENGTH = 3;
+  static final String LAYOUT_PARAMETER = "layout";
+
+  /** The sinks of the second region, by the value of {@link #LAYOUT_PARAMETER}. */
+  static final List<List<String>> LAYOUTS =
+      List.of(
+          List.of("regional", "join-copy", "broadcast", "combined"),
+          List.of("regional", "join-copy", "joined"),
+          List.of("regional", "joined", "combined"));
+
   private static final ValueSpec<Long> CHECKSUM = new ValueSpec<>("checksum", Long.class);
   private static final ValueSpec<Totals> TOTALS = new ValueSpec<>("totals", Totals.class);
   private static final ListSpec<Long> HISTORY =
@@ -131,7 +141,9 @@ public final class AuditJob implements Job {
                         output.getOffset(),
                         System.currentTimeMillis())))
         .writeTo("regional", createSink(kafka, Rows.Regional.class, Rows.Regional::key));
-    graph.addRegion(SECOND_REGION, "regional", "broadcast", "combined");
+    graph.addRegion(
+        SECOND_REGION,
+        LAYOUTS.get(parameters.getInt(LAYOUT_PARAMETER, 0, 0)).toArray(String[]::new));
   }
 
   /** Consecutive updates of a key take different paths to the sink. */
@@ -157,8 +169,8 @@ public final class AuditJob implements Job {
 
   private static void joinVersions(
       KafkaSettings kafka, KeyedStream<Long, Input> inputs, KeyedStream<Long, Version> versions) {
-    inputs
-        .<Version, Rows.Joined>joinTemporal(
+    DataStream<Rows.Joined> joined =
+        inputs.<Version, Rows.Joined>joinTemporal(
             "keyed-join",
             versions,
             Rows.Joined.class,
@@ -168,9 +180,11 @@ public final class AuditJob implements Job {
                         input.key(),
                         output.getPartition(),
                         output.getOffset(),
-                        getNumber(version))))
-        .writeTo(
-            "joined", createSink(kafka, Rows.Joined.class, Rows.Joined::key).withShardCount(2));
+                        getNumber(version))));
+    KafkaSink<Rows.Joined> sink = createSink(kafka, Rows.Joined.class, Rows.Joined::key);
+    joined.writeTo("joined", sink.withShardCount(2));
+    // This sink gets no records. It gives its region a copy of the join.
+    joined.filter(_ -> false).writeTo("join-copy", sink.withShardCount(1));
     inputs
         .<Version, Rows.Broadcast>joinBroadcast(
             "broadcast-join",

@@ -147,6 +147,12 @@ public final class LocalAudit implements Closeable {
     processes.runWeir("job", "update", AuditJob.NAME, "--parallelism", "" + parallelism);
   }
 
+  /** Moves sinks between the regions, at a cut. */
+  public void regroupSinks(int layoutIndex) throws IOException {
+    processes.runWeir(
+        "job", "update", AuditJob.NAME, "--param", AuditJob.LAYOUT_PARAMETER + "=" + layoutIndex);
+  }
+
   /** Ends all faults, and waits until the job has caught up. */
   public void repairFaults() throws IOException {
     endFaults();

@@ -38,6 +38,7 @@ final class RandomFaults {
   private final Random random;
   private final Map<Kind, Integer> counts = new EnumMap<>(Kind.class);
   private int faultCount;
+  private int roundCount;
 
   RandomFaults(LocalAudit audit, long seed) {
     this.audit = audit;
@@ -62,6 +63,9 @@ final class RandomFaults {
           Instant.now(), Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
       if (random.nextInt(15) == 0) {
         rescaleJob();
+      }
+      if (++roundCount % 4 == 0) {
+        regroupSinks(roundCount / 4 % AuditJob.LAYOUTS.size());
       }
       sleepUpTo(1000);
     }
@@ -125,6 +129,15 @@ final class RandomFaults {
       System.out.printf("%s rescaled to parallelism=%d%n", Instant.now(), parallelism);
     } catch (IOException exception) {
       System.out.printf("%s not rescaled: %s%n", Instant.now(), exception.getMessage());
+    }
+  }
+
+  private void regroupSinks(int layoutIndex) {
+    try {
+      audit.regroupSinks(layoutIndex);
+      System.out.printf("%s regrouped to layout=%d%n", Instant.now(), layoutIndex);
+    } catch (IOException exception) {
+      System.out.printf("%s not regrouped: %s%n", Instant.now(), exception.getMessage());
     }
   }
 

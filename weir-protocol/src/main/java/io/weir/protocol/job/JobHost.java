@@ -46,7 +46,8 @@ public interface JobHost {
 
   /**
    * Asks the root for a last checkpoint with empty channels. The root proposes it again as aligned
-   * once it has committed, and once its output is published.
+   * once it has committed, and once its output is published. Unless the call is repeated,
+   * checkpoints resume after a few seconds.
    *
    * @param requestId increases with each request
    */

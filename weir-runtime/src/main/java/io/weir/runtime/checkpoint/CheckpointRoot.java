@@ -24,6 +24,11 @@ public final class CheckpointRoot {
   private static final int HISTORY_LENGTH = 64;
   private static final long SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * The leader repeats a halt with each answer. Tasks may need a snapshot to continue without it.
+   */
+  private static final long HALT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private enum State {
     /** The next checkpoint starts at the end of the longest interval. */
     IDLE,
@@ -64,6 +69,7 @@ public final class CheckpointRoot {
   private long oldestProposalNanos;
   private volatile State state;
   private long suspensionEndNanos;
+  private long haltRequestNanos;
   private long lastRequestId = Long.MIN_VALUE;
   private @Nullable AlignedRequest request;
   private CommitProposal.@Nullable Aligned alignedResult;
@@ -127,9 +133,12 @@ public final class CheckpointRoot {
 
   /** See {@link JobHost#requestAlignedCheckpoint}. */
   public void requestAlignedCheckpoint(long requestId) {
+    haltRequestNanos = context.scheduler().getNanoTime();
     if (requestId > lastRequestId) {
       lastRequestId = requestId;
-      replaceRequest(new AlignedRequest(requestId));
+      var next = new AlignedRequest(requestId);
+      replaceRequest(next);
+      scheduleExpiry(next);
     }
   }
 
@@ -192,6 +201,23 @@ public final class CheckpointRoot {
 
   private boolean isSuspended() {
     return context.scheduler().getNanoTime() - suspensionEndNanos < 0;
+  }
+
+  private void scheduleExpiry(AlignedRequest halt) {
+    context.scheduleAction(
+        HALT_TIMEOUT_NANOS / 4,
+        () -> {
+          if (!halt.equals(request)) {
+            return;
+          }
+          if (state == State.HALTED
+              && context.scheduler().getNanoTime() - haltRequestNanos > HALT_TIMEOUT_NANOS) {
+            lastRequestId = halt.requestId - 1; // A repetition starts the request again.
+            replaceRequest(null);
+          } else {
+            scheduleExpiry(halt);
+          }
+        });
   }
 
   private void replaceRequest(@Nullable AlignedRequest next) {

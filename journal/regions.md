@@ -34,6 +34,9 @@ Their union must hold each record once. A failing seed of each planted bug, when
 | each region keeps its own start time of a new partition | 16 |
 | a join that becomes a broadcast join does not sort its waiting records | 19 |
 
+Expiring limits did not suffice when the majority was lost during a cut: a window task waited for a snapshot that the halted root never started. A halt now expires too.
+The leader then finds a later base than the cut's, and treats it as any other unaligned checkpoint.
+
 The grid job of 0.1.0 was upgraded to regions under a load of 10,000 readings/s, and a savepoint of it was restored in another cluster. Both outputs matched the oracle.
 
 ## Equal offsets are not enough

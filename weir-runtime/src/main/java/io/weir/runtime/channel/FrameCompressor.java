@@ -234,20 +234,23 @@ public final class FrameCompressor {
   private byte[] decodeFrame(byte[] compressed) {
     var input = new ByteReader(compressed);
     input.skipBytes(Frames.RECORDS);
-    int frontierLength = input.readVarInt();
-    rowCount = input.readVarInt();
-    columnCount = input.readVarInt();
-    headCount = input.readVarInt();
+    int frontierLength = checkRange("frontierLength", input.readVarInt(), 0, input.getRemaining());
+    rowCount = checkRange("rowCount", input.readVarInt(), MIN_ROW_COUNT, MAX_ROW_COUNT);
+    columnCount = checkRange("columnCount", input.readVarInt(), Long.BYTES, MAX_COLUMN_COUNT);
+    headCount = checkRange("headCount", input.readVarInt(), Integer.BYTES, columnCount);
     resizeMatrix(compressed, input.skipBytes(columnCount));
     readColumns(input);
-    int recordsEnd = getRecordsEnd(compressed);
+    int literalBytes = checkRange("literalBytes", input.getRemaining() - frontierLength, 0, compressed.length);
+    int recordsEnd = Frames.RECORDS + rowCount * columnCount + literalBytes;
+    checkRange("recordsEnd", getRecordsEnd(compressed), recordsEnd, recordsEnd);
     var frame = new byte[recordsEnd + frontierLength];
     System.arraycopy(compressed, 0, frame, 0, Frames.RECORDS);
     Frames.setType(frame, Frames.DATA);
-    if (input.getRemaining() == frontierLength) {
+    if (literalBytes == 0) {
       matrix.storeRows(frame, Frames.RECORDS);
     } else {
       storeRowsWithLiterals(input, frame);
+      checkRange("remainingBytes", input.getRemaining(), frontierLength, frontierLength);
     }
     System.arraycopy(
         compressed, input.skipBytes(frontierLength), frame, recordsEnd, frontierLength);
@@ -264,7 +267,8 @@ public final class FrameCompressor {
         continue;
       }
       byte mask = input.readByte();
-      int offset = (mask == 0 ? Byte.toUnsignedInt(input.readByte()) : distinctCount++) * wordCount;
+      int index = mask == 0 ? checkRange("equalIndex", Byte.toUnsignedInt(input.readByte()), 0, distinctCount - 1) : distinctCount++;
+      int offset = index * wordCount;
       if (mask != 0) {
         unpackBits(input, mask, offset);
       }
@@ -309,6 +313,14 @@ public final class FrameCompressor {
 
   private byte[] reserveRows() {
     return rows.reserveBytes(Frames.RECORDS + rowCount * columnCount);
+  }
+
+  private static int checkRange(String name, int value, int min, int max) {
+    if (value < min || value > max) {
+      throw new IllegalStateException(
+          "a compressed frame has %s=%d, outside of [%d, %d]".formatted(name, value, min, max));
+    }
+    return value;
   }
 
   private static int countBits(byte mask) {

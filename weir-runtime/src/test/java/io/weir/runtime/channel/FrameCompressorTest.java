@@ -2,6 +2,7 @@ package io.weir.runtime.channel;
 
 import static io.weir.runtime.TestTasks.createStub;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatRuntimeException;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
@@ -12,6 +13,7 @@ import io.weir.runtime.record.Stamp;
 import io.weir.state.Blob;
 import io.weir.state.JobStorage;
 import java.lang.reflect.InvocationHandler;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -70,6 +72,37 @@ class FrameCompressorTest {
 
     assertThat(blob.getLength()).isLessThan(frame.length / 5);
     assertThat(new QueuedFrame(blob).getBytes()).isEqualTo(frame);
+  }
+
+  /** The result has no bytes of an earlier frame, although the decoder reuses its buffers. */
+  @Test
+  void rejectsADamagedFrameOrKeepsItsLength() {
+    int rejectedCount = 0;
+    for (int seed = 0; seed < 3000; seed++) {
+      var random = new SplittableRandom(seed);
+      byte[] frame = createRandomFrame(random);
+      byte[] damaged = FrameCompressor.compressFrame(frame);
+      if (Frames.getType(damaged) != Frames.COMPRESSED) {
+        continue;
+      }
+      byte[] truncated = Arrays.copyOf(damaged, random.nextInt(Frames.RECORDS, damaged.length));
+      assertThatRuntimeException()
+          .as("seed=%d", seed)
+          .isThrownBy(() -> FrameCompressor.decompressFrame(truncated));
+      int end = random.nextBoolean() ? Frames.RECORDS + 8 : damaged.length;
+      damaged[random.nextInt(Frames.RECORDS_END, end)] ^= (byte) random.nextInt(1, 256);
+      byte[] decoded;
+      try {
+        decoded = FrameCompressor.decompressFrame(damaged);
+      } catch (IllegalStateException | IndexOutOfBoundsException _) {
+        rejectedCount++;
+        continue;
+      }
+      assertThat(decoded.length).as("seed=%d", seed).isEqualTo(frame.length);
+      FrameCompressor.compressFrame(createRandomFrame(random));
+      assertThat(FrameCompressor.decompressFrame(damaged)).as("seed=%d", seed).isEqualTo(decoded);
+    }
+    assertThat(rejectedCount).isGreaterThan(200);
   }
 
   private static byte[] createAccumulatorFrame(

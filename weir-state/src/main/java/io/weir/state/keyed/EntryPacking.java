@@ -70,7 +70,14 @@ abstract sealed class EntryPacking {
 
   static byte[] unpackEntries(ByteReader input) {
     int entryCount = input.readInt();
-    var array = new byte[input.readInt()];
+    int unpackedBytes = input.readInt();
+    if (entryCount < MIN_GROUP_SIZE
+        || unpackedBytes < (long) entryCount * Entry.HEADER_BYTES
+        || unpackedBytes > (long) entryCount * MAX_PACKED_ENTRY_BYTES + input.getRemaining()) {
+      throw new IllegalStateException(
+          "entryCount=" + entryCount + " does not match unpackedBytes=" + unpackedBytes);
+    }
+    var array = new byte[unpackedBytes];
     new Unpacker(array, entryCount, input).readEntries();
     return array;
   }
@@ -206,10 +213,15 @@ abstract sealed class EntryPacking {
       var starts = new int[words.length];
       var view = new Entry();
       readColumn(starts.length);
-      for (int index = 0, position = 0; index < starts.length; index++) {
+      int position = 0;
+      for (int index = 0; index < starts.length; index++) {
         starts[index] = position;
         Bytes.putLong(array, position + LENGTHS_OFFSET, words[index]);
         position = view.wrapEntry(array, position);
+      }
+      if (position != array.length) {
+        throw new IllegalStateException(
+            "the entries end at position=" + position + ", and unpackedBytes=" + array.length);
       }
       transferColumn(starts, starts.length, 0, -1);
       transferGroups(starts);

@@ -2,6 +2,7 @@ package io.weir.state.keyed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatRuntimeException;
 
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
@@ -50,6 +51,36 @@ final class EntryPackingTest {
     }
     assertThat(EntryPacking.packEntries(buffer, 0)).isTrue();
     assertThat(buffer.getPosition()).isLessThan(7 * entryCount);
+  }
+
+  /** A damaged key or value is left to the checksum of the delta. */
+  @Test
+  void rejectsDamagedInputOrKeepsItsLength() {
+    int rejectedCount = 0;
+    for (int seed = 0; seed < 3000; seed++) {
+      var random = new Random(seed * 7919L);
+      var buffer = new ByteWriter();
+      writeRandomEntries(random, buffer);
+      int expectedLength = buffer.getPosition();
+      if (!EntryPacking.packEntries(buffer, 0)) {
+        continue;
+      }
+      byte[] packed = buffer.toByteArray();
+      var truncated = new ByteReader(Arrays.copyOf(packed, random.nextInt(packed.length)));
+      assertThatRuntimeException()
+          .as("seed=%d", seed)
+          .isThrownBy(() -> EntryPacking.unpackEntries(truncated));
+      packed[random.nextInt(random.nextBoolean() ? 32 : packed.length)] ^=
+          (byte) random.nextInt(1, 256);
+      try {
+        assertThat(EntryPacking.unpackEntries(new ByteReader(packed)).length)
+            .as("seed=%d", seed)
+            .isEqualTo(expectedLength);
+      } catch (IllegalStateException | IndexOutOfBoundsException _) {
+        rejectedCount++;
+      }
+    }
+    assertThat(rejectedCount).isGreaterThan(500);
   }
 
   private static void writeRandomEntries(Random random, ByteWriter buffer) {

@@ -16,7 +16,6 @@ import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.net.NodeAddress;
-import io.weir.store.ObjectStores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -35,10 +34,12 @@ public final class LeaderControl implements ClusterControl {
   private final Coordinator coordinator;
 
   private final Supplier<List<ReplicaStatus>> replicas;
+  private final ObjectStore clusterStore;
   private final String storeLocation;
 
   public LeaderControl(
-      Coordinator coordinator, Supplier<List<ReplicaStatus>> replicas, String storeLocation) {
+      Coordinator coordinator, Supplier<List<ReplicaStatus>> replicas, ObjectStore clusterStore, String storeLocation) {
+    this.clusterStore = clusterStore;
     this.replicas = replicas;
     this.storeLocation = storeLocation;
     this.coordinator = coordinator;
@@ -160,11 +161,9 @@ public final class LeaderControl implements ClusterControl {
     if (pinPrefix == null) {
       return callLeader(leader -> operation.apply(leader, savepoint));
     }
-    try (ObjectStore cluster = ObjectStores.openStore(storeLocation)) {
-      PinnedFiles.collectGarbage(cluster);
-      var pinning = new PinningStore(savepoint, cluster, pinPrefix);
-      return callLeader(leader -> operation.apply(leader, pinning));
-    }
+    PinnedFiles.collectGarbage(clusterStore);
+    var pinning = new PinningStore(savepoint, clusterStore, pinPrefix);
+    return callLeader(leader -> operation.apply(leader, pinning));
   }
 
   private <T> T queryLeader(Function<Leader, T> query) {

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 final class CheckpointPinTest {
   private static final String JOB_ID = "job";
   private static final String PIN = StoreLayout.getPinObject(JOB_ID, 3, 1, 7);
+  private static final String CHECKPOINT = StoreLayout.getCheckpointObject(JOB_ID, 3, 0);
+  private static final String FILE = StoreLayout.getJobPrefix(JOB_ID) + StoreLayout.getStateFilePrefix(2) + "task";
 
   @TempDir Path directory;
   private final MemoryStore store = new MemoryStore(() -> {});
@@ -75,33 +77,73 @@ final class CheckpointPinTest {
       PinnedFiles.collectGarbage(cluster);
       assertThat(cluster.listObjects("", ""))
           .extracting(ObjectInfo::name)
-          .containsExactly("first/savepoint", "second/savepoint");
+          .containsExactly("first/checkpoint", "first/savepoint", "second/checkpoint", "second/savepoint");
     }
   }
 
   @Test
   void finishesNoSavepointWhoseCheckpointWasReleased() throws IOException {
     try (var cluster = new DirectoryStore(directory)) {
+      cluster.putObject(
+          StoreLayout.getPinObject(JOB_ID, 5, 1, 8), ObjectContent.wrapBytes(new byte[0]));
       ObjectStore savepoint = pinFile(cluster, "first");
       cluster.deleteObjects(List.of(PIN));
       assertThatIOException()
           .isThrownBy(() -> finishSavepoint(savepoint))
           .withMessageContaining("released the checkpoint");
-      assertThat(cluster.listObjects("first/", "")).isEmpty();
+      assertThat(cluster.listObjects("first/", "")).extracting(ObjectInfo::name).containsExactly("first/checkpoint");
     }
   }
 
+  /** A slow listing misses each checkpoint of a job that replaces them meanwhile. */
+  @Test
+  void keepsTheFilesOfARunningJobWhoseListingHasNoCheckpoint() throws IOException {
+    try (var cluster = new DirectoryStore(directory)) {
+      finishSavepoint(pinFile(cluster, "first"));
+      cluster.deleteObjects(List.of(PIN, CHECKPOINT, "first/" + PinnedFiles.OBJECT_NAME));
+      PinnedFiles.collectGarbage(cluster);
+      assertThat(cluster.readObject(FILE)).containsExactly(7);
+    }
+  }
+
+  @Test
+  void keepsTheFilesOfASavepointWhoseLocationIsCollectedLate() throws IOException {
+    try (var cluster = new DirectoryStore(directory)) {
+      finishSavepoint(pinFile(cluster, "first"));
+      cluster.deleteObjects(listNames(cluster, "first/"));
+      List<String> staleReferences = listNames(cluster, "savepoint-references/");
+      assertThat(staleReferences).hasSize(1);
+      finishSavepoint(pinFile(cluster, "first"));
+      cluster.deleteObjects(staleReferences);
+      PinnedFiles.deleteUnpinned(cluster, StoreLayout.getJobPrefix(JOB_ID));
+      assertThat(cluster.readObject(FILE)).containsExactly(7);
+    }
+  }
+
+  @Test
+  void finishesNoSavepointThatTheCollectorCannotFind() throws IOException {
+    ObjectStore savepoint = pinFile(store, new MemoryStore(() -> {}), "first/");
+    assertThatIOException()
+        .isThrownBy(() -> finishSavepoint(savepoint))
+        .withMessageContaining("lacks the savepoint at prefix=first/");
+  }
+
   private ObjectStore pinFile(ObjectStore cluster, String name) throws IOException {
-    String file = StoreLayout.getJobPrefix(JOB_ID) + StoreLayout.getStateFilePrefix(2) + "task";
-    cluster.putObject(file, ObjectContent.wrapBytes(new byte[] {7}));
-    cluster.putObject(PIN, ObjectContent.wrapBytes(new byte[0]));
-    var savepoint =
-        new PinningStore(
-            new DirectoryStore(Files.createDirectories(directory.resolve(name))),
-            cluster,
-            name + "/");
-    savepoint.copyObject(cluster, new ObjectInfo(file, 1), "file");
+    return pinFile(cluster, new DirectoryStore(Files.createDirectories(directory.resolve(name))), name + "/");
+  }
+
+  private static ObjectStore pinFile(ObjectStore cluster, ObjectStore target, String prefix) throws IOException {
+    for (String name : List.of(FILE, CHECKPOINT, PIN)) {
+      cluster.putObject(name, ObjectContent.wrapBytes(new byte[] {7}));
+    }
+    var savepoint = new PinningStore(target, cluster, prefix);
+    savepoint.copyObject(cluster, new ObjectInfo(CHECKPOINT, 1), "checkpoint");
+    savepoint.copyObject(cluster, new ObjectInfo(FILE, 1), "file");
     return savepoint;
+  }
+
+  private static List<String> listNames(ObjectStore cluster, String prefix) throws IOException {
+    return cluster.listObjects(prefix, "").stream().map(ObjectInfo::name).toList();
   }
 
   private static void finishSavepoint(ObjectStore savepoint) throws IOException {

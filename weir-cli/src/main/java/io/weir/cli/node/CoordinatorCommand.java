@@ -72,7 +72,7 @@ public final class CoordinatorCommand {
             new Coordinator.Services(scheduler, verifiedNetwork, log, state, new JobStore(store)));
     network.startNetwork();
     new ApiServer(
-            new LeaderControl(coordinator, log::listReplicas, options.store), store, secret, peers)
+            new LeaderControl(coordinator, log::listReplicas, store, options.store), store, secret, peers)
         .startServer(
             new InetSocketAddress(address.getAddress(), address.getPort() + 1), tlsContext);
     options.logStart("coordinator", address);
@@ -96,7 +96,8 @@ public final class CoordinatorCommand {
         Membership.RENEWAL_INTERVAL,
         verified -> {
           verified.verifyIdentity();
-          membership.renewRegistration(verified);
+          // The verified store would read the identity again for the absent challenge.
+          membership.renewRegistration(store);
         });
     // Release 0.1.0 created its files with the default mode.
     ObjectStores.findDirectory(options.store)

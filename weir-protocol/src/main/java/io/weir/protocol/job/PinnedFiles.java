@@ -11,6 +11,7 @@ import java.net.URLEncoder;
 import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
@@ -21,6 +22,9 @@ import java.util.function.Consumer;
 public record PinnedFiles(List<PinnedFile> files) {
   public static final String OBJECT_NAME = "pinned-files";
   private static final String REFERENCE_PREFIX = "savepoint-references/";
+
+  /** Follows the prefix of a cancelled job whose pinned files remain. */
+  private static final String TOMBSTONE_NAME = "cancelled";
 
   /**
    * One file.
@@ -47,10 +51,11 @@ public record PinnedFiles(List<PinnedFile> files) {
         OBJECT_NAME, ObjectContent.wrapBytes(StoredFormat.encodeValue(PinnedFiles.class, this)));
   }
 
+  /** The name is unique, so a delayed collection cannot delete that of a later savepoint. */
   public static void putReference(ObjectStore store, String jobPrefix, String savepointPrefix)
       throws IOException {
     store.putObject(
-        REFERENCE_PREFIX + jobPrefix + URLEncoder.encode(savepointPrefix, UTF_8),
+        REFERENCE_PREFIX + jobPrefix + URLEncoder.encode(savepointPrefix, UTF_8) + "." + UUID.randomUUID(),
         ObjectContent.wrapBytes(new byte[0]));
   }
 
@@ -71,8 +76,18 @@ public record PinnedFiles(List<PinnedFile> files) {
   public static void deleteUnpinned(ObjectStore store, String jobPrefix) throws IOException {
     var names = new LinkedHashSet<String>();
     store.listObjects(jobPrefix, "").forEach(object -> names.add(object.name()));
+    String tombstone = jobPrefix + TOMBSTONE_NAME;
+    boolean hasTombstone = names.remove(tombstone);
+    int objectCount = names.size();
     visitNames(store, jobPrefix, names::remove);
+    boolean hasPinnedFiles = names.size() < objectCount;
+    if (hasPinnedFiles && !hasTombstone) {
+      store.putObject(tombstone, ObjectContent.wrapBytes(new byte[0]));
+    }
     store.deleteObjects(names);
+    if (hasTombstone && !hasPinnedFiles) {
+      store.deleteObjects(List.of(tombstone));
+    }
   }
 
   /** Deletes the references of deleted savepoints, and what they kept of cancelled jobs. */
@@ -81,8 +96,8 @@ public record PinnedFiles(List<PinnedFile> files) {
       String name = reference.name();
       if (store.listObjects(parseSavepointPrefix(name) + OBJECT_NAME, "").isEmpty()) {
         String jobPrefix = name.substring(REFERENCE_PREFIX.length(), name.lastIndexOf('/') + 1);
-        // A job with state files has a checkpoint until it is cancelled.
-        if (store.listObjects(jobPrefix + StoreLayout.CHECKPOINT_PREFIX, "").isEmpty()) {
+        // A listing is not atomic, so one without checkpoints does not prove a cancellation.
+        if (!store.listObjects(jobPrefix + TOMBSTONE_NAME, "").isEmpty()) {
           deleteUnpinned(store, jobPrefix);
         }
         store.deleteObjects(List.of(name));
@@ -91,6 +106,6 @@ public record PinnedFiles(List<PinnedFile> files) {
   }
 
   private static String parseSavepointPrefix(String reference) {
-    return URLDecoder.decode(reference.substring(reference.lastIndexOf('/') + 1), UTF_8);
+    return URLDecoder.decode(reference.substring(reference.lastIndexOf('/') + 1, reference.lastIndexOf('.')), UTF_8);
   }
 }

@@ -1,5 +1,7 @@
 package io.weir.protocol.job;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
@@ -7,11 +9,11 @@ import io.weir.protocol.job.PinnedFiles.PinnedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
@@ -25,8 +27,8 @@ public final class PinningStore implements ObjectStore {
   private final String savepointPrefix;
   private final Map<String, PinnedFile> files = new ConcurrentHashMap<>();
 
-  /** By job prefix, the checkpoint pins that existed when its first file was added. */
-  private final Map<String, List<ObjectInfo>> checkpointPins = new TreeMap<>();
+  /** The names, in the cluster's store, of the checkpoint objects that were copied. */
+  private final Set<String> copiedNames = ConcurrentHashMap.newKeySet();
 
   /** {@code savepoint} holds the objects of {@code cluster} under {@code savepointPrefix}. */
   public PinningStore(ObjectStore savepoint, ObjectStore cluster, String savepointPrefix)
@@ -55,11 +57,10 @@ public final class PinningStore implements ObjectStore {
   /** Pins a state file, whose {@code source} must be the cluster's store. */
   @Override
   public void copyObject(ObjectStore source, ObjectInfo object, String name) throws IOException {
-    String jobPrefix = StoreLayout.findStateFileOwner(object.name());
-    if (jobPrefix == null) {
+    if (StoreLayout.findStateFileOwner(object.name()) == null) {
       savepoint.copyObject(source, object, name);
+      copiedNames.add(object.name());
     } else {
-      recordCheckpointPins(jobPrefix);
       files.put(name, new PinnedFile(name, object.name(), object.sizeBytes()));
     }
   }
@@ -114,32 +115,46 @@ public final class PinningStore implements ObjectStore {
   @Override
   public void close() {}
 
-  private synchronized void recordCheckpointPins(String jobPrefix) throws IOException {
-    if (!checkpointPins.containsKey(jobPrefix)) {
-      checkpointPins.put(jobPrefix, listCheckpointPins(jobPrefix));
-    }
-  }
-
   /**
    * A cancellation or a new leader deletes the checkpoint's pin before any file is deleted, and the
    * deletion reads the references in between. So a pin that outlasts the write of the reference
    * proves that the files are safe. Weir never deletes the files of a linked savepoint.
    */
-  private synchronized void protectFiles() throws IOException {
-    new PinnedFiles(List.copyOf(files.values())).writeTo(savepoint);
-    for (Map.Entry<String, List<ObjectInfo>> job : checkpointPins.entrySet()) {
-      if (job.getKey().startsWith(StoreLayout.JOBS_PREFIX)) {
-        PinnedFiles.putReference(cluster, job.getKey(), savepointPrefix);
-        if (Collections.disjoint(job.getValue(), listCheckpointPins(job.getKey()))) {
-          savepoint.deleteObjects(List.of(PinnedFiles.OBJECT_NAME));
-          throw new IOException(
-              "a cancellation or a change of leader released the checkpoint under " + job.getKey());
-        }
+  private void protectFiles() throws IOException {
+    var pinned = new PinnedFiles(List.copyOf(files.values()));
+    pinned.writeTo(savepoint);
+    if (!PinnedFiles.readFrom(cluster, savepointPrefix).equals(pinned)) {
+      throw abortSavepoint("the cluster's store lacks the savepoint at prefix=" + savepointPrefix);
+    }
+    var jobPrefixes = new TreeSet<String>();
+    for (PinnedFile file : pinned.files()) {
+      if (file.storedName().startsWith(StoreLayout.JOBS_PREFIX)) {
+        jobPrefixes.add(requireNonNull(StoreLayout.findStateFileOwner(file.storedName())));
+      }
+    }
+    for (String jobPrefix : jobPrefixes) {
+      PinnedFiles.putReference(cluster, jobPrefix, savepointPrefix);
+      if (!isCheckpointPinned(jobPrefix)) {
+        throw abortSavepoint(
+            "a cancellation or a change of leader released the checkpoint under " + jobPrefix);
       }
     }
   }
 
-  private List<ObjectInfo> listCheckpointPins(String jobPrefix) throws IOException {
-    return cluster.listObjects(jobPrefix + StoreLayout.PIN_PREFIX, "");
+  /** A checkpoint refers to no later one, and the pin of another does not protect its files. */
+  private boolean isCheckpointPinned(String jobPrefix) throws IOException {
+    long checkpointId =
+        copiedNames.stream()
+            .filter(name -> name.startsWith(jobPrefix + StoreLayout.CHECKPOINT_PREFIX))
+            .mapToLong(StoreLayout::parseCheckpointId)
+            .max()
+            .orElse(0);
+    String pinPrefix = jobPrefix + StoreLayout.PIN_PREFIX + StoreLayout.formatId(checkpointId);
+    return !cluster.listObjects(pinPrefix, "").isEmpty();
+  }
+
+  private IOException abortSavepoint(String reason) throws IOException {
+    savepoint.deleteObjects(List.of(PinnedFiles.OBJECT_NAME));
+    return new IOException(reason);
   }
 }

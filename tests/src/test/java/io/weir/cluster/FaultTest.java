@@ -59,17 +59,17 @@ final class FaultTest {
   void survivesKillsOfAWorkerTheLeaderAndAllNodes() throws IOException {
     JsonNode worker = cluster.findNode("worker-1");
     cluster.sendSignal("KILL", worker);
-    cluster.waitForCommit("grid");
+    waitForCommit();
     int attempt = getAttempt();
     assertThat(attempt).isGreaterThan(1);
     cluster.sendSignal("KILL", cluster.findLeader());
-    cluster.waitForCommit("grid");
+    waitForCommit();
     assertThat(getAttempt()).as("a new leader adopts the attempt").isEqualTo(attempt);
     for (JsonNode node : cluster.listNodes(node -> node.path("alive").asBoolean())) {
       cluster.sendSignal("KILL", node);
     }
     cluster.runWeir("cluster start").requireSuccess();
-    cluster.waitForCommit("grid");
+    waitForCommit();
   }
 
   @Test
@@ -78,11 +78,11 @@ final class FaultTest {
     cluster.sendSignal("STOP", worker);
     Polling.waitUntil(
         TestCluster.TIMEOUT, "the paused worker is not replaced", () -> getAttempt() > 1);
-    cluster.waitForCommit("grid");
+    waitForCommit();
     cluster.sendSignal("CONT", worker);
-    cluster.waitForCommit("grid");
+    waitForCommit();
     cluster.restartBroker();
-    cluster.waitForCommit("grid");
+    waitForCommit();
   }
 
   @Test
@@ -103,7 +103,7 @@ final class FaultTest {
     Path dataDirectory = Path.of(followers.getFirst().path("data_directory").asText());
     Files.move(dataDirectory, dataDirectory.resolveSibling("lost-disk"));
     cluster.startNode(followers.getFirst());
-    cluster.waitForCommit("grid");
+    waitForCommit();
     assertThat(getAttempt()).as("the outage causes no restart").isEqualTo(1);
   }
 
@@ -111,31 +111,31 @@ final class FaultTest {
   @Test
   void survivesTheLossOfAWriteGroupsMachineAndOfAllWorkerDisks() throws IOException {
     cluster.runWeir("job update grid --param weir.write-group-min-workers=1").requireSuccess();
-    cluster.waitForCommit("grid");
+    waitForCommit();
     destroyWorkers("worker-1", "worker-3");
-    cluster.waitForCommit("grid");
+    waitForCommit();
     cluster.runWeir("cluster start").requireSuccess();
     Polling.waitUntil(
         TestCluster.TIMEOUT,
         "the workers get no tasks",
         () -> cluster.listNodes(node -> node.path("task_count").asInt() > 0).size() == 3);
-    cluster.waitForCommit("grid");
+    waitForCommit();
     destroyWorkers("worker-1", "worker-2", "worker-3");
     cluster.runWeir("cluster start").requireSuccess();
-    cluster.waitForCommit("grid");
+    waitForCommit();
   }
 
   @Test
   void rescalesStopsAndResumes() throws IOException {
     cluster.runWeir("job update grid --parallelism 11").requireSuccess();
-    cluster.waitForCommit("grid");
+    waitForCommit();
     assertThat(cluster.runWeir("job update grid --param window-ms=5000").output())
         .contains("cannot restore")
         .contains("sizeMillis=5000");
     cluster.runWeir("job stop grid").requireSuccess();
     assertThat(cluster.getJobStatus("grid").path("state").asText()).isEqualTo("STOPPED");
     cluster.runWeir("job resume grid --parallelism 2 --transport *=tcp").requireSuccess();
-    cluster.waitForCommit("grid");
+    waitForCommit();
   }
 
   @Test
@@ -152,6 +152,10 @@ final class FaultTest {
     cluster.submitGridJob("grid", JOB_OPTIONS, "--savepoint " + savepoint).requireSuccess();
     assertThat(listRegionNames()).containsExactly("main", "alerts");
     assertThat(cluster.runWeir("job status grid").output()).contains("REGION", "alerts/readings");
+  }
+
+  private void waitForCommit() throws IOException {
+    cluster.waitForCommit("grid", () -> !load.process().isAlive());
   }
 
   private List<String> listRegionNames() throws IOException {

@@ -123,8 +123,8 @@ final class SinkRepairTest {
         TestCluster.TIMEOUT,
         "the output is incomplete",
         () -> selectValues("SELECT key FROM history").size() >= batchCount * 2 * KEY_COUNT);
-    cluster.waitForCommit("totals");
-    cluster.waitForCommit("totals");
+    cluster.waitForCommit("totals", () -> true);
+    cluster.waitForCommit("totals", () -> true);
   }
 
   private List<String> selectValues(String sql) throws IOException {

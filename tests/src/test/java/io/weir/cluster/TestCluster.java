@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
@@ -129,11 +130,16 @@ final class TestCluster implements AutoCloseable {
     return runWeir("job status " + name + " --json").requireSuccess().parseLastLine();
   }
 
-  /**
-   * Waits until the job runs and has committed further checkpoints, or has nothing to commit: its
-   * commit age then stays low without a new checkpoint.
-   */
+  /** Waits until the job runs and has committed further checkpoints. */
   void waitForCommit(String name) throws IOException {
+    waitForCommit(name, () -> false);
+  }
+
+  /**
+   * Once {@code inputEnded} returns true, also accepts a job that has nothing to commit: its commit
+   * age then stays low without a new checkpoint.
+   */
+  void waitForCommit(String name, BooleanSupplier inputEnded) throws IOException {
     long committedId = getJobStatus(name).path("committed_checkpoint").asLong();
     var firstNanosById = new HashMap<Long, Long>();
     Polling.waitUntil(
@@ -143,7 +149,9 @@ final class TestCluster implements AutoCloseable {
           JsonNode status = getJobStatus(name);
           long checkpointId = status.path("committed_checkpoint").asLong();
           boolean running = status.path("state").asText().equals("RUNNING");
-          if (!running || status.path("commit_age_millis").asLong() > 500) {
+          if (!running
+              || !inputEnded.getAsBoolean()
+              || status.path("commit_age_millis").asLong() > 500) {
             firstNanosById.clear();
           }
           long idleNanos =

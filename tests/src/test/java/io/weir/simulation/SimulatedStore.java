@@ -139,8 +139,15 @@ final class SimulatedStore implements ObjectStore {
     }
   }
 
+  /** A delayed deletion takes effect after later commits. */
   private void deleteObject(String name) {
-
+    for (JobRecord record : commits.getRecords()) {
+      if (record.isActive()
+          && name.startsWith(StoreLayout.getCheckpointPrefix(record.getJobId()))
+          && StoreLayout.parseCheckpointId(name) == commits.getOwner(name).getCommittedId()) {
+        queue.reportViolation("P6: object=" + name + " of the committed checkpoint is deleted");
+      }
+    }
     byte[] bytes = objects.remove(name);
     if (bytes != null) {
       unsyncedDeletions.put(name, bytes);

@@ -36,7 +36,8 @@ A small transfer measures mostly latency. A budget of the rate alone would then 
   A job that copied 100 rows/s committed 240 checkpoints in 150 s, against 860 before, which the same error already slowed. With both in offsets, and no rate taken from an idle interval, it committed 2,425.
 - **The estimate of a replay's remaining time cannot replace the sources' report of its end.** The first rate includes the job's start. Nexmark query 7, with 20 million events, then waited out 700 ms, and fell from 61 to 26 million events/s. The report is back; that was not timed again.
 - A relay held bundled frames until their markers came, and a link held a full frame that a marker had overtaken. Both relied on the next checkpoint, and now flush.
-- An immediate request for the first record after a pause did not bring the mean acknowledgment delay of sparse input under 100 ms, and would add a checkpoint to each stall. Not kept.
+- An immediate request for the first record after a pause did not bring the mean acknowledgment delay of sparse input under 100 ms, and would add a checkpoint to each stall.
+  Random records often follow each other within the pause. A token bucket, of five records and one per second, meets that bound. It applies only to a source whose records could become output directly.
 
 ## Measurements
 

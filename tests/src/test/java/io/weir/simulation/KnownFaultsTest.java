@@ -131,20 +131,34 @@ final class KnownFaultsTest {
     assertThat(commits.getCommittedId()).isGreaterThan(2000);
   }
 
-  /** RisingWave 17646. The records are about 3 s apart, and could become output. */
+  /** RisingWave 17646. The records are about 3 s apart, and the source task drops them. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void checkpointsRarelyWhileIdleAndPromptlyAfterARecord(long seed) {
     var processedCount = new AtomicLong();
-    submitJob(
+    checkSparseInput(
+        seed, processedCount, items -> items.filter(_ -> processedCount.incrementAndGet() < 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void checkpointsPromptlyAfterARecordThatCouldBecomeOutput(long seed) {
+    var processedCount = new AtomicLong();
+    checkSparseInput(
         seed,
-        4,
-        new Input(20, 60_000, 0),
+        processedCount,
         items ->
             items
                 .filter(_ -> processedCount.incrementAndGet() > 0)
                 .keyBy(Long.class, Item::key)
                 .process("drop", Item.class, (_, _) -> {}));
+  }
+
+  private void checkSparseInput(
+      long seed,
+      AtomicLong processedCount,
+      Function<DataStream<Item>, DataStream<Item>> operators) {
+    submitJob(seed, 4, new Input(20, 60_000, 0), operators);
     long totalDelayMillis = 0;
     for (int index = 0; index < 15; index++) {
       long previousCount = processedCount.get();

@@ -38,7 +38,10 @@ public final class LeaderControl implements ClusterControl {
   private final String storeLocation;
 
   public LeaderControl(
-      Coordinator coordinator, Supplier<List<ReplicaStatus>> replicas, ObjectStore clusterStore, String storeLocation) {
+      Coordinator coordinator,
+      Supplier<List<ReplicaStatus>> replicas,
+      ObjectStore clusterStore,
+      String storeLocation) {
     this.clusterStore = clusterStore;
     this.replicas = replicas;
     this.storeLocation = storeLocation;

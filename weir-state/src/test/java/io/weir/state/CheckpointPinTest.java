@@ -25,7 +25,8 @@ final class CheckpointPinTest {
   private static final String JOB_ID = "job";
   private static final String PIN = StoreLayout.getPinObject(JOB_ID, 3, 1, 7);
   private static final String CHECKPOINT = StoreLayout.getCheckpointObject(JOB_ID, 3, 0);
-  private static final String FILE = StoreLayout.getJobPrefix(JOB_ID) + StoreLayout.getStateFilePrefix(2) + "task";
+  private static final String FILE =
+      StoreLayout.getJobPrefix(JOB_ID) + StoreLayout.getStateFilePrefix(2) + "task";
 
   @TempDir Path directory;
   private final MemoryStore store = new MemoryStore(() -> {});
@@ -77,7 +78,8 @@ final class CheckpointPinTest {
       PinnedFiles.collectGarbage(cluster);
       assertThat(cluster.listObjects("", ""))
           .extracting(ObjectInfo::name)
-          .containsExactly("first/checkpoint", "first/savepoint", "second/checkpoint", "second/savepoint");
+          .containsExactly(
+              "first/checkpoint", "first/savepoint", "second/checkpoint", "second/savepoint");
     }
   }
 
@@ -91,7 +93,9 @@ final class CheckpointPinTest {
       assertThatIOException()
           .isThrownBy(() -> finishSavepoint(savepoint))
           .withMessageContaining("released the checkpoint");
-      assertThat(cluster.listObjects("first/", "")).extracting(ObjectInfo::name).containsExactly("first/checkpoint");
+      assertThat(cluster.listObjects("first/", ""))
+          .extracting(ObjectInfo::name)
+          .containsExactly("first/checkpoint");
     }
   }
 
@@ -129,10 +133,12 @@ final class CheckpointPinTest {
   }
 
   private ObjectStore pinFile(ObjectStore cluster, String name) throws IOException {
-    return pinFile(cluster, new DirectoryStore(Files.createDirectories(directory.resolve(name))), name + "/");
+    return pinFile(
+        cluster, new DirectoryStore(Files.createDirectories(directory.resolve(name))), name + "/");
   }
 
-  private static ObjectStore pinFile(ObjectStore cluster, ObjectStore target, String prefix) throws IOException {
+  private static ObjectStore pinFile(ObjectStore cluster, ObjectStore target, String prefix)
+      throws IOException {
     for (String name : List.of(FILE, CHECKPOINT, PIN)) {
       cluster.putObject(name, ObjectContent.wrapBytes(new byte[] {7}));
     }

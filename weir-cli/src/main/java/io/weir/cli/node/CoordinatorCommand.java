@@ -72,7 +72,10 @@ public final class CoordinatorCommand {
             new Coordinator.Services(scheduler, verifiedNetwork, log, state, new JobStore(store)));
     network.startNetwork();
     new ApiServer(
-            new LeaderControl(coordinator, log::listReplicas, store, options.store), store, secret, peers)
+            new LeaderControl(coordinator, log::listReplicas, store, options.store),
+            store,
+            secret,
+            peers)
         .startServer(
             new InetSocketAddress(address.getAddress(), address.getPort() + 1), tlsContext);
     options.logStart("coordinator", address);

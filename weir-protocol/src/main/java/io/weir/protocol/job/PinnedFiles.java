@@ -55,7 +55,11 @@ public record PinnedFiles(List<PinnedFile> files) {
   public static void putReference(ObjectStore store, String jobPrefix, String savepointPrefix)
       throws IOException {
     store.putObject(
-        REFERENCE_PREFIX + jobPrefix + URLEncoder.encode(savepointPrefix, UTF_8) + "." + UUID.randomUUID(),
+        REFERENCE_PREFIX
+            + jobPrefix
+            + URLEncoder.encode(savepointPrefix, UTF_8)
+            + "."
+            + UUID.randomUUID(),
         ObjectContent.wrapBytes(new byte[0]));
   }
 
@@ -106,6 +110,7 @@ public record PinnedFiles(List<PinnedFile> files) {
   }
 
   private static String parseSavepointPrefix(String reference) {
-    return URLDecoder.decode(reference.substring(reference.lastIndexOf('/') + 1, reference.lastIndexOf('.')), UTF_8);
+    return URLDecoder.decode(
+        reference.substring(reference.lastIndexOf('/') + 1, reference.lastIndexOf('.')), UTF_8);
   }
 }

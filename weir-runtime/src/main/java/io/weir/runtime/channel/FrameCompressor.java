@@ -240,7 +240,8 @@ public final class FrameCompressor {
     headCount = checkRange("headCount", input.readVarInt(), Integer.BYTES, columnCount);
     resizeMatrix(compressed, input.skipBytes(columnCount));
     readColumns(input);
-    int literalBytes = checkRange("literalBytes", input.getRemaining() - frontierLength, 0, compressed.length);
+    int literalBytes =
+        checkRange("literalBytes", input.getRemaining() - frontierLength, 0, compressed.length);
     int recordsEnd = Frames.RECORDS + rowCount * columnCount + literalBytes;
     checkRange("recordsEnd", getRecordsEnd(compressed), recordsEnd, recordsEnd);
     var frame = new byte[recordsEnd + frontierLength];
@@ -267,7 +268,10 @@ public final class FrameCompressor {
         continue;
       }
       byte mask = input.readByte();
-      int index = mask == 0 ? checkRange("equalIndex", Byte.toUnsignedInt(input.readByte()), 0, distinctCount - 1) : distinctCount++;
+      int index =
+          mask == 0
+              ? checkRange("equalIndex", Byte.toUnsignedInt(input.readByte()), 0, distinctCount - 1)
+              : distinctCount++;
       int offset = index * wordCount;
       if (mask != 0) {
         unpackBits(input, mask, offset);

@@ -33,6 +33,7 @@ final class TaskPacer {
   private final Scheduler scheduler;
   private final OperatorChain chain;
   private final RequestRule requestRule;
+  private final boolean hasDirectOutput;
   private final List<PacedEdge> edges = new ArrayList<>();
 
   /** The checkpoint of the latest snapshot. An attempt's first checkpoint needs no request. */
@@ -60,6 +61,8 @@ final class TaskPacer {
     snapshotInputPosition = getInputPosition();
     requestRule = new RequestRule(timerNanos);
     chain.outputEdges.forEach(this::addEdge);
+    hasDirectOutput =
+        chain.source != null && edges.stream().anyMatch(paced -> paced.demand().needsMarker());
   }
 
   long getSnapshotId() {
@@ -78,8 +81,6 @@ final class TaskPacer {
     budgetEndBytes =
         countOutputBytes() + marker.budgetBytes() / setup.context().vertex().parallelism();
     SourceOperator source = chain.source;
-    boolean hasDirectOutput =
-        source != null && edges.stream().anyMatch(paced -> paced.demand().needsMarker());
     if (source != null) {
       source.setFetchInterval(
           FetchRule.computeFetchInterval(hasDirectOutput, marker.minIntervalNanos()));
@@ -138,6 +139,9 @@ final class TaskPacer {
     }
     if (chain.source != null) {
       requestRule.updateRecordCount(recordCount, nowNanos);
+      if (hasDirectOutput) {
+        requestRule.updateValueCount(chain.source.getValueCount(), nowNanos);
+      }
     }
     if (!hasRequested()) {
       long requestDelayNanos = needsSnapshot() ? 0 : requestRule.getRequestDelayNanos(nowNanos);

@@ -31,6 +31,20 @@ final class RequestRuleTest {
         .isEqualTo(MILLISECONDS.toNanos(expectedMillis));
   }
 
+  @ParameterizedTest
+  @CsvSource({"3000, 100", "1000, 100", "100, 5", "1, 5"})
+  void requestsImmediatelyOnlyWhileInputIsSparse(long periodMillis, int expectedCount) {
+    int requestCount = 0;
+    for (int count = 1; count <= 100; count++) {
+      long nowNanos = MILLISECONDS.toNanos(count * periodMillis);
+      rule.updateValueCount(count, nowNanos);
+      requestCount += rule.getRequestDelayNanos(nowNanos) == 0 ? 1 : 0;
+      rule.recordSnapshot(0, nowNanos);
+      assertThat(rule.getRequestDelayNanos(nowNanos)).isEqualTo(RequestRule.NEVER);
+    }
+    assertThat(requestCount).isEqualTo(expectedCount);
+  }
+
   @Test
   void requestsOneSecondAfterTheLastOffsetThatNoSnapshotCovers() {
     assertThat(rule.getRequestDelayNanos(0)).isEqualTo(RequestRule.NEVER);

@@ -48,6 +48,8 @@ abstract class SourceEmitter {
 
   private long pollEndCount;
 
+  private long heartbeatCount;
+
   SourceEmitter(SourceSetup setup) {
     this.setup = setup;
     this.context = setup.context();
@@ -98,6 +100,11 @@ abstract class SourceEmitter {
     return pollEndCount - remainingCount;
   }
 
+  /** Returns the number of records other than heartbeats and tombstones. */
+  final long getValueCount() {
+    return getRecordCount() - heartbeatCount;
+  }
+
   /** Returns true if {@code record} has an empty value that is data, and no heartbeat. */
   final boolean hasEmptyData(SourceRecord record) {
     return record.valueLength == 0 && record.keyLength >= 0 && setup.rules().detectsTombstones();
@@ -106,6 +113,7 @@ abstract class SourceEmitter {
   /** Consumes a heartbeat, a tombstone, or a record that the decoder refused with {@code error}. */
   final void acceptWithoutValue(
       SourcePartition partition, SourceRecord record, @Nullable String error) {
+    heartbeatCount += error == null ? 1 : 0;
     if (setup.read().eventTime().logTimeFromValues()) {
       filterRecord(partition, record, TimeJumpFilter.NO_TIME, null, error);
     } else if (record.timestamp < partition.minFilteredTime) {

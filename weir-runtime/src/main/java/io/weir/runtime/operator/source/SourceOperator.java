@@ -291,6 +291,10 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     return sum;
   }
 
+  public long getValueCount() {
+    return emitter.getValueCount();
+  }
+
   public long getRecordCount() {
     return emitter.getRecordCount();
   }

@@ -74,7 +74,7 @@ start_jet() {
   start_process launcher "$weir_root/benchmarks/peers/jet/run" "${kafka[@]}" "${job_options[@]}" --hosts "${option[workers]}" \
     --members "$(count_hosts workers)" --member-index "$(find_index workers)" --base-port 7500 --log-directory "$logs" \
     --pid-file "$directory/pids/jet" --heap 12g --gc z --source-threads 2 --cooperative-threads 2 --sink-threads 2 \
-    --alert-snapshot-interval-ms 10 --compression lz4 ${option[submit]}
+    --alert-snapshot-interval-ms 10 --compression zstd ${option[submit]}
   until [[ -e $directory/pids/jet ]]; do kill -0 "$(<"$directory/pids/launcher")" && sleep 0.1 || exit 1; done
 }
 

@@ -16,7 +16,8 @@ final class TransactionWriter implements AutoCloseable {
     Map<String, Object> config = cluster.createClientConfig();
     config.put("transactional.id", "floor-" + UUID.randomUUID());
     config.put("retry.backoff.ms", 1);
-    config.put("compression.type", "lz4");
+    config.put("compression.type", "zstd");
+    config.put("compression.zstd.level", 1);
     // A commit flushes, so lingering delays nothing.
     config.put("linger.ms", 100);
     config.put("batch.size", 256 << 10);

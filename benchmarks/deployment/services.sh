@@ -1,13 +1,14 @@
-# Sourced by node: Kafka, and SeaweedFS with its master and filer on the first volume host. Each weed process also uses its port + 10000.
+# Sourced by node: Kafka, and SeaweedFS with its master and filer on the first volume host and volume servers on the others. Each weed process also uses its port + 10000.
 
 master=${option[volumes]%%,*}:5333
 filer=${option[volumes]%%,*}:5888
+volume_server_count=$(($(count_hosts volumes) > 1 ? $(count_hosts volumes) - 1 : 1))
 gateway=http://$host:5433
 
 send_request() { curl -fs --noproxy '*' --retry 90 --retry-delay 1 --retry-all-errors "$@"; }
 
 # SeaweedFS would keep only 7 volumes writable, and create them during the first writes.
-grow_volumes() { send_request "http://$master/vol/grow?collection=weir&count=$((8 * $(count_hosts volumes)))" >/dev/null; }
+grow_volumes() { send_request "http://$master/vol/grow?collection=weir&count=$((8 * volume_server_count))" >/dev/null; }
 
 start_store() {
   local address=(-ip="$host" -ip.bind="$host")
@@ -16,7 +17,7 @@ start_store() {
     start_process master weed master "${address[@]}" -port=5333 -mdir="$directory/master" -peers=none -telemetry=false -volumeSizeLimitMB=4096
     start_process filer weed filer "${address[@]}" -port=5888 -master="$master" -defaultStoreDir="$directory/filer" -localSocket="$directory/filer.sock"
   fi
-  if has_role volumes; then
+  if has_role volumes && { ! is_first volumes || (($(count_hosts volumes) == 1)); }; then
     start_process volume weed volume "${address[@]}" -port=5080 -master="$master" -dir="$directory/volume" -max=64 -concurrentUploadLimitMB=1024
   fi
   if is_first volumes || { [[ -z ${option[store]} ]] && { has_role workers || has_role coordinators; }; }; then
@@ -24,7 +25,7 @@ start_store() {
     send_request "$gateway" >/dev/null
   fi
   if is_first volumes; then
-    until (($(send_request "http://$master/dir/status" | grep -o '"Url"' | wc -l) == $(count_hosts volumes))); do sleep 1; done
+    until (($(send_request "http://$master/dir/status" | grep -o '"Url"' | wc -l) == volume_server_count)); do sleep 1; done
     send_request -X PUT "$gateway/weir"
     grow_volumes
   fi

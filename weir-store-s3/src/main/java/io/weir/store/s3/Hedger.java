@@ -33,7 +33,15 @@ final class Hedger implements AutoCloseable {
   private long requestCount;
 
   /** A permit is held until both requests end, which bounds the extra load on a slow server. */
-  private final Semaphore hedgePermits = new Semaphore(MAX_HEDGE_COUNT);
+  private final Semaphore hedgePermits;
+
+  private final int copyCount;
+
+  /** Sends a small request {@code copyCount} times at once. */
+  Hedger(int copyCount) {
+    this.copyCount = copyCount;
+    hedgePermits = new Semaphore(MAX_HEDGE_COUNT * copyCount);
+  }
 
   /** Returns the first result, or rethrows the unchecked exception of the original request. */
   <T> T sendRequest(long sizeBytes, Supplier<T> request) throws IOException {
@@ -43,11 +51,16 @@ final class Hedger implements AutoCloseable {
           CompletableFuture.supplyAsync(() -> sendTimed(request), executor)
               .thenAccept(result::complete);
       CompletableFuture<?> all = original;
-      if (!waitForEnd(original, computeDelayNanos(sizeBytes)) && hedgePermits.tryAcquire()) {
+      int extraCount = sizeBytes <= SMALL_REQUEST_BYTES ? copyCount - 1 : 0;
+      if (extraCount == 0 && !waitForEnd(original, computeDelayNanos(sizeBytes))) {
+        extraCount = 1;
+      }
+      for (; extraCount > 0 && hedgePermits.tryAcquire(); extraCount--) {
         CompletableFuture<?> hedge =
             CompletableFuture.supplyAsync(request, executor).thenAccept(result::complete);
-        all =
+        var _ =
             CompletableFuture.allOf(original, hedge).whenComplete((_, _) -> hedgePermits.release());
+        all = CompletableFuture.allOf(all, hedge);
       }
       var _ =
           all.exceptionally(

@@ -30,10 +30,17 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * @param prefix empty, or ends with a slash
  * @param useRole whether the SDK's default credential chain, which queries instance metadata, is
  *     used
+ * @param copyCount how many times a small object is sent at once
  */
 record S3Location(
-    String bucket, String prefix, @Nullable URI endpoint, String region, boolean useRole) {
-  private static final Set<String> PARAMETERS = Set.of("endpoint", "region", "credentials");
+    String bucket,
+    String prefix,
+    @Nullable URI endpoint,
+    String region,
+    boolean useRole,
+    int copyCount) {
+  private static final Set<String> PARAMETERS =
+      Set.of("endpoint", "region", "credentials", "copies");
   private static final int MAX_ATTEMPT_COUNT = 6;
   private static final int MAX_CONNECTION_COUNT = 64;
 
@@ -54,13 +61,18 @@ record S3Location(
     if (!credentials.matches("environment|role")) {
       throw new IllegalArgumentException("the store's credentials must be environment or role");
     }
+    String copies = parameters.getOrDefault("copies", "1");
+    if (!copies.matches("[1-4]")) {
+      throw new IllegalArgumentException("the store's copies must be from 1 to 4");
+    }
     String prefix = uri.getPath().replaceAll("^/+|/+$", "");
     return new S3Location(
         bucket,
         prefix.isEmpty() ? "" : prefix + "/",
         endpoint == null ? null : URI.create(endpoint),
         parameters.getOrDefault("region", System.getenv().getOrDefault("AWS_REGION", "us-east-1")),
-        credentials.equals("role"));
+        credentials.equals("role"),
+        Integer.parseInt(copies));
   }
 
   S3Client createClient() {

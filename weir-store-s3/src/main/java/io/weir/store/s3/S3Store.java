@@ -48,12 +48,13 @@ final class S3Store implements ScanningStore {
   private final String bucket;
   private final S3Client client;
   private final ParallelUploader uploader;
-  private final Hedger hedger = new Hedger();
+  private final Hedger hedger;
 
   S3Store(S3Location location) {
     this.location = location;
     this.bucket = location.bucket();
     this.client = location.createClient();
+    hedger = new Hedger(location.copyCount());
     uploader = new ParallelUploader(client, location);
   }
 

@@ -156,10 +156,22 @@ class S3FaultTest {
   void hedgesAStalledRequest() throws IOException {
     var requestCount = new AtomicInteger();
     var stall = new CompletableFuture<Integer>();
-    try (var hedger = new Hedger()) {
+    try (var hedger = new Hedger(1)) {
       assertThat(
               hedger.sendRequest(1, () -> requestCount.incrementAndGet() == 1 ? stall.join() : 2))
           .isEqualTo(2);
+    } finally {
+      stall.complete(1);
+    }
+  }
+
+  @Test
+  void returnsTheFirstOfSeveralCopies() throws IOException {
+    var requestCount = new AtomicInteger();
+    var stall = new CompletableFuture<Integer>();
+    try (var hedger = new Hedger(3)) {
+      assertThat(hedger.sendRequest(1, () -> requestCount.incrementAndGet() < 3 ? stall.join() : 3))
+          .isEqualTo(3);
     } finally {
       stall.complete(1);
     }

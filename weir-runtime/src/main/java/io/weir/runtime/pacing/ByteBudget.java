@@ -19,8 +19,11 @@ public final class ByteBudget {
   /** Keeps the slowest stage busy, and lets a measurement exceed the previous rate. */
   private static final double RATE_FACTOR = 1.5;
 
-  /** Long enough to amortize a checkpoint's round trips if no other output waits for it. */
-  private static final long WINDOWED_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  /**
+   * Applies if no other output waits. It amortizes a checkpoint's round trips and the deltas of the
+   * open windows, and lets the tasks fill their chunks.
+   */
+  private static final long WINDOWED_DURATION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final int uploadCount;
   private double writeBytesPerNano;

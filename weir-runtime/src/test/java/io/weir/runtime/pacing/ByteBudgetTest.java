@@ -15,9 +15,9 @@ final class ByteBudgetTest {
 
   @ParameterizedTest
   @CsvSource({
-    "false, 1000, 200, 60",
-    "false, 200, 1000, 60",
-    "false, 1000, 10, 30",
+    "false, 1000, 200, 300",
+    "false, 200, 1000, 300",
+    "false, 1000, 10, 150",
     "true, 1000, 200, 12"
   })
   void followsTheSlowerOfWritingAndPublishing(

@@ -95,11 +95,11 @@ final class ShardCountTest {
     "16, 64, 16",
     "40, 64, 32",
     "2800, 64, 32",
-    "40, 8, 32",
-    "40, 12, 16",
+    "40, 8, 8",
+    "40, 48, 16",
     "40, 1, 8"
   })
-  void givesWindowsUpToFourShardsPerPartition(int parallelism, int partitionCount, int expected)
+  void givesWindowsUpToOneShardPerPartition(int parallelism, int partitionCount, int expected)
       throws IOException {
     Job job =
         (graph, _) ->

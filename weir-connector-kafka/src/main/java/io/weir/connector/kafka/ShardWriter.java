@@ -107,7 +107,13 @@ final class ShardWriter implements PipelinedWriter {
     Map<TopicPartition, Node> leaders = output.getLeadersByPartition();
     leaders.put(progressLog.getPartition(), progressLeader);
     try {
-      transactions = new Transactions(client, progressLog, timeoutMillis, leaders);
+      transactions =
+          new Transactions(
+              client,
+              progressLog,
+              timeoutMillis,
+              Math.ceilDiv(shardCount, output.leaders().size()),
+              leaders);
     } catch (IllegalStateException exception) {
       if (exception.getCause() instanceof InvalidTxnTimeoutException
           && limits.reportRefusedTimeout(timeoutMillis)) {

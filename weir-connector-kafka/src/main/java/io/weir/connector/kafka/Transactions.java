@@ -38,6 +38,12 @@ final class Transactions {
   /** Each registered partition gets a marker, even if the transaction writes nothing to it. */
   private static final int MAX_PREDICTED_PARTITIONS = 17;
 
+  /**
+   * A follower fetches all its partitions in one request, so a burst in one delays the writes to
+   * all others. See journal/deployment.md.
+   */
+  private static final long MAX_UNREPLICATED_BYTES = 256 * 1024;
+
   private static final long POLL_MILLIS = 50;
 
   /** A step of a wait, which may start requests. */
@@ -53,6 +59,7 @@ final class Transactions {
   private final BrokerClient client;
   private final ProgressLog progressLog;
   private final int timeoutMillis;
+  private final long maxUnreplicatedBytes;
   private final Map<TopicPartition, Node> leaders;
 
   /** The first has the current transaction, the second the next, and the last the previous. */
@@ -75,11 +82,13 @@ final class Transactions {
       BrokerClient client,
       ProgressLog progressLog,
       int timeoutMillis,
+      int shardsPerPartition,
       Map<TopicPartition, Node> leaders)
       throws IOException {
     this.client = client;
     this.progressLog = progressLog;
     this.timeoutMillis = timeoutMillis;
+    this.maxUnreplicatedBytes = MAX_UNREPLICATED_BYTES / shardsPerPartition;
     this.leaders = leaders;
     for (int index = 0; index < PRODUCER_COUNT; index++) {
       String transactionalId = progressLog.getPartition() + (index == 0 ? "" : "." + index);
@@ -115,9 +124,9 @@ final class Transactions {
    * Starts to write each partition's batches in order, in the open transaction or a new one.
    *
    * <p>A request holds one batch for each partition, and blocks its connection until it is
-   * replicated. So only a partition's first and last batch wait for the replicas. The first puts
-   * the producer's sequence on all of them. Any leader then refuses the last if one between was
-   * lost.
+   * replicated. So only a partition's first and last batch wait for the replicas, and one for each
+   * {@link #MAX_UNREPLICATED_BYTES}. The first puts the producer's sequence on all of them. Any
+   * leader then refuses the last if one between was lost.
    *
    * @param continued partitions of the next write, which must precede the commit
    */
@@ -132,7 +141,9 @@ final class Transactions {
     batches.forEach(
         (partition, list) -> {
           var queue = requests.computeIfAbsent(getLeader(partition), _ -> new ArrayList<>());
+          long unreplicatedBytes = 0;
           for (int index = 0; index < list.size(); index++) {
+            unreplicatedBytes += list.get(index).remaining();
             if (index == queue.size()) {
               queue.add(new WriteRequest());
             }
@@ -140,7 +151,9 @@ final class Transactions {
             request.batches.put(partition, producer.assignBatch(partition, list.get(index)));
             request.replicated |=
                 writtenPartitions.add(partition)
+                    || unreplicatedBytes >= maxUnreplicatedBytes
                     || (index == list.size() - 1 && !continued.contains(partition));
+            unreplicatedBytes = request.replicated ? 0 : unreplicatedBytes;
           }
         });
     requests.forEach((leader, queue) -> queue.forEach(each -> startProduce(leader, each)));

@@ -12,14 +12,12 @@ final class ShardCounts {
   /** A window close is a burst, and one shard has only one connection to each server. */
   private static final int MAX_BURST_SHARD_COUNT = 32;
 
-  private static final int MAX_SHARDS_PER_PARTITION = 4;
-
   private ShardCounts() {}
 
   /**
    * Returns a power of two, so that shards share the usual partition counts evenly. For bursts, it
-   * adds shards only while at most four write to the same partition. {@code vertices} must have the
-   * sink's producers.
+   * adds shards only while each has partitions of its own. {@code vertices} must have the sink's
+   * producers.
    */
   static int computeDefaultCount(
       PhysicalGraph graph, int sinkIndex, int partitionCount, JobPlan.Vertex[] vertices) {
@@ -40,8 +38,7 @@ final class ShardCounts {
         Math.min(
             MAX_BURST_SHARD_COUNT,
             Math.min(
-                Integer.highestOneBit(burstProducerCount),
-                MAX_SHARDS_PER_PARTITION * Integer.lowestOneBit(partitionCount)));
+                Integer.highestOneBit(burstProducerCount), Integer.lowestOneBit(partitionCount)));
     return Math.clamp(
         Math.max(burstShardCount, Integer.highestOneBit(producerCount / PRODUCERS_PER_SHARD)),
         MIN_SHARD_COUNT,

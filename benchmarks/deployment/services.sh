@@ -41,7 +41,9 @@ clear_store() {
 start_services() {
   [[ -z ${option[volumes]} ]] || start_store
   if has_role brokers; then
-    start_process broker "$gridcheck" broker --directory "$directory/kafka" --host "$host" --port 9092 --members "$bootstrap_servers" ${option[kafka]}
+    # Kafka's operations guide runs brokers with a fixed heap of 6 GB.
+    GRIDCHECK_JAVA_OPTS=${GRIDCHECK_JAVA_OPTS:--Xms6g -Xmx6g -XX:+AlwaysPreTouch} \
+      start_process broker "$gridcheck" broker --directory "$directory/kafka" --host "$host" --port 9092 --members "$bootstrap_servers" ${option[kafka]}
     until grep -q '"ready"' "$logs/broker.log"; do kill -0 "$(<"$directory/pids/broker")" && sleep 0.5 || exit 1; done
   fi
 }

@@ -16,6 +16,10 @@ final class DeferredBatches {
 
   private final long maxBytes;
   private final Map<Integer, ArrayDeque<FetchedBatches>> queueByPartition = new HashMap<>();
+
+  /** By partition, the next record's timestamp if the first held batch is partly read. */
+  private final Map<Integer, Long> resumeTimestamps = new HashMap<>();
+
   private long byteCount;
 
   /** Beyond {@code maxBytes}, it returns batches regardless of their time. */
@@ -39,6 +43,15 @@ final class DeferredBatches {
     return byteCount > maxBytes ? pollBatches(condition) : null;
   }
 
+  /** Takes back the unread {@code rest} of returned batches, which starts at {@code timestamp}. */
+  void returnBatches(FetchedBatches rest, long timestamp) {
+    queueByPartition
+        .computeIfAbsent(rest.partition(), _ -> new ArrayDeque<>())
+        .addFirst(rest.copyBytes());
+    byteCount += rest.sizeBytes();
+    resumeTimestamps.put(rest.partition(), timestamp);
+  }
+
   /** Removes and returns some held batches that can be read now, if there are any. */
   @Nullable FetchedBatches pollBatches(Condition condition) {
     for (ArrayDeque<FetchedBatches> queue : queueByPartition.values()) {
@@ -46,6 +59,11 @@ final class DeferredBatches {
       if (first == null) {
         continue;
       }
+      Long resumeTimestamp = resumeTimestamps.get(first.partition());
+      if (resumeTimestamp != null && !isReady(first.partition(), resumeTimestamp, condition)) {
+        continue;
+      }
+      resumeTimestamps.remove(first.partition());
       int readyCount = countReadyBatches(first, condition);
       if (readyCount == first.batches().size()) {
         byteCount -= first.sizeBytes();
@@ -65,11 +83,13 @@ final class DeferredBatches {
   private int countReadyBatches(FetchedBatches fetched, Condition condition) {
     int count = 0;
     while (count < fetched.batches().size()
-        && (byteCount > maxBytes
-            || !condition.shouldDeferRecord(
-                fetched.partition(), fetched.getFirstTimestamp(count)))) {
+        && isReady(fetched.partition(), fetched.getFirstTimestamp(count), condition)) {
       count++;
     }
     return count;
+  }
+
+  private boolean isReady(int partition, long timestamp, Condition condition) {
+    return byteCount > maxBytes || !condition.shouldDeferRecord(partition, timestamp);
   }
 }

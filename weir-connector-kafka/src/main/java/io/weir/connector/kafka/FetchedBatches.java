@@ -130,6 +130,14 @@ record FetchedBatches(
         partition, offset, nextOffset, finished, sumBytes(rest), rest, lastBatch);
   }
 
+  /** Returns the records from {@code offset} on, which may lie inside a batch. */
+  FetchedBatches dropRecordsBefore(long offset) {
+    List<ByteBuffer> rest =
+        batches.stream().dropWhile(batch -> parseBatch(batch).nextOffset() <= offset).toList();
+    return new FetchedBatches(
+        partition, offset, nextOffset, finished, sumBytes(rest), rest, lastBatch);
+  }
+
   /** Returns a copy that stays valid when the response's buffer is reused. */
   FetchedBatches copyBytes() {
     List<ByteBuffer> copies =

@@ -24,6 +24,7 @@ final class KafkaReader<T> implements SourceReader<T> {
   private final Map<Integer, BatchSignature> lastBatches = new HashMap<>();
 
   private final RecordDecoder records = new RecordDecoder();
+  private final DeferringCursor cursor = new DeferringCursor(records);
   private final DeferredBatches deferred;
   private @Nullable FetchedBatches current;
   private int partitionCount;
@@ -31,7 +32,7 @@ final class KafkaReader<T> implements SourceReader<T> {
 
   KafkaReader(TopicFetcher fetcher, TopicMonitor monitor, Decoder<T> decoder) {
     this.fetcher = fetcher;
-    this.deferred = new DeferredBatches(fetcher.getFetchBytes());
+    this.deferred = new DeferredBatches(fetcher.getSpareBytes());
     this.monitor = monitor;
     this.decoder = decoder;
   }
@@ -90,9 +91,16 @@ final class KafkaReader<T> implements SourceReader<T> {
         return false;
       }
       current = fetched;
-      records.openBatches(fetched);
+      cursor.openBatches(fetched, output::shouldDeferRecord);
     }
-    if (!output.emitRecords(records::advanceRecord, records.record, decoder)) {
+    if (!output.emitRecords(cursor, records.record, decoder)) {
+      return true;
+    }
+    current = null;
+    if (cursor.hasDeferredRecord()) {
+      setLastBatch(fetched.partition(), fetched.findBatch(cursor.getLastOffset()));
+      deferred.returnBatches(
+          fetched.dropRecordsBefore(cursor.getLastOffset() + 1), records.record.timestamp);
       return true;
     }
     output.advanceOffset(fetched.partition(), fetched.nextOffset());
@@ -100,7 +108,6 @@ final class KafkaReader<T> implements SourceReader<T> {
     if (fetched.finished()) {
       output.finishPartition(fetched.partition());
     }
-    current = null;
     return true;
   }
 

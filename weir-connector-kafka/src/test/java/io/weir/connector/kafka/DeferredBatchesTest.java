@@ -21,6 +21,7 @@ final class DeferredBatchesTest {
   private final RecordDecoder decoder = new RecordDecoder();
   private long timeLimit;
   private final DeferredBatches.Condition condition = (_, timestamp) -> timestamp >= timeLimit;
+  private DeferredBatches.Condition recordCondition = (_, _) -> false;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -33,6 +34,22 @@ final class DeferredBatchesTest {
       for (int partition = 0; partition < 3; partition++) {
         assertThat(readOffsets[partition])
             .isEqualTo(Math.min(fetchedOffsets[partition], timeLimit + timeLimit % 2));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void stopsInsideABatchAtTheFirstDeferredRecord(long seed) throws IOException {
+    var random = new Random(seed);
+    var deferred = new DeferredBatches(Long.MAX_VALUE);
+    recordCondition = condition;
+    for (int step = 0; step < 500; step++) {
+      timeLimit += random.nextInt(4);
+      fetchBatches(deferred, random.nextInt(3), random.nextInt(6));
+      for (int partition = 0; partition < 3; partition++) {
+        assertThat(readOffsets[partition])
+            .isEqualTo(Math.min(fetchedOffsets[partition], timeLimit));
       }
     }
   }
@@ -71,20 +88,26 @@ final class DeferredBatchesTest {
     FetchedBatches ready =
         deferred.admitBatches(FetchedBatches.selectCommitted(data, startOffset), condition);
     if (ready != null) {
-      readBatches(ready);
+      readBatches(deferred, ready);
     }
     Arrays.fill(response, (byte) 0);
     while ((ready = deferred.pollBatches(condition)) != null) {
-      readBatches(ready);
+      readBatches(deferred, ready);
     }
   }
 
-  private void readBatches(FetchedBatches ready) throws IOException {
-    decoder.openBatches(ready);
-    while (decoder.advanceRecord()) {
+  private void readBatches(DeferredBatches deferred, FetchedBatches ready) throws IOException {
+    var cursor = new DeferringCursor(decoder);
+    cursor.openBatches(ready, recordCondition);
+    while (cursor.advanceRecord()) {
       assertThat(decoder.record.offset)
           .isEqualTo(readOffsets[ready.partition()]++)
           .isEqualTo(decoder.record.timestamp);
+    }
+    if (cursor.hasDeferredRecord()) {
+      deferred.returnBatches(
+          ready.dropRecordsBefore(cursor.getLastOffset() + 1), decoder.record.timestamp);
+      return;
     }
     assertThat(ready.nextOffset()).isEqualTo(readOffsets[ready.partition()]);
     if (!ready.batches().isEmpty()) {

@@ -13,7 +13,7 @@ final class RecordDeferral {
   private static final long MAX_LEAD_MILLIS = 1_000;
 
   /** Without progress of the versions for this long, all records are read. */
-  private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
   private enum State {
     /** The last poll has deferred nothing, or has left other records. */

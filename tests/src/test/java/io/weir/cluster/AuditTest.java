@@ -52,10 +52,10 @@ final class AuditTest {
         "TaskCheckpointer.takeSnapshot",
         "CheckpointStorage.writeCheckpoint",
         "CheckpointObject.writeTo",
-        "JobSupervisor.handleProposal",
+        "RootSession.handleProposal",
         "CheckpointNode.countDurable",
         "CheckpointRoot.proposeCommit",
-        "JobSupervisor.sendDirective",
+        "RootSession.sendDirective",
         "CheckpointRoot.handleCommit");
     checkPromises();
   }
@@ -99,7 +99,7 @@ final class AuditTest {
             "Transactions.checkWrites",
             "CheckpointStorage.collectGarbage",
             "KafkaReader.acknowledgeOffsets",
-            "JobSupervisor.handleProposal")) {
+            "RootSession.handleProposal")) {
       String id = debugger.setBreakpoint(step).waitForNode();
       audit.waitForFreshOutput();
       debugger.resumeNode(id);

@@ -18,8 +18,12 @@ final class RequestProgress {
   /** How long sinks may publish nothing while a request needs their output published. */
   private static final long PUBLICATION_TIMEOUT_MILLIS = 10_000;
 
-  /** How long checkpoints halt for a publication that the request can do without. */
-  private static final long OPTIONAL_PUBLICATION_MILLIS = 1000;
+  /**
+   * How long checkpoints halt for a publication that the request can do without, unless a sink
+   * reports an error. It covers a window close, since a savepoint with unpublished output is bound
+   * to its destinations.
+   */
+  private static final long OPTIONAL_PUBLICATION_MILLIS = 5000;
 
   /** What the request waits for. */
   enum Phase {

@@ -30,7 +30,9 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * @param prefix empty, or ends with a slash
  * @param useRole whether the SDK's default credential chain, which queries instance metadata, is
  *     used
- * @param copyCount how many times a small object is sent at once
+ * @param copyCount how many times a small object is sent at once. Several copies shorten the tail
+ *     of a store whose slow requests are independent. The default is 1, since each copy is billed
+ *     and three gave no gain on SeaweedFS. See journal/deployment.md.
  */
 record S3Location(
     String bucket,

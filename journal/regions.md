@@ -47,6 +47,14 @@ A review predicted this. With counts delayed by up to a second, 12 of 387 seeds 
 
 The cut now also compares each source's time. Holding an aligned snapshot until the count arrives was not built: an unreachable broker would then block every stop and rescaling.
 
+## A raised lateness
+
+Each source task took its own watermark as the timestamp floor. Copies with different task counts then rejected different records, and 3 of 30 seeds lost one that neither region published.
+A source whose lateness rises is now restored as after a rescaling, so every task takes the lowest watermark. That also gives a broadcast join the least pruned versions, which the lower floor needs.
+The price is a restore from the store. A floor for each partition was not built, since each record would load it.
+
+The test first passed on the faulty code for 150 seeds: `checkCompleteness` only queued its violation for the simulator's next event, and the test had none. It now throws.
+
 ## Limits
 
 - A partition that appears during a coordinator outage is not read until the outage ends. The simulator first required that it is, and seed 1475 showed the conflict with committing its start time.

@@ -99,7 +99,7 @@ final class ExpectedOutput {
     lines.forEach(
         (text, line) -> {
           if (line.remainingCount > 0) {
-            queue.reportViolation("P2: sink=" + sinkId + " lacks line=" + text);
+            throw new AssertionError("P2: sink=" + sinkId + " lacks line=" + text);
           }
         });
   }

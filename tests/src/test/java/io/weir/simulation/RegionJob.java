@@ -20,6 +20,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntUnaryOperator;
 
 /**
  * A job whose releases differ in their regions and in the kind of their join. Each release also
@@ -39,6 +40,10 @@ final class RegionJob extends CheckedJob {
   private final SimulatedSource<Event> dividedSource;
   private final List<Release> releases = new ArrayList<>();
   private final Map<String, SimulatedSink> sinks = new HashMap<>();
+  private int maxRegionParallelism = 2;
+
+  /** The lateness of the divided source, by release index. */
+  private IntUnaryOperator dividedLatenessMillis = _ -> LATENESS_MILLIS;
 
   RegionJob(EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector sinkFaults) {
     random = queue.random;
@@ -103,6 +108,17 @@ final class RegionJob extends CheckedJob {
     return job;
   }
 
+  /** Returns a job whose releases change a lateness, and whose late records a single task finds. */
+  static RegionJob createWithChangingLateness(
+      EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector sinkFaults) {
+    var job = new RegionJob(queue, commits, sinkFaults);
+    job.releases.replaceAll(
+        release -> new Release(List.of(-1, -1, -1, -1, 0), release.joined(), release.windows()));
+    job.maxRegionParallelism = 1;
+    job.dividedLatenessMillis = releaseIndex -> releaseIndex % 2 * LATENESS_MILLIS;
+    return job;
+  }
+
   @Override
   public void buildGraph(Graph graph, Parameters parameters) {
     graph.setCheckpointInterval(Duration.ofMillis(intervalMillis));
@@ -111,7 +127,8 @@ final class RegionJob extends CheckedJob {
     var builder = new Flow.Builder(graph, releaseIndex, JobChange.NONE, new IdentityHashMap<>());
     writeEvents(builder.getStream(release.joined()), "joined");
     writeEvents(builder.getStream(release.windows()), "windows");
-    SourceStream<Event> divided = readEvents(graph, "divided", dividedSource);
+    SourceStream<Event> divided =
+        readEvents(graph, "divided", dividedSource, dividedLatenessMillis.applyAsInt(releaseIndex));
     writeShare(divided, "even", releaseIndex % 2);
     writeShare(divided, "odd", 1 - releaseIndex % 2);
     divided
@@ -128,7 +145,7 @@ final class RegionJob extends CheckedJob {
               .toArray(String[]::new);
       if (sinkIds.length > 0) {
         Region region = graph.addRegion(name, sinkIds);
-        region.setMaxParallelism(2);
+        region.setMaxParallelism(maxRegionParallelism);
         region.setCheckpointInterval(Duration.ofMillis(20 + intervalMillis / 3));
       }
     }
@@ -186,7 +203,7 @@ final class RegionJob extends CheckedJob {
   private static Flow createFlow(SimulatedSource<Event> source) {
     return new Flow(
         "source0",
-        builder -> readEvents(builder.graph(), "source0", source),
+        builder -> readEvents(builder.graph(), "source0", source, LATENESS_MILLIS),
         source.listEntries().stream()
             .map(
                 entry ->
@@ -196,12 +213,13 @@ final class RegionJob extends CheckedJob {
         true);
   }
 
-  private static SourceStream<Event> readEvents(Graph graph, String id, Source<Event> source) {
+  private static SourceStream<Event> readEvents(
+      Graph graph, String id, Source<Event> source, int latenessMillis) {
     return graph.readFrom(
         id,
         source,
         EventTime.withinLogTime(
-            Event::timestamp, Duration.ofMillis(LATENESS_MILLIS), Duration.ZERO));
+            Event::timestamp, Duration.ofMillis(latenessMillis), Duration.ZERO));
   }
 
   private static ExpectedOutput createExpectation(EventQueue queue, String sinkId, Flow flow) {

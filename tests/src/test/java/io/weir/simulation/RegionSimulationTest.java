@@ -25,8 +25,17 @@ final class RegionSimulationTest {
 
   @SeededTest(seedCount = 30)
   void movesSinksWhileTheTimesOfSourcesLagTheirOffsets(long seed) {
+    runUpdates(seed, RegionJob::createWithDelayedCounts);
+  }
+
+  @SeededTest(seedCount = 30)
+  void rejectsTheSameRecordsInAllRegionsAfterTheLatenessRises(long seed) {
+    runUpdates(seed, RegionJob::createWithChangingLateness);
+  }
+
+  private void runUpdates(long seed, CheckedJob.Factory jobFactory) {
     var queue = new EventQueue(seed);
-    var cluster = new SimulatedCluster(queue, directory, RegionJob::createWithDelayedCounts);
+    var cluster = new SimulatedCluster(queue, directory, jobFactory);
     var faults = new FaultSchedule(queue, cluster);
     queue.runUntil(600, () -> false);
     var spec = new JobSpec("", 0, "job", "", Map.of(), List.of(), 3);

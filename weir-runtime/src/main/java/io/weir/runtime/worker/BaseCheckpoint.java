@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.KeyGroupRange;
+import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.Placement;
 import io.weir.runtime.operator.join.JoinRelocation;
 import io.weir.runtime.plan.PhysicalGraph;
@@ -32,7 +33,9 @@ final class BaseCheckpoint {
   BaseCheckpoint(Deployment deployment, JobStorage storage) {
     this.deployment = deployment;
     this.storage = storage;
-    samePlan = deployment.keepsTasksOfBase();
+    samePlan =
+        deployment.keepsTasksOfBase()
+            && deployment.plan().vertices().stream().noneMatch(this::needsCommonFloor);
   }
 
   long getCheckpointId() {
@@ -82,7 +85,7 @@ final class BaseCheckpoint {
       return new RestoredState(List.of(), false);
     }
     int baseParallelism = base.plan().vertices().get(baseVertex).parallelism();
-    boolean rescaled = baseParallelism != vertex.parallelism();
+    boolean rescaled = baseParallelism != vertex.parallelism() || needsCommonFloor(vertex);
     KeyGroupRange range = KeyGroupRange.getTaskRange(task.taskIndex(), vertex.parallelism());
     var snapshots = new ArrayList<TaskSnapshot>();
     for (int index = 0; index < baseParallelism; index++) {
@@ -96,6 +99,20 @@ final class BaseCheckpoint {
           snapshot -> getFloors(graph, vertex.id()).addFloor(vertex.id(), snapshot));
     }
     return new RestoredState(snapshots, rescaled);
+  }
+
+  /**
+   * Returns true for a source whose lateness rises. It is restored as after a rescaling, so that
+   * its timestamp floor is the lowest watermark of all tasks. Copies with different task counts
+   * then reject the same records.
+   */
+  private boolean needsCommonFloor(JobPlan.Vertex vertex) {
+    Deployment.Base base = deployment.base();
+    return base != null
+        && !base.unaligned()
+        && base.plan().findOperator(vertex.id()) instanceof OperatorDescription.Source stored
+        && deployment.plan().findOperator(vertex.id()) instanceof OperatorDescription.Source current
+        && current.latenessMillis() > stored.latenessMillis();
   }
 
   private synchronized InferredFloors getFloors(PhysicalGraph graph, String vertexId) {

@@ -101,6 +101,27 @@ Two audits ran side by side on 8 cores of a busy machine, with `--faults 100 --r
 
 The backlog is 90 s, because only input that is over a minute old defers checkpoints. The audit's job has no timers, and its input is never idle.
 
+## A transaction that Kafka committed in part
+
+The first audit that moved sinks between regions (seed 72, 50 faults) lost 61 records of one sink and repeated 36 of another. The update 0.7 s earlier was the obvious suspect, and was not the cause.
+The brokers' segment files showed this for the lost transaction:
+
+| seconds after a kill of its coordinator | event |
+| --- | --- |
+| 6.2 to 7.7 | Commit markers with the old coordinator epoch reach the progress partition and 6 of 8 output partitions. The killed broker has restarted. |
+| 9.5 | The new coordinator's log goes from `Ongoing` to `PrepareAbort`, for the initialization of the shard's next writer. No replica holds a `PrepareCommit`. |
+| 9.7 | Abort markers end the transaction in the other two partitions. The writer reads the committed progress, and continues after it. |
+
+So the restarted broker must have acted on a decision that only its own log held. If the progress partition is among the aborted ones, the records repeat instead.
+
+| option | verdict |
+| --- | --- |
+| The next writer repeats the unanswered `EndTxn` with the old epoch before it initializes. | Chosen. It costs nothing without a fault. A new attempt does not know of the commit. |
+| Commit an open transaction if one of its partitions has a marker. | `DescribeProducers` shows neither the marker's type nor whether the write ever arrived, so this could publish uncommitted output. |
+| Write an intent record before each commit. | Adds a replicated round trip to all output. |
+
+`UnconfirmedCommitTest` writes one such marker itself.
+
 ## The audit with direct I/O
 
 Three audits ran on 8 cores each of a busy machine.

@@ -20,12 +20,15 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidTxnTimeoutException;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Timer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes one shard's chunks, in short transactions that also write the shard's progress.
@@ -51,6 +54,7 @@ final class ShardWriter implements PipelinedWriter {
   private final TransactionPacing pacing;
   private final ProgressLog progressLog;
   private final Transactions transactions;
+  private final AtomicReference<@Nullable EndTxnRequestData> unconfirmedCommit;
 
   /** The known chunks that are not published, by sequence. */
   private final NavigableMap<Long, byte[]> chunks = new ConcurrentSkipListMap<>();
@@ -70,7 +74,11 @@ final class ShardWriter implements PipelinedWriter {
   /** False once a failure may have left writes in flight, which an abort must not overtake. */
   private boolean abortable = true;
 
-  /** Fences the shard's earlier writers. {@link #claimShard} must follow. */
+  /**
+   * Fences the shard's earlier writers. {@link #claimShard} must follow.
+   *
+   * @param unconfirmedCommit passes a commit from each closed writer to the next
+   */
   ShardWriter(
       KafkaSettings settings,
       BrokerClient client,
@@ -78,12 +86,14 @@ final class ShardWriter implements PipelinedWriter {
       String topic,
       int shard,
       int shardCount,
-      LearnedLimits limits)
+      LearnedLimits limits,
+      AtomicReference<@Nullable EndTxnRequestData> unconfirmedCommit)
       throws IOException {
     this.client = client;
     this.context = context;
     this.topic = topic;
     this.limits = limits;
+    this.unconfirmedCommit = unconfirmedCommit;
     timeoutMillis = limits.getTransactionTimeoutMillis();
     pacing = new TransactionPacing(client, timeoutMillis);
     TopicDefinition output = TopicDefinition.fetchDefinition(client, topic);
@@ -113,7 +123,9 @@ final class ShardWriter implements PipelinedWriter {
               progressLog,
               timeoutMillis,
               Math.ceilDiv(shardCount, output.leaders().size()),
-              leaders);
+              leaders,
+              unconfirmedCommit.get());
+      unconfirmedCommit.set(null);
     } catch (IllegalStateException exception) {
       if (exception.getCause() instanceof InvalidTxnTimeoutException
           && limits.reportRefusedTimeout(timeoutMillis)) {
@@ -217,6 +229,8 @@ final class ShardWriter implements PipelinedWriter {
       if (abortable) {
         abortable = false;
         transactions.abortTransactions();
+      } else {
+        transactions.findUnconfirmedCommit().ifPresent(unconfirmedCommit::set);
       }
     } catch (IOException _) {
       // The next writer's initialization aborts the transaction, or else its timeout does.

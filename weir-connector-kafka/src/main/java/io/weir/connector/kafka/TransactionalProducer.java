@@ -2,6 +2,7 @@ package io.weir.connector.kafka;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -165,20 +166,39 @@ final class TransactionalProducer {
     if (state == State.OPEN && !partitions.isEmpty()) {
       if (isRetryDue()) {
         state = State.ENDING;
-        var request =
-            new EndTxnRequestData()
-                .setTransactionalId(transactionalId)
-                .setProducerId(producerId)
-                .setProducerEpoch(producerEpoch)
-                .setCommitted(committed);
         client.startRequest(
             coordinator,
-            new EndTxnRequest.Builder(request, false),
+            new EndTxnRequest.Builder(createEndRequest(committed), false),
             response -> state = isAccepted(response) ? State.ENDED : State.OPEN);
       }
       return false;
     }
     return state != State.REGISTERING && state != State.ENDING;
+  }
+
+  EndTxnRequestData createEndRequest(boolean committed) {
+    return new EndTxnRequestData()
+        .setTransactionalId(transactionalId)
+        .setProducerId(producerId)
+        .setProducerEpoch(producerEpoch)
+        .setCommitted(committed);
+  }
+
+  /**
+   * Returns true once the transaction of an earlier epoch's {@code commit} has an outcome.
+   *
+   * <p>A Kafka 4.4 coordinator that restarts before it is fenced writes commit markers for a
+   * decision that it never replicated. Its successor finds the transaction open, so an
+   * initialization would abort it in the remaining partitions.
+   */
+  boolean tryRepeatCommit(EndTxnRequestData commit) throws IOException {
+    if (!isRetryDue()) {
+      return false;
+    }
+    AbstractResponse response =
+        client.sendRequest(coordinator, new EndTxnRequest.Builder(commit, false));
+    return !Collections.disjoint(response.errorCounts().keySet(), RECOVERABLE_ERRORS)
+        || isAccepted(response);
   }
 
   /** Returns a copy of {@code batch} as this producer's next one for {@code partition}. */

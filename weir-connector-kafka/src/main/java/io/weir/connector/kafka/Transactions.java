@@ -10,12 +10,15 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.ProduceResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one shard's finished batches in consecutive transactions. After an IOException it must be
@@ -70,20 +73,25 @@ final class Transactions {
   /** The partitions of the transactions that have committed since the last idle period. */
   private final Set<TopicPartition> predictedPartitions = new HashSet<>();
 
+  /** The partitions of the transaction whose commit is started and not confirmed. */
   private Set<TopicPartition> committingPartitions = Set.of();
+
   private final Set<TopicPartition> continuedPartitions = new HashSet<>();
   private int pendingWriteCount;
 
   /**
    * Fences every earlier writer of the shard, and ends its transactions. {@code leaders} has every
    * partition that any of them may write.
+   *
+   * @param unconfirmedCommit from {@link #findUnconfirmedCommit} of a closed writer
    */
   Transactions(
       BrokerClient client,
       ProgressLog progressLog,
       int timeoutMillis,
       int shardsPerPartition,
-      Map<TopicPartition, Node> leaders)
+      Map<TopicPartition, Node> leaders,
+      @Nullable EndTxnRequestData unconfirmedCommit)
       throws IOException {
     this.client = client;
     this.progressLog = progressLog;
@@ -95,6 +103,10 @@ final class Transactions {
       Node broker = client.findCoordinator(CoordinatorType.TRANSACTION, transactionalId);
       Node coordinator = BrokerConnections.createAlias(broker, 2 + index);
       producers.add(new TransactionalProducer(client, transactionalId, coordinator, leaders));
+      if (unconfirmedCommit != null
+          && unconfirmedCommit.transactionalId().equals(transactionalId)) {
+        pollUntil(() -> producers.getLast().tryRepeatCommit(unconfirmedCommit));
+      }
     }
     pollUntil(() -> producers.getFirst().tryInitialize(timeoutMillis));
     pollUntil(
@@ -198,8 +210,15 @@ final class Transactions {
     boolean committed = producer.tryEndTransaction(true);
     if (committed) {
       predictedPartitions.addAll(committingPartitions);
+      committingPartitions = Set.of();
     }
     return committed;
+  }
+
+  Optional<EndTxnRequestData> findUnconfirmedCommit() {
+    return committingPartitions.isEmpty()
+        ? Optional.empty()
+        : Optional.of(producers.getLast().createEndRequest(true));
   }
 
   void commitTransaction() throws IOException {

@@ -15,8 +15,6 @@ import gridcheck.verify.Verifier;
 import gridcheck.verify.VerifyReport;
 import gridcheck.workload.Workload;
 import gridcheck.workload.WorkloadContext;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -38,8 +36,7 @@ final class LiveCommand implements Callable<Integer> {
       description = "Seconds of load, including the warmup.")
   private Long durationSeconds;
 
-  @Option(names = "--warmup", description = "Seconds excluded from the percentiles.")
-  private long warmupSeconds = 10;
+  @Mixin private LiveOptions liveOptions;
 
   @Option(
       names = "--start-delay",
@@ -50,14 +47,6 @@ final class LiveCommand implements Callable<Integer> {
       names = "--timeout",
       description = "Seconds to wait for the remaining output after the load.")
   private long timeoutSeconds = 120;
-
-  @Option(
-      names = "--timeline",
-      description = "CSV file for the largest delays by scheduled second.")
-  private Path timelineFile;
-
-  @Option(names = "--linger-ms", description = "Producer linger.ms for readings.")
-  private int lingerMs = 5;
 
   @Option(
       names = "--verify",
@@ -75,9 +64,13 @@ final class LiveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    if (warmupSeconds < 0 || warmupSeconds >= durationSeconds) {
+    if (liveOptions.warmupSeconds < 0 || liveOptions.warmupSeconds >= durationSeconds) {
       throw new IllegalArgumentException(
-          "warmup=" + warmupSeconds + " is outside [0, duration=" + durationSeconds + ")");
+          "warmup="
+              + liveOptions.warmupSeconds
+              + " is outside [0, duration="
+              + durationSeconds
+              + ")");
     }
     if (verify && noCount) {
       throw new IllegalArgumentException("--verify and --no-count are mutually exclusive");
@@ -87,17 +80,16 @@ final class LiveCommand implements Callable<Integer> {
     long rate = loadOptions.getRate();
     WriterSettings settings =
         loadOptions.createSettings(
-            true, Math.ceilDiv(rate, READINGS_PER_SECOND_PER_THREAD), lingerMs);
+            true, Math.ceilDiv(rate, READINGS_PER_SECOND_PER_THREAD), liveOptions.lingerMs);
     try (Cluster cluster = clusterOptions.connectCluster();
         OutputMonitor monitor = new OutputMonitor(cluster)) {
       monitor.waitForEndOffsets();
       long startMs = (Math.ceilDiv(WallClock.getEpochMs(), 1000) + startDelaySeconds) * 1000;
       WorkloadContext context = loadOptions.createContext(job, startMs, rate * durationSeconds);
-      DelayRecorder recorder =
-          new DelayRecorder(context, warmupSeconds * 1000, WallClock::getEpochMicros);
+      DelayRecorder recorder = liveOptions.createRecorder(context);
       monitor.setRecorder(recorder);
       // Detects an unwritable --timeline before the load starts.
-      writeTimeline(recorder);
+      liveOptions.writeTimeline(recorder);
       System.out.println("load start_ms=" + startMs + " end_ms=" + context.getEndMs());
       var written = LoadWriter.writeWorkload(cluster, workload, context, settings, recorder);
       Summary summary =
@@ -106,7 +98,7 @@ final class LiveCommand implements Callable<Integer> {
               .addField("meters", context.meterCount())
               .addField("start_ms", startMs)
               .addField("end_ms", context.getEndMs());
-      writeTimeline(recorder);
+      liveOptions.writeTimeline(recorder);
       return summary.addFields(recorder.createReport()).printLine();
     }
   }
@@ -132,11 +124,5 @@ final class LiveCommand implements Callable<Integer> {
         .addField("expected", expectedCounts)
         .addField("received", received)
         .addField("verify", report);
-  }
-
-  private void writeTimeline(DelayRecorder recorder) throws IOException {
-    if (timelineFile != null) {
-      recorder.getTimeline().writeCsv(timelineFile);
-    }
   }
 }

@@ -9,7 +9,6 @@ import gridcheck.kafka.TopicReader;
 import gridcheck.load.LoadWriter;
 import gridcheck.load.WallClock;
 import gridcheck.workload.WorkloadContext;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.LongAdder;
@@ -29,16 +28,7 @@ final class LivePartCommand implements Callable<Integer> {
   @Option(names = "--windows", description = "Write nothing, and measure the part's windows.")
   private boolean windows;
 
-  @Option(names = "--warmup", description = "Seconds excluded from the percentiles.")
-  private long warmupSeconds = 10;
-
-  @Option(
-      names = "--timeline",
-      description = "CSV file for the largest delays by scheduled second.")
-  private Path timelineFile;
-
-  @Option(names = "--linger-ms", description = "Producer linger.ms for readings.")
-  private int lingerMs = 5;
+  @Mixin private LiveOptions liveOptions;
 
   @Mixin private LoadOptions loadOptions;
   @Mixin private JobOptions jobOptions;
@@ -49,7 +39,7 @@ final class LivePartCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     Part part = partOptions.createPart();
     WorkloadContext context = partOptions.createContext(loadOptions, jobOptions.createParameters());
-    var recorder = new DelayRecorder(context, warmupSeconds * 1000, WallClock::getEpochMicros);
+    var recorder = liveOptions.createRecorder(context);
     try (Cluster cluster = clusterOptions.connectCluster()) {
       cluster.selectPart(part, Topic.READINGS, Topic.FEEDER_EVENTS, Topic.WINDOWS);
       try (TopicReader reader =
@@ -59,7 +49,7 @@ final class LivePartCommand implements Callable<Integer> {
         if (!windows) {
           long threadCount =
               Math.ceilDiv(context.rate(), READINGS_PER_SECOND_PER_THREAD * part.count());
-          var settings = loadOptions.createSettings(true, threadCount, lingerMs);
+          var settings = loadOptions.createSettings(true, threadCount, liveOptions.lingerMs);
           LoadWriter.writeWorkload(
               cluster, loadOptions.loadWorkload(), context, settings, recorder);
         }
@@ -67,9 +57,7 @@ final class LivePartCommand implements Callable<Integer> {
         reader.rethrowFailure();
       }
     }
-    if (timelineFile != null) {
-      recorder.getTimeline().writeCsv(timelineFile);
-    }
+    liveOptions.writeTimeline(recorder);
     return new Summary(true)
         .addField("received", receivedCount.sum())
         .addFields(recorder.createReport())

@@ -72,6 +72,17 @@ final class RegionPlacementTest {
   }
 
   @Test
+  void recoversOnAWorkerThatHasNotJustStarted() {
+    startJob(5, 1, 60, 2);
+    NodeAddress first = getSmallWorker();
+    startWorker("worker-9", "host-9");
+    advanceClock(10_000);
+    nodes.get(first.id()).killNode();
+    advanceClock(1000);
+    assertThat(getSmallWorker().id()).isNotIn(first.id(), "worker-9");
+  }
+
+  @Test
   void keepsTheTasksOfALostWorkerOffTheReservedOne() {
     startJob(2, 2, 60, 2);
     nodes.get("worker-0").killNode();
@@ -174,13 +185,7 @@ final class RegionPlacementTest {
                   node, node, raft.openReplica(node, replica), replica, new JobStore(store))));
     }
     for (int index = 0; index < hostCount * workersPerHost; index++) {
-      String id = "worker-" + index;
-      workers.put(
-          id,
-          new ScriptedWorker(
-              new SimulatedNode(
-                  queue, nodes, new CreditLedger(queue), id, "host-" + index / workersPerHost),
-              SimulatedCluster.COORDINATOR_IDS));
+      startWorker("worker-" + index, "host-" + index / workersPerHost);
     }
     advanceClock(1000);
     var spec =
@@ -203,6 +208,14 @@ final class RegionPlacementTest {
     }
     workers.get(getSmallWorker().id()).proposeCommit(1);
     advanceClock(30_000);
+  }
+
+  private void startWorker(String id, String hostLabel) {
+    workers.put(
+        id,
+        new ScriptedWorker(
+            new SimulatedNode(queue, nodes, new CreditLedger(queue), id, hostLabel),
+            SimulatedCluster.COORDINATOR_IDS));
   }
 
   private void assertStablePlacement() {

@@ -29,6 +29,9 @@ final class RegionPlacer {
   private static final int ALWAYS_SMALL_PARALLELISM = 8;
   private static final int MAX_TASKS_PER_THREAD = 4;
 
+  /** A younger worker may still load its state and compile its code. */
+  private static final long WARM_UP_MILLIS = 30_000;
+
   private final LeaderContext context;
 
   /** By region id, for its next placement. */
@@ -138,11 +141,16 @@ final class RegionPlacer {
     members.forEach(member -> usedHosts.add(member.hostLabel()));
     Map<NodeAddress, Integer> warmScores = members.isEmpty() ? Map.of() : scoreWarmWorkers(target);
     Map<NodeAddress, Integer> taskCounts = countTasks();
+    Set<NodeAddress> warmedUp =
+        context.workers.listStable(WARM_UP_MILLIS).stream()
+            .map(worker -> worker.address)
+            .collect(Collectors.toSet());
     Comparator<NodeAddress> preference =
         Comparator.<NodeAddress, Boolean>comparing(members::contains)
             .thenComparing(worker -> !context.workers.isStarved(worker))
             .thenComparing(worker -> !usedHosts.contains(worker.hostLabel()))
             .thenComparing(reserved::contains)
+            .thenComparing(warmedUp::contains)
             .thenComparingInt(worker -> warmScores.getOrDefault(worker, 0))
             .thenComparingInt(worker -> -taskCounts.getOrDefault(worker, 0));
     // The first worker plans jobs and is the root of the wide regions, so a tie goes to the last.

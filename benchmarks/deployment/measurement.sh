@@ -105,10 +105,12 @@ start_load_part() {
     --part "$(find_index "$1s")" --parts "$(count_hosts "$1s")" "${@:2}" ${option[load]}
 }
 
-# The writer machines divide the 8 output partitions among them.
+# The writer and worker machines divide the 8 output partitions among them.
 verify_output() {
   local part status=0
-  for ((part = $(find_index writers); part < 8; part += $(count_hosts writers))); do
+  option[verifiers]=$(tr , '\n' <<<"${option[writers]},${option[workers]}" | awk '!seen[$0]++' | paste -s -d ,)
+  has_role verifiers || return 0
+  for ((part = $(find_index verifiers); part < 8; part += $(count_hosts verifiers))); do
     "$gridcheck" verify "${kafka[@]}" "${job_options[@]}" --part "$part" --timeout 20 >"$logs/verify-$part.log" 2>&1 || status=1
   done
   return "$status"
@@ -145,5 +147,5 @@ run_measurement() {
   for role in writer reader; do [[ ! -e $directory/pids/$role ]] || wait "$(<"$directory/pids/$role")"; done
   stop_run
   if [[ ${option[engine]} == weir ]] && is_first volumes; then clear_store; fi
-  if [[ ${option[engine]} != floor ]] && has_role writers; then verify_output; fi
+  if [[ ${option[engine]} != floor ]]; then verify_output; fi
 }

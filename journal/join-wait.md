@@ -10,6 +10,8 @@ And a source sent its versions and progress at most four times per checkpoint in
   Waiting for a batch's last record would delay its earlier ones. The reader copies a kept batch, since fetch buffers are reused.
   A batch is read anyway if it is over 1 s ahead of the versions, after 250 ms without their progress, or beyond one fetch of kept bytes.
   A snapshot waits for the batches that the last versions have released; otherwise their alerts would miss the checkpoint.
+- **Deferral inside a batch.** On real machines a batch spans 20 to 40 ms, and the rest of each straddling batch still made checkpoints of 870 kB. The reader now stops at the first waiting record, and decodes that batch again later: 24 kB.
+  The timeout rose to 750 ms and the byte limit to a third of the task's memory, since a close stalled the versions for longer ([deployment](deployment.md)). The CPU time of decoding again was not measured.
 
 ## A failed comparison
 

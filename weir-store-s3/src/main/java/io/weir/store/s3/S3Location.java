@@ -30,9 +30,9 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * @param prefix empty, or ends with a slash
  * @param useRole whether the SDK's default credential chain, which queries instance metadata, is
  *     used
- * @param copyCount how many times a small object is sent at once. Three copies lowered a write's
- *     p99 from 58 to 39 ms. The default is 1, since each copy is billed; raise it where requests
- *     are free. See journal/deployment.md.
+ * @param copyCount how many times a small object is sent at once. With three, a write's p99 on
+ *     SeaweedFS was 39 ms instead of 41 to 58. The default is 1, since each copy is billed; raise
+ *     it for a store with a long tail. See journal/deployment.md.
  */
 record S3Location(
     String bucket,

@@ -1,0 +1,73 @@
+# The grid job on the reference deployment
+
+Release 0.1.0 met its delay targets only on one machine. This entry follows the bottleneck on the small shape: 5 worker machines of 8 cores, 6 brokers with 3 replicas, SeaweedFS,
+and 2 million readings/s. Each row is one run on virtual machines whose hosts withheld up to 2 cores from a broker, so small differences mean nothing. Delays are in ms.
+[Performance](../docs/performance.md) has the final runs.
+
+## The floor
+
+| change | acknowledgment p50, p99 | alert p50, p99 | window p99 |
+| --- | --- | --- | --- |
+| first run | 77, 853 | 347, 2,839 | 6,910 |
+| one request in flight per producer connection, replica sockets sized by the kernel, clocks set (they differed by up to 80 ms); not timed separately | 27, 246 | 199, 649 | 3,135 |
+| the same again | 33, 156 | 335, 828 | 3,457 |
+| CUBIC instead of BBR | 1,119, 5,718 | 3,777, 5,845 | 4,502 |
+
+A broker serves a connection's requests one at a time, so five in flight only queue. In the last row a writer fell behind while several machines were starved, so it says nothing about CUBIC.
+Larger producer batches were meant to prevent that. They then exhausted the producer's buffer pool at 64 partitions per thread, which cost two further runs.
+
+One replicated write took 18 ms, and a stock transaction over 6 brokers 190 ms: each broker adds its partitions with a write of its own. So the floor now uses one producer for each output partition.
+
+## Weir
+
+The first three rows have 60 s windows. The later ones with a star have 30 s windows, so twice as many of their alerts fall into a close. Only rows 1 and 3 were fully verified.
+
+| build | alert p50, p99 | window p99 | store bytes per reading | what it showed |
+| --- | --- | --- | --- | --- |
+| 0.1.0, broadcast join | 639, 2,771 | 15,802 | 140 | |
+| compact batches and deltas, overlapped transactions; one region | 473, 2,234 | 13,926 | 71 | A checkpoint still has 10 MB and takes 128 ms. |
+| regions, placement, zstd output | 217, 2,466 | 11,510 | 52 | The alert region's checkpoints have 1.4 MB, and 76 MB in a close. The combiners' tables are stored in each checkpoint of the windows. |
+| combiners flushed, 32 window shards, 8 volume servers instead of 3, other brokers | 199, 1,399 | 16,302 | 37 | The byte budget fell to its minimum: about 50 checkpoints, mostly deltas of open windows. |
+| * a budget of 1 s instead of 200 ms; a fixed broker heap | 218, 1,814 | 6,521 | 34 | A close delays the input's acknowledgment by up to 1.2 s. |
+| * CUBIC, no slow start after idle | 191, 2,501 | 7,344 | 38 | No visible gain. The setting stayed. |
+| * deferral inside a batch and for 750 ms; 8 shards; a replicated write for each 256 KiB | 115, 288 | 5,685 | 21 | A close delays the acknowledgment by up to 270 ms. |
+| * a replicated write for each 64 KiB; 3 copies of each small PUT | 149, 384 | 11,821 | 28 | Slower closes and no gain for alerts. A broker lost 1.8 cores. |
+
+The three changes of the seventh row were not timed separately, but they act on different terms. The deferral took the alert region's checkpoint from 870 to 24 kB and its write from 51 to 24 ms.
+The other two took the acknowledgment's p99 from 485 to 93 ms. A follower fetches all its partitions in one request, so unreplicated window output queues ahead of the readings, the heartbeats and the alerts.
+Two earlier guesses for that stall were not confirmed: the congestion control, and the broker's heap growth.
+
+This is a trade-off: the pacing limits a partition to about 13 MB/s, so the 34 MB of a close take 2.6 s or more. Alerts are the headline, so the pacing is the default.
+A close now spends about 1.2 s until its first large commit and then 4 to 5 s in publication. More output partitions, or brokers of their own for them, were not tried.
+
+## The alert path's roofline
+
+| term | p50 |
+| --- | --- |
+| the input's acknowledgment | 27 |
+| the slowest of 8 feeder partitions' next heartbeat, and the fetch (the remainder, not measured) | about 25 |
+| waiting for the next checkpoint: half of its 28 ms | 14 |
+| markers | 1 |
+| PUT | 24 |
+| Raft | 12 |
+| the transaction's commit, without its markers | 12 |
+| total, with the markers and the consumer | 119 |
+
+Only the three middle waits, 50 ms, are Weir's own. With a 2 ms round trip, Raft needs about 5 ms.
+
+## The durable write
+
+| design | write p50, p90, p99 | PUT/s | USD a month at 5 per million |
+| --- | --- | --- | --- |
+| one PUT, repeated if slower than 75% (two runs) | 30, 40, 58 and 24, 32, 41 | 36, and about 9 repetitions | about 580 |
+| three at once (`copies=3`) | 24, 31, 39 | about 108 | about 1,400 |
+
+The difference is within that between the two runs, so one copy is the default. Real S3 has a longer tail, where copies should gain more; that was not measured.
+A Kafka topic as the log is not built. A replicated write took 18 ms on these brokers, so it would gain little over SeaweedFS, but it would save the price and S3's tail.
+
+## Faults
+
+After a silent alert worker, the region moved to a worker that had restarted 10 s earlier and was still loading state and compiling. Detection took 1.6 s and the catch-up 12 s, with a largest delay of 8,954.
+Placement now prefers workers that are over 30 s old. That change has a simulator test and no timed run.
+
+The first run with 10 minutes without the sink never recovered. The outage was made by raising the output's `min.insync.replicas` while a broker was down, and the progress topic followed that setting up but not down.

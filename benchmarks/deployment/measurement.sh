@@ -129,6 +129,7 @@ run_measurement() {
   mkdir -p "$logs"
   for role in brokers volumes coordinators workers writers readers; do ! has_role "$role" || echo "$role"; done >"$logs/roles.txt"
   echo "$((${option[start-time]} + option[warmup])) $((${option[start-time]} + option[duration])) ${option[rate]}" >"$logs/interval.txt"
+  sleep_until_offset "-${option[lead]}"
   if is_first writers; then replace_topics >"$logs/topics.log" 2>&1; fi
   sleep_until_offset $((5 - option[lead]))
   if [[ ${option[engine]} == weir ]]; then

@@ -71,7 +71,7 @@ public record MemoryPlan(long totalBytes) {
           List.of(
               "-XX:+UseParallelGC",
               "-XX:ParallelGCThreads=" + threadCount,
-              // The default grows with the machine's cores, and each compilation takes up to 60
+              // The default grows with the machine's cores, and a usual compilation takes 60
               // MiB.
               "-XX:CICompilerCount="
                   + Math.clamp(totalBytes / COMPILER_SHARE_BYTES, 2, threadCount + 1),
@@ -87,6 +87,8 @@ public record MemoryPlan(long totalBytes) {
               "-XX:MetaspaceSize=96m",
               "-XX:+UseTransparentHugePages"));
       options.addAll(CompilerOptions.listOptions());
+      // A compilation beyond this is abandoned, and its method keeps its less optimized code.
+      options.add("-XX:CompileCommand=MemLimit,*::*," + totalBytes / 8);
     }
     return options;
   }

@@ -120,7 +120,11 @@ So the restarted broker must have acted on a decision that only its own log held
 | Commit an open transaction if one of its partitions has a marker. | `DescribeProducers` shows neither the marker's type nor whether the write ever arrived, so this could publish uncommitted output. |
 | Write an intent record before each commit. | Adds a replicated round trip to all output. |
 
-`UnconfirmedCommitTest` writes one such marker itself.
+`UnconfirmedCommitTest` writes one such marker itself. The audit before, with seed 71, 61 faults and 3.6 million input records, had no violation.
+After the fix, seed 72 and a variant with 35 broker kills had none either. In their 40 broker kills, the segment files show 15 commits that a new coordinator decided for an open transaction.
+Four of them already had commit markers, so the fault is common when a broker restarts within seconds.
+
+The remaining case needs recovery without memory: each progress record would hold the producer's sequences, and a new attempt would read the markers' types from the output logs. It is not built.
 
 ## The audit with direct I/O
 
@@ -137,3 +141,19 @@ The store of seed 52 was sampled every second: 207 checkpoint objects of up to 1
 
 None of the 6 outages of the majority was both free of other faults and had tasks on all workers. So the checker skipped two rules of P5: that records keep flowing, and that the next leader
 adopts the attempt. `AuditTest.survivesOutagesOfTheMajorityTheBrokerAndTheStore`, which has an outage without other faults, passed on the same build.
+
+## Results of 0.1.0
+
+The last three rows are from earlier builds, and the one on virtual machines is from an earlier job without the joins, the unkeyed sink and the combined window.
+
+| check | result |
+| --- | --- |
+| `audit local --faults 60 --rate 5000`: seed 61; 1.8 million input records | no violation; P5 was checked in 2 outages |
+| `audit local`: seed 51 with `--rate 5000`, and seeds 52 and 53 with `--rate 40000 --backlog-seconds 90`; 51 and 53 with write groups; 100 faults, 20.0 million input records | no violation; of P5, only that nothing is confirmed was checked, in 6 outages |
+| `audit local --faults 100 --rate 5000`: seed 41 with write groups, and seed 42 with `--backlog-seconds 90`; 202 faults, 11 rescalings, 8.4 million input records | no violation; P5 was checked in 5 outages |
+| `audit local --faults 10 --seed 33 --rate 60000 --backlog-seconds 60`: 11 faults, 28.8 million input records | no violation; P5 was not checked |
+| `audit record --rate 10000` on 10 virtual machines: 377 faults in 30 minutes, 17.9 million input records per cluster | no violation of P1 to P5; for P6, one of 41,761 status samples showed an earlier commit after all logs were lost, which is since corrected |
+
+The virtual machines ran two clusters side by side, one with write groups, each with 3 coordinators, 8 workers of 1g, a broker and a SeaweedFS store.
+Every fault hit both: power loss of one machine or of all Weir's machines, two-way and one-way partitions, pauses, and kills with an intact, an old or an empty disk.
+The broker and the store were cut off but never crashed, and the checker saw no memory samples.

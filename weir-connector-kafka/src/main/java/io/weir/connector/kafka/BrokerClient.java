@@ -59,7 +59,7 @@ final class BrokerClient implements AutoCloseable {
     if (error != Errors.NONE) {
       String message = "cannot " + operation + ": " + error + ": " + error.message();
       if (error.exception() instanceof RetriableException || error == Errors.UNKNOWN_SERVER_ERROR) {
-        throw new IOException(message);
+        throw new IOException(message, error.exception());
       }
       throw new IllegalStateException(message, error.exception());
     }

@@ -25,6 +25,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidTxnTimeoutException;
+import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Timer;
@@ -136,7 +137,16 @@ final class ShardWriter implements PipelinedWriter {
   }
 
   void claimShard(ShardClaim claim) throws IOException {
-    SinkProgress current = progressLog.findProgress(_ -> true);
+    SinkProgress current;
+    try {
+      current = progressLog.findProgress(_ -> true);
+    } catch (IOException exception) {
+      // A leader elected below min.insync.replicas raises its high watermark only at an append.
+      if (exception.getCause() instanceof OffsetNotAvailableException) {
+        transactions.appendMarker(progressLog.getPartition());
+      }
+      throw exception;
+    }
     publishedSequence =
         claim.resolveSequence(
             current,

@@ -236,6 +236,12 @@ final class Transactions {
     }
   }
 
+  /** Appends only the abort marker of an empty transaction to {@code partition}. */
+  void appendMarker(TopicPartition partition) throws IOException {
+    pollUntil(() -> producers.getFirst().tryRegisterPartitions(Set.of(partition)));
+    abortTransactions();
+  }
+
   void abortTransactions() throws IOException {
     awaitWrites();
     writtenPartitions.clear();

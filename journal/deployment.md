@@ -71,3 +71,13 @@ After a silent alert worker, the region moved to a worker that had restarted 10 
 Placement now prefers workers that are over 30 s old. That change has a simulator test and no timed run.
 
 The first run with 10 minutes without the sink never recovered. The outage was made by raising the output's `min.insync.replicas` while a broker was down, and the progress topic followed that setting up but not down.
+Once that was fixed, a test still hung in about half of its runs: a leader that is elected below `min.insync.replicas` refuses offset requests until its next append. The sink now appends an abort marker then.
+
+## A worker's memory
+
+A worker of 512 MiB reached 571 MiB in an audit test. zstd's native contexts were the first guess. Native memory tracking showed up to 209 MiB of JIT arenas instead, so a compilation is now limited to an eighth of the budget. Which method needs that much is not known.
+
+## The full shape
+
+One run was exact, with an alert p99 of 1,253 and 47 cores, against 36 in 0.1.0. For about 40 s the input's own acknowledgment took 400 to 700 ms, and one close delayed alerts by 1.9 s.
+Neither the cores nor that close were profiled. There, 32 shards pack the output of 2,800 tasks, and 15 other workers share the alert worker's machine.

@@ -71,7 +71,8 @@ After a silent alert worker, the region moved to a worker that had restarted 10 
 Placement now prefers workers that are over 30 s old. That change has a simulator test and no timed run.
 
 The first run with 10 minutes without the sink never recovered. The outage was made by raising the output's `min.insync.replicas` while a broker was down, and the progress topic followed that setting up but not down.
-Once that was fixed, a test still hung in about half of its runs: a leader that is elected below `min.insync.replicas` refuses offset requests until its next append. The sink now appends an abort marker then.
+The second run had the fix, regions, the same 600 s outage, and a shorter broker pause (20 s instead of 30) and quota (65 s instead of 100).
+A test then still hung once: a leader that is elected below `min.insync.replicas` refuses offset requests until its next append. The sink now appends an abort marker then. Ten repetitions passed, and appended five such markers.
 
 ## A worker's memory
 

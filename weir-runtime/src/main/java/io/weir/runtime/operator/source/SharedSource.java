@@ -66,8 +66,8 @@ public final class SharedSource implements LimitedReader.Limits {
     var state = new RestoredState(List.of(snapshot), false);
     Map<Integer, Start> starts = readStarts(state);
     var result = new ArrayList<SharedPosition>();
-    SourceOperator.State source =
-        state.readSections(SourceOperator.SECTION, SourceOperator.State.class).getFirst().value();
+    SourcePositions.State source =
+        state.readSections(SourcePositions.SECTION, SourcePositions.State.class).getFirst().value();
     for (SourcePartition.Position position : source.positions()) {
       Start start =
           starts.getOrDefault(

@@ -3,7 +3,6 @@ package io.weir.runtime.operator.source;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.EventTime;
-import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceCursor;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
@@ -15,25 +14,17 @@ import io.weir.protocol.job.SourceDirective;
 import io.weir.runtime.checkpoint.BacklogLimits;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
-import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.operator.TimestampFloor;
 import io.weir.runtime.operator.join.TemporalJoinOperator;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Frontier;
-import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Times;
-import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.runtime.upgrade.UnknownBoundedness;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,14 +33,6 @@ import org.jspecify.annotations.Nullable;
  * commits.
  */
 public final class SourceOperator implements Operator, SourceOutput<Object> {
-  static final String SECTION = "source";
-
-  /**
-   * The stored form. {@code time} is where the log time of a partition that is discovered later
-   * starts.
-   */
-  record State(long time, List<SourcePartition.Position> positions) {}
-
   private final OperatorContext context;
   private final CurrentRecord current;
   private final EventTime<Object> eventTime;
@@ -58,15 +41,13 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final @Nullable SharedSource shared;
   private final IdlenessDetector idleness;
   private final PartitionDiscovery discovery;
-  private final TimeJumpFilter.Settings jumpSettings;
   private final StoredTimeJumps storedJumps;
   private final TimestampFloor floor;
   private final BacklogAlignment alignment;
   private final RecordDeferral deferral;
   private final int parallelism;
   private final List<SourcePartition> partitions = new ArrayList<>();
-  private final NavigableMap<Long, List<SourcePartition.Position>> positionsByCheckpoint =
-      new TreeMap<>();
+  private final SourcePositions positions;
   private SourcePartition lastPartition;
   private @Nullable TemporalJoinOperator fusedOperator;
   private long time = Times.UNKNOWN;
@@ -77,7 +58,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     this.current = context.record();
     this.eventTime = read.eventTime();
     this.emitter = SourceEmitter.createEmitter(setup);
-    this.jumpSettings = TimeJumpFilter.Settings.deriveSettings(setup, emitter::emitHeldRecord);
+    var jumpSettings = TimeJumpFilter.Settings.deriveSettings(setup, emitter::emitHeldRecord);
     this.storedJumps =
         new StoredTimeJumps(
             read.source().getRecordType(), context.restored(), context::ownsPartition);
@@ -94,7 +75,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
         new IdlenessDetector(
             reader, context.scheduler(), context.wakeUp(), eventTime.idleTimeoutMillis());
     this.discovery = new PartitionDiscovery(reader, context.wakeUp(), this::updatePartitionCount);
-    restorePartitions(read.source());
+    this.positions = new SourcePositions(context, reader, shared, jumpSettings, partitions);
+    time = positions.readStartTime();
+    positions.restorePartitions(read.source(), time);
     storedJumps.restoreHistories(this::getPartition);
     if (partitions.stream().anyMatch(partition -> partition.finished)) {
       UnknownBoundedness.checkFinishedSource(context.deployment(), read.source());
@@ -177,13 +160,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
 
   @Override
   public void updatePartitionCount(int partitionCount) {
-    if (partitionCount > Origins.MAX_PARTITION_COUNT) {
-      throw new IllegalStateException(
-          "partitionCount=" + partitionCount + " exceeds " + Origins.MAX_PARTITION_COUNT);
-    }
-    addPartitions(
-        partitionCount,
-        index -> new PartitionStart(createFirstPosition(index), "", OffsetAdjustment.NONE));
+    positions.openNewPartitions(partitionCount, time);
     if (shared != null) {
       shared.registerPartitions();
     }
@@ -221,32 +198,18 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
 
   @Override
   public void writeSnapshot(SnapshotWriter snapshot) {
-    List<SourcePartition.Position> positions = getPositions();
-    snapshot.putSection(SECTION, State.class, new State(time, positions));
+    positions.writeSnapshot(snapshot, time);
     deferral.handleSnapshot();
     storedJumps.writeRuns(partitions, snapshot);
     floor.writeSnapshot(snapshot);
     if (shared != null) {
       shared.writeSnapshot(snapshot);
     }
-    OffsetAdjustment.writeAdjustments(partitions, snapshot);
-    PartitionNames.writeNames(reader, partitions, snapshot);
-    try {
-      LogIdentities.writeIdentities(reader, partitions, snapshot);
-    } catch (IOException exception) {
-      throw PositionErrors.createFailure(context, exception);
-    }
-    positionsByCheckpoint.put(snapshot.getCheckpointId(), positions);
   }
 
   @Override
   public void handleCommit(long checkpointId) {
-    NavigableMap<Long, List<SourcePartition.Position>> committed =
-        positionsByCheckpoint.headMap(checkpointId, true);
-    if (!committed.isEmpty()) {
-      acknowledgePositions(committed.lastEntry().getValue());
-      committed.clear();
-    }
+    positions.acknowledgeCheckpoint(checkpointId);
   }
 
   @Override
@@ -338,96 +301,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     }
   }
 
-  private void restorePartitions(Source<?> source) {
-    List<State> states =
-        context.restored().readSections(SECTION, State.class).stream()
-            .map(RestoredState.Section::value)
-            .toList();
-    time = states.stream().mapToLong(State::time).min().orElse(Times.UNKNOWN);
-    if (time != Times.END) {
-      time = TimeResets.findForSource(context).limitWatermark(time);
-    }
-    var positions = new HashMap<Integer, SourcePartition.Position>();
-    states.forEach(
-        state ->
-            state.positions().forEach(position -> positions.put(position.partition(), position)));
-    int storedCount =
-        positions.keySet().stream().mapToInt(partition -> partition + 1).max().orElse(0);
-    int partitionCount = Math.max(storedCount, context.vertex().partitionCount());
-    Map<Integer, String> logIdentities = LogIdentities.readIdentities(context.restored());
-    Map<Integer, OffsetAdjustment> adjustments =
-        OffsetAdjustment.readAdjustments(context.restored());
-    var repairs = new PositionRepairs(context, source, partitionCount);
-    addPartitions(
-        partitionCount,
-        index ->
-            repairs.applyRepairs(
-                new PartitionStart(
-                    positions.getOrDefault(index, createFirstPosition(index)),
-                    logIdentities.getOrDefault(index, ""),
-                    adjustments.getOrDefault(index, OffsetAdjustment.NONE))));
-    try {
-      PartitionNames.checkNames(
-          reader,
-          partitions.stream()
-              .filter(partition -> !repairs.acceptsOtherLog(partition.index))
-              .toList(),
-          context.restored());
-    } catch (IOException exception) {
-      throw PositionErrors.createFailure(context, exception);
-    }
-    if (shared != null) {
-      shared.restoreStarts(positions.keySet());
-    }
-    acknowledgePositions(getPositions());
-  }
-
-  private SourcePartition.Position createFirstPosition(int partition) {
-    return new SourcePartition.Position(
-        partition, SourceReader.EARLIEST_OFFSET, time, time == Times.END);
-  }
-
-  private void addPartitions(int partitionCount, IntFunction<PartitionStart> startFunction) {
-    int sourceCode = Origins.computeSourceCode(context.vertex().id());
-    for (int index = context.getTaskIndex() + partitions.size() * parallelism;
-        index < partitionCount;
-        index += parallelism) {
-      PartitionStart start = startFunction.apply(index);
-      partitions.add(
-          new SourcePartition(sourceCode, start, jumpSettings, context.scheduler().getNanoTime()));
-      if (!start.position().finished()) {
-        openPartition(index, start.position().nextOffset(), start.logIdentity());
-      }
-    }
-  }
-
-  private void openPartition(int partition, long startOffset, String logIdentity) {
-    try {
-      if (logIdentity.isEmpty()) {
-        reader.addPartition(partition, startOffset);
-      } else {
-        reader.restorePartition(partition, startOffset, logIdentity);
-      }
-    } catch (IOException exception) {
-      throw PositionErrors.createFailure(context, exception);
-    }
-  }
-
   private SourcePartition getPartition(int partition) {
     return partitions.get(partition / parallelism);
-  }
-
-  private List<SourcePartition.Position> getPositions() {
-    return partitions.stream().map(SourcePartition::getPosition).toList();
-  }
-
-  private void acknowledgePositions(List<SourcePartition.Position> positions) {
-    var offsets = new TreeMap<Integer, Long>();
-    positions.stream()
-        .filter(position -> position.nextOffset() >= 0)
-        .forEach(position -> offsets.put(position.partition(), position.nextOffset()));
-    if (shared == null && !offsets.isEmpty()) {
-      reader.acknowledgeOffsets(offsets);
-    }
   }
 }

@@ -1,0 +1,187 @@
+package io.weir.runtime.operator.source;
+
+import io.weir.api.connector.Source;
+import io.weir.api.connector.SourceReader;
+import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.TimeResets;
+import io.weir.runtime.record.Origins;
+import io.weir.runtime.record.Times;
+import io.weir.runtime.snapshot.RestoredState;
+import io.weir.runtime.snapshot.SnapshotWriter;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens a source task's partitions at their stored positions, writes the positions to snapshots,
+ * and acknowledges them after commits.
+ */
+final class SourcePositions {
+  static final String SECTION = "source";
+
+  /**
+   * The stored form. {@code time} is where the log time of a partition that is discovered later
+   * starts.
+   */
+  record State(long time, List<SourcePartition.Position> positions) {}
+
+  private final OperatorContext context;
+  private final SourceReader<Object> reader;
+  private final @Nullable SharedSource shared;
+  private final TimeJumpFilter.Settings jumpSettings;
+  private final List<SourcePartition> partitions;
+  private final NavigableMap<Long, List<SourcePartition.Position>> positionsByCheckpoint =
+      new TreeMap<>();
+
+  /** Each partition that this object opens is appended to {@code partitions}. */
+  SourcePositions(
+      OperatorContext context,
+      SourceReader<Object> reader,
+      @Nullable SharedSource shared,
+      TimeJumpFilter.Settings jumpSettings,
+      List<SourcePartition> partitions) {
+    this.context = context;
+    this.reader = reader;
+    this.shared = shared;
+    this.jumpSettings = jumpSettings;
+    this.partitions = partitions;
+  }
+
+  /** Returns the log time at which the task starts. */
+  long readStartTime() {
+    long time = readStates().stream().mapToLong(State::time).min().orElse(Times.UNKNOWN);
+    return time == Times.END ? time : TimeResets.findForSource(context).limitWatermark(time);
+  }
+
+  /** A partition without a stored position starts at the log time {@code time}. */
+  void restorePartitions(Source<?> source, long time) {
+    var positions = new HashMap<Integer, SourcePartition.Position>();
+    readStates()
+        .forEach(
+            state ->
+                state
+                    .positions()
+                    .forEach(position -> positions.put(position.partition(), position)));
+    int storedCount =
+        positions.keySet().stream().mapToInt(partition -> partition + 1).max().orElse(0);
+    int partitionCount = Math.max(storedCount, context.vertex().partitionCount());
+    Map<Integer, String> logIdentities = LogIdentities.readIdentities(context.restored());
+    Map<Integer, OffsetAdjustment> adjustments =
+        OffsetAdjustment.readAdjustments(context.restored());
+    var repairs = new PositionRepairs(context, source, partitionCount);
+    addPartitions(
+        partitionCount,
+        index ->
+            repairs.applyRepairs(
+                new PartitionStart(
+                    positions.getOrDefault(index, createFirstPosition(index, time)),
+                    logIdentities.getOrDefault(index, ""),
+                    adjustments.getOrDefault(index, OffsetAdjustment.NONE))));
+    try {
+      PartitionNames.checkNames(
+          reader,
+          partitions.stream()
+              .filter(partition -> !repairs.acceptsOtherLog(partition.index))
+              .toList(),
+          context.restored());
+    } catch (IOException exception) {
+      throw PositionErrors.createFailure(context, exception);
+    }
+    if (shared != null) {
+      shared.restoreStarts(positions.keySet());
+    }
+    acknowledgePositions(getPositions());
+  }
+
+  /**
+   * Opens the task's further partitions below {@code partitionCount} at the log time {@code time}.
+   */
+  void openNewPartitions(int partitionCount, long time) {
+    if (partitionCount > Origins.MAX_PARTITION_COUNT) {
+      throw new IllegalStateException(
+          "partitionCount=" + partitionCount + " exceeds " + Origins.MAX_PARTITION_COUNT);
+    }
+    addPartitions(
+        partitionCount,
+        index -> new PartitionStart(createFirstPosition(index, time), "", OffsetAdjustment.NONE));
+  }
+
+  void writeSnapshot(SnapshotWriter snapshot, long time) {
+    List<SourcePartition.Position> positions = getPositions();
+    snapshot.putSection(SECTION, State.class, new State(time, positions));
+    OffsetAdjustment.writeAdjustments(partitions, snapshot);
+    PartitionNames.writeNames(reader, partitions, snapshot);
+    try {
+      LogIdentities.writeIdentities(reader, partitions, snapshot);
+    } catch (IOException exception) {
+      throw PositionErrors.createFailure(context, exception);
+    }
+    positionsByCheckpoint.put(snapshot.getCheckpointId(), positions);
+  }
+
+  void acknowledgeCheckpoint(long checkpointId) {
+    NavigableMap<Long, List<SourcePartition.Position>> committed =
+        positionsByCheckpoint.headMap(checkpointId, true);
+    if (!committed.isEmpty()) {
+      acknowledgePositions(committed.lastEntry().getValue());
+      committed.clear();
+    }
+  }
+
+  private List<State> readStates() {
+    return context.restored().readSections(SECTION, State.class).stream()
+        .map(RestoredState.Section::value)
+        .toList();
+  }
+
+  private static SourcePartition.Position createFirstPosition(int partition, long time) {
+    return new SourcePartition.Position(
+        partition, SourceReader.EARLIEST_OFFSET, time, time == Times.END);
+  }
+
+  private void addPartitions(int partitionCount, IntFunction<PartitionStart> startFunction) {
+    int parallelism = context.vertex().parallelism();
+    int sourceCode = Origins.computeSourceCode(context.vertex().id());
+    for (int index = context.getTaskIndex() + partitions.size() * parallelism;
+        index < partitionCount;
+        index += parallelism) {
+      PartitionStart start = startFunction.apply(index);
+      partitions.add(
+          new SourcePartition(sourceCode, start, jumpSettings, context.scheduler().getNanoTime()));
+      if (!start.position().finished()) {
+        openPartition(index, start.position().nextOffset(), start.logIdentity());
+      }
+    }
+  }
+
+  private void openPartition(int partition, long startOffset, String logIdentity) {
+    try {
+      if (logIdentity.isEmpty()) {
+        reader.addPartition(partition, startOffset);
+      } else {
+        reader.restorePartition(partition, startOffset, logIdentity);
+      }
+    } catch (IOException exception) {
+      throw PositionErrors.createFailure(context, exception);
+    }
+  }
+
+  private List<SourcePartition.Position> getPositions() {
+    return partitions.stream().map(SourcePartition::getPosition).toList();
+  }
+
+  private void acknowledgePositions(List<SourcePartition.Position> positions) {
+    var offsets = new TreeMap<Integer, Long>();
+    positions.stream()
+        .filter(position -> position.nextOffset() >= 0)
+        .forEach(position -> offsets.put(position.partition(), position.nextOffset()));
+    if (shared == null && !offsets.isEmpty()) {
+      reader.acknowledgeOffsets(offsets);
+    }
+  }
+}

@@ -44,6 +44,14 @@ final class OutboundLink implements Link {
    */
   private static final int IMMEDIATE_RECONNECT_COUNT = 3;
 
+  /** Changes only under the link's lock, and only in this order. */
+  private enum State {
+    /** No message has been written, so the link has not tried to connect. */
+    UNUSED,
+    ACTIVE,
+    FAILED
+  }
+
   private final NodeNetwork network;
   private final NodeAddress peer;
   private final Transport requestedTransport;
@@ -54,10 +62,9 @@ final class OutboundLink implements Link {
   private final ArrayDeque<byte[]> unacknowledged = new ArrayDeque<>(2);
   private final AtomicInteger bufferedBytes = new AtomicInteger();
   private volatile Transport transport;
-  private volatile boolean failed;
+  private volatile State state = State.UNUSED;
   private volatile boolean usesSharedMemory;
   private @Nullable Connection connection;
-  private boolean used;
   private long acknowledgedCount;
   private long peerIncarnation;
   private long bytesSincePing;
@@ -128,7 +135,7 @@ final class OutboundLink implements Link {
       queuePing(current);
       current.flushFrames();
     }
-    if (used && awaitingReply && !failed) {
+    if (state == State.ACTIVE && awaitingReply) {
       handleSilentTick();
     }
   }
@@ -158,16 +165,16 @@ final class OutboundLink implements Link {
     } else if (silenceMillis % RECONNECT_MILLIS == 0) {
       current.closeConnection(new SocketTimeoutException("silent for " + silenceMillis + " ms"));
     }
-    if (!failed && silenceMillis >= SILENCE_REPORT_MILLIS) {
+    if (state != State.FAILED && silenceMillis >= SILENCE_REPORT_MILLIS) {
       network.notifyListeners(listener -> listener.handlePeerSilence(this, silenceMillis));
     }
   }
 
   synchronized void failLink(boolean processEnded) {
-    if (failed) {
+    if (state == State.FAILED) {
       return;
     }
-    failed = true;
+    state = State.FAILED;
     submitted.clear();
     unacknowledged.clear();
     if (connection != null) {
@@ -182,13 +189,13 @@ final class OutboundLink implements Link {
       throw new IllegalArgumentException(
           "messageBytes=" + message.length + " is outside 1.." + Connection.MAX_MESSAGE_BYTES);
     }
-    if (!failed) {
+    if (state != State.FAILED) {
       submitted.add(message);
     }
   }
 
   private void scheduleWrite() {
-    if (!failed && !flushScheduled.getAndSet(true)) {
+    if (state != State.FAILED && !flushScheduled.getAndSet(true)) {
       network.loop.executeAction(this::writeMessages);
     }
   }
@@ -218,8 +225,8 @@ final class OutboundLink implements Link {
     Connection ready = queueSubmittedMessages();
     if (ready != null) {
       ready.flushFrames();
-    } else if (!used && !failed) {
-      used = true;
+    } else if (state == State.UNUSED) {
+      state = State.ACTIVE;
       openConnection();
     }
   }
@@ -228,7 +235,7 @@ final class OutboundLink implements Link {
   private @Nullable Connection queueSubmittedMessages() {
     Connection ready = connection != null && connection.authenticated ? connection : null;
     for (byte[] message = submitted.poll();
-        message != null && !failed;
+        message != null && state != State.FAILED;
         message = submitted.poll()) {
       unacknowledged.add(message);
       if (ready != null) {
@@ -270,7 +277,8 @@ final class OutboundLink implements Link {
     boolean failedToConnect =
         (connection == null || !connection.authenticated)
             && !(cause instanceof SocketTimeoutException);
-    boolean fallsBack = failedToConnect && !failed && !transport.equals(fallbackTransport);
+    boolean fallsBack =
+        failedToConnect && state != State.FAILED && !transport.equals(fallbackTransport);
     transport = failedToConnect ? fallbackTransport : requestedTransport;
     connection = null;
     awaitingReply = true;
@@ -286,7 +294,7 @@ final class OutboundLink implements Link {
     } else if (cause instanceof ConnectException
         && !String.valueOf(cause.getMessage()).contains("timed out")) {
       failLink(true);
-    } else if (!failed && reconnectCount++ < IMMEDIATE_RECONNECT_COUNT) {
+    } else if (state != State.FAILED && reconnectCount++ < IMMEDIATE_RECONNECT_COUNT) {
       openConnection();
     }
   }

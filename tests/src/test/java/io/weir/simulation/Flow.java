@@ -4,7 +4,9 @@ import io.weir.api.DataStream;
 import io.weir.api.Graph;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 
 /**
  * One stream of a random graph: how to declare it, and the records that a batch computation expects
@@ -23,6 +25,38 @@ record Flow(
    * The record type of every stream. {@code origin} is the source, window or timer that made it.
    */
   record Event(String key, int group, int origin, long timestamp, long amount, String padding) {
+    /**
+     * Returns a source of at least 100 random events with skewed keys.
+     *
+     * @param timestampFunction maps a record's log time to its timestamp
+     * @param paddingInterval the mean number of events for each one with up to 20,000 bytes of
+     *     padding
+     */
+    static SimulatedSource<Event> createSource(
+        EventQueue queue,
+        CommitHistory commits,
+        int origin,
+        int maxRecordCount,
+        LongUnaryOperator timestampFunction,
+        int paddingInterval) {
+      Random random = queue.random;
+      int keyCount = 1 + random.nextInt(200);
+      return new SimulatedSource<>(
+          queue,
+          commits,
+          Event.class,
+          100 + random.nextInt(maxRecordCount - 100),
+          RandomJob.DURATION_MILLIS,
+          logTime ->
+              new Event(
+                  "k" + random.nextInt(1 + random.nextInt(keyCount)),
+                  random.nextInt(Operators.GROUP_COUNT),
+                  origin,
+                  Math.max(0, timestampFunction.applyAsLong(logTime)),
+                  random.nextInt(100),
+                  "x".repeat(random.nextInt(paddingInterval) == 0 ? random.nextInt(20_000) : 0)));
+    }
+
     Event withAmount(long newAmount) {
       return new Event(key, group, origin, timestamp, newAmount, padding);
     }

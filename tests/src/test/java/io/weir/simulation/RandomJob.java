@@ -111,22 +111,9 @@ final class RandomJob extends CheckedJob {
 
   /** Some records are late, and some are far larger than a channel's credit. */
   private Flow createSource(int id) {
-    int keyCount = 1 + random.nextInt(200);
-    var source =
-        new SimulatedSource<>(
-            queue,
-            commits,
-            Event.class,
-            100 + random.nextInt(1000),
-            DURATION_MILLIS,
-            logTime ->
-                new Event(
-                    "k" + random.nextInt(1 + random.nextInt(keyCount)),
-                    random.nextInt(Operators.GROUP_COUNT),
-                    id,
-                    Math.max(0, logTime + 100 - random.nextInt(450)),
-                    random.nextInt(100),
-                    "x".repeat(random.nextInt(100) == 0 ? random.nextInt(20_000) : 0)));
+    SimulatedSource<Event> source =
+        Event.createSource(
+            queue, commits, id, 1100, logTime -> logTime + 100 - random.nextInt(450), 100);
     sources.add(source);
     boolean publishesRejects = random.nextBoolean();
     var rejects = new ExpectedOutput(queue, "rejects" + id);

@@ -180,22 +180,9 @@ final class RegionJob extends CheckedJob {
   }
 
   private SimulatedSource<Event> createSource(EventQueue queue, CommitHistory commits) {
-    int keyCount = 1 + random.nextInt(200);
-    var source =
-        new SimulatedSource<>(
-            queue,
-            commits,
-            Event.class,
-            100 + random.nextInt(500),
-            RandomJob.DURATION_MILLIS,
-            logTime ->
-                new Event(
-                    "k" + random.nextInt(1 + random.nextInt(keyCount)),
-                    random.nextInt(Operators.GROUP_COUNT),
-                    0,
-                    Math.max(0, logTime - random.nextInt(LATENESS_MILLIS)),
-                    random.nextInt(100),
-                    "x".repeat(random.nextInt(50) == 0 ? random.nextInt(20_000) : 0)));
+    SimulatedSource<Event> source =
+        Event.createSource(
+            queue, commits, 0, 600, logTime -> logTime - random.nextInt(LATENESS_MILLIS), 50);
     sources.add(source);
     return source;
   }

@@ -80,6 +80,6 @@ final class CompactSteps {
 
   /** Keeps the difference from a value of 16 digits from overflowing. */
   private static long limitBound(long bound) {
-    return Math.max(Long.MIN_VALUE / 2, Math.min(Long.MAX_VALUE / 2, bound));
+    return Math.clamp(bound, Long.MIN_VALUE / 2, Long.MAX_VALUE / 2);
   }
 }

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ReferenceEquality") // MISS is a sentinel.
 final class VersionTable {
   private static final int INITIAL_SLOT_COUNT = 64;
-  private static final int VERSION_HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
   private final VersionStorage storage;
   private final DeletedKeys deletedKeys;

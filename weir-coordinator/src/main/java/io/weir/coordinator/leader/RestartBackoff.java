@@ -1,10 +1,11 @@
 package io.weir.coordinator.leader;
 
+import io.weir.protocol.concurrent.Backoff;
+
 /** Computes the delay between a job's failure and its next attempt. */
 final class RestartBackoff {
-  private static final long MIN_DELAY_MILLIS = 500;
-  private static final long MAX_JOB_DELAY_MILLIS = 30_000;
-  private static final long MAX_CLUSTER_DELAY_MILLIS = 4000;
+  private static final Backoff JOB_BACKOFF = new Backoff(500, 30_000);
+  private static final Backoff CLUSTER_BACKOFF = new Backoff(500, 4000);
 
   /** Leaves room for further faults during a recovery. */
   private static final int IMMEDIATE_RESTART_COUNT = 4;
@@ -20,16 +21,15 @@ final class RestartBackoff {
    * @param checkpointed true if the failed attempt proposed a checkpoint
    */
   long computeDelayMillis(boolean causedByJob, long attemptDurationMillis, boolean checkpointed) {
-    jobFailureCount = attemptDurationMillis > MAX_JOB_DELAY_MILLIS ? 0 : jobFailureCount;
+    jobFailureCount = attemptDurationMillis > JOB_BACKOFF.maxMillis() ? 0 : jobFailureCount;
     failureCountSinceCheckpoint = checkpointed ? 0 : failureCountSinceCheckpoint + 1;
     if (causedByJob) {
       lastDurationMillis = attemptDurationMillis;
-      return doubleDelay(jobFailureCount++, MAX_JOB_DELAY_MILLIS);
+      return JOB_BACKOFF.computeDelayMillis(jobFailureCount++);
     }
     return failureCountSinceCheckpoint < IMMEDIATE_RESTART_COUNT
         ? 0
-        : doubleDelay(
-            failureCountSinceCheckpoint - IMMEDIATE_RESTART_COUNT, MAX_CLUSTER_DELAY_MILLIS);
+        : CLUSTER_BACKOFF.computeDelayMillis(failureCountSinceCheckpoint - IMMEDIATE_RESTART_COUNT);
   }
 
   /**
@@ -38,9 +38,5 @@ final class RestartBackoff {
    */
   boolean expectsFailure(long attemptDurationMillis) {
     return jobFailureCount > 1 && attemptDurationMillis < 2 * lastDurationMillis;
-  }
-
-  private static long doubleDelay(int doublingCount, long maxMillis) {
-    return Math.min(maxMillis, MIN_DELAY_MILLIS << Math.min(doublingCount, 10));
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
+import io.weir.protocol.concurrent.Backoff;
 import io.weir.protocol.concurrent.Mailbox;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.AttemptReport;
@@ -49,9 +50,8 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
   /**
    * Doubles each time that this process is found slow, so that tasks do not keep returning to it.
    */
-  private static final long FIRST_SLOW_EXCLUSION_NANOS = TimeUnit.MINUTES.toNanos(10);
-
-  private static final int MAX_DOUBLING_COUNT = 7;
+  private static final Backoff SLOW_EXCLUSION =
+      new Backoff(TimeUnit.MINUTES.toMillis(10), TimeUnit.MINUTES.toMillis(1280));
 
   /**
    * Each worker probes an object of its own, since a store may serialize the writes of one name.
@@ -280,7 +280,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
       exclusion = requested;
       slowEndNanos =
           scheduler.getNanoTime()
-              + (FIRST_SLOW_EXCLUSION_NANOS << Math.min(slowCount++, MAX_DOUBLING_COUNT));
+              + TimeUnit.MILLISECONDS.toNanos(SLOW_EXCLUSION.computeDelayMillis(slowCount++));
     }
     sendHeartbeat(coordinators, List.of());
   }

@@ -1,5 +1,6 @@
 package io.weir.runtime.checkpoint;
 
+import io.weir.protocol.concurrent.Backoff;
 import io.weir.protocol.concurrent.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,7 +24,7 @@ record StoreWrite<T>(
     Consumer<T> resultListener,
     Runnable cleanup) {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreWrite.class);
-  private static final long MAX_BACKOFF_MILLIS = 1000;
+  private static final Backoff BACKOFF = new Backoff(10, 1000);
 
   interface Step<T> {
     T runStep() throws IOException;
@@ -52,7 +53,7 @@ record StoreWrite<T>(
   }
 
   private void scheduleRetry(int failureCount, Exception cause) {
-    long backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 10L << Math.min(failureCount, 10));
+    long backoffMillis = BACKOFF.computeDelayMillis(failureCount);
     LOGGER.warn(
         "job={} checkpoint={} retries its write in {} ms: {}",
         context.deployment().job().name(),

@@ -7,6 +7,7 @@ import io.weir.api.connector.PipelinedWriter;
 import io.weir.api.connector.RecordRefusedException;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkWriter;
+import io.weir.protocol.concurrent.Backoff;
 import io.weir.protocol.concurrent.Mailbox;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.SecretMask;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /** Makes the blocking calls of one sink shard, one at a time and off the task's thread. */
 final class ShardPublisher {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardPublisher.class);
-  private static final long MAX_BACKOFF_MILLIS = 1000;
+  private static final Backoff BACKOFF = new Backoff(5, 1000);
 
   /** Outlasts a leader election. In a longer outage, no transaction stays open. */
   private static final long MAX_PREPARED_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -159,7 +160,7 @@ final class ShardPublisher {
       stopPublishing(new UncheckedIOException(exception.getMessage(), exception));
     } catch (IOException | UncheckedIOException exception) {
       closeWriter();
-      long backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 5L << Math.min(failureCount++, 10));
+      long backoffMillis = BACKOFF.computeDelayMillis(failureCount++);
       logRetry(backoffMillis, exception);
       context
           .scheduler()

@@ -1,6 +1,6 @@
 package io.weir.cli.cluster;
 
-import io.weir.cli.node.MemoryPlan;
+import io.weir.cli.process.MemoryPlan;
 import java.util.List;
 
 /** The stored settings of a cluster on one machine. */

@@ -1,7 +1,7 @@
 package io.weir.cli.cluster;
 
 import io.weir.api.store.ObjectStore;
-import io.weir.cli.node.MemoryPlan;
+import io.weir.cli.process.MemoryPlan;
 import io.weir.coordinator.membership.ClusterIdentity;
 import io.weir.http.ApiClient;
 import io.weir.http.ApiServer;

@@ -1,7 +1,7 @@
 package io.weir.cli.cluster;
 
 import io.weir.cli.Main;
-import io.weir.cli.node.LogRotation;
+import io.weir.cli.process.LogRotation;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

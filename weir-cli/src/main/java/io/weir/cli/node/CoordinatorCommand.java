@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.api.store.ObjectStore;
 import io.weir.cli.job.NodeOperations;
+import io.weir.cli.process.LogRotation;
+import io.weir.cli.process.MemoryPlan;
+import io.weir.cli.process.ProcessUmask;
 import io.weir.coordinator.leader.Coordinator;
 import io.weir.coordinator.membership.Membership;
 import io.weir.coordinator.membership.SameStoreNetwork;

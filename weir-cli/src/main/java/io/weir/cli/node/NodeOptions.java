@@ -1,5 +1,6 @@
 package io.weir.cli.node;
 
+import io.weir.cli.process.LogFormat;
 import io.weir.network.ClusterSecret;
 import io.weir.network.tls.ClusterKeyStore;
 import io.weir.protocol.net.NodeAddress;

@@ -2,6 +2,9 @@ package io.weir.cli.node;
 
 import io.weir.api.store.ObjectStore;
 import io.weir.cli.job.NodeOperations;
+import io.weir.cli.process.LogRotation;
+import io.weir.cli.process.MemoryGuard;
+import io.weir.cli.process.MemoryPlan;
 import io.weir.coordinator.membership.SameStoreNetwork;
 import io.weir.coordinator.session.CoordinatorSession;
 import io.weir.network.ClusterSecret;

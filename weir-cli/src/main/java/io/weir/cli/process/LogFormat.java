@@ -1,4 +1,4 @@
-package io.weir.cli.node;
+package io.weir.cli.process;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.weir.http.JsonFormat;
@@ -20,7 +20,7 @@ import java.util.logging.Logger;
 import java.util.regex.Pattern;
 
 /** Formats a process's log as text or JSON lines, with credentials in URLs and settings masked. */
-final class LogFormat extends Formatter {
+public final class LogFormat extends Formatter {
   private static final Map<String, Level> LEVELS =
       Map.of("error", Level.SEVERE, "warn", Level.WARNING, "info", Level.INFO, "debug", Level.FINE);
   private static final DateTimeFormatter TIME_FORMAT =
@@ -44,7 +44,7 @@ final class LogFormat extends Formatter {
   }
 
   /** Logs to standard error as WEIR_LOG_FORMAT and WEIR_LOG_LEVEL say. */
-  static void configureLogging() {
+  public static void configureLogging() {
     String format = readChoice("WEIR_LOG_FORMAT", List.of("text", "json"));
     String level = readChoice("WEIR_LOG_LEVEL", List.of("info", "debug", "warn", "error"));
     LogManager.getLogManager().reset();

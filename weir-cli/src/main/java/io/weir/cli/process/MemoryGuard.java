@@ -1,4 +1,4 @@
-package io.weir.cli.node;
+package io.weir.cli.process;
 
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.state.memory.NativeMemory;
@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
  * compilations, threads, native libraries and the allocator's free lists. Near the limit, it
  * returns free pages to the system, and lowers the state's budget by what remains in excess.
  */
-final class MemoryGuard {
+public final class MemoryGuard {
   private static final String STATUS_FILE = "/proc/self/status";
   private static final String RESIDENT_FIELD = "VmRSS:";
 
@@ -33,7 +33,7 @@ final class MemoryGuard {
   }
 
   /** Does nothing on a system that does not report a process's resident memory. */
-  static void startGuard(MemoryPlan plan, NativeMemory stateMemory, Scheduler scheduler) {
+  public static void startGuard(MemoryPlan plan, NativeMemory stateMemory, Scheduler scheduler) {
     if (Files.exists(Path.of(STATUS_FILE))) {
       // Hundreds of lean workers may share a machine.
       new MemoryGuard(plan, stateMemory, MemoryGuard::readResidentBytes)

@@ -1,11 +1,11 @@
-package io.weir.cli.node;
+package io.weir.cli.process;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 
 /** Sets the mode of files whose creators have no option for it, such as Ratis. */
-final class ProcessUmask {
+public final class ProcessUmask {
   /** Octal 077. */
   private static final int GROUP_AND_OTHERS = 0b000_111_111;
 
@@ -13,7 +13,7 @@ final class ProcessUmask {
 
   /** Makes each file that this process creates from now on private to its user. */
   @SuppressWarnings("restricted")
-  static void restrictNewFiles() {
+  public static void restrictNewFiles() {
     Linker linker = Linker.nativeLinker();
     try {
       linker

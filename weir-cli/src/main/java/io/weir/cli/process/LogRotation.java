@@ -1,4 +1,4 @@
-package io.weir.cli.node;
+package io.weir.cli.process;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -22,7 +22,7 @@ public final class LogRotation {
   private LogRotation() {}
 
   /** Never returns. */
-  static void rotateUntilExit() throws InterruptedException {
+  public static void rotateUntilExit() throws InterruptedException {
     String file = System.getProperty(FILE_PROPERTY);
     while (true) {
       Thread.sleep(CHECK_INTERVAL);

@@ -1,4 +1,4 @@
-package io.weir.cli.node;
+package io.weir.cli.process;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.weir.cli.node;
+package io.weir.cli.process;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +98,7 @@ public record MemoryPlan(long totalBytes) {
     return totalBytes <= LEAN_LIMIT_BYTES;
   }
 
-  long getBufferBytes() {
+  public long getBufferBytes() {
     return getHeapBytes() / 4;
   }
 
@@ -106,7 +106,7 @@ public record MemoryPlan(long totalBytes) {
    * Leaves room for code, threads and rings, and for tables that grow between two checks of the
    * budget.
    */
-  long getStateBytes() {
+  public long getStateBytes() {
     return (totalBytes - getHeapBytes() - Math.min(224 * MIB, totalBytes / 2)) * 4 / 5;
   }
 

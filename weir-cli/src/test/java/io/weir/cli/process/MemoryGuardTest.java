@@ -1,4 +1,4 @@
-package io.weir.cli.node;
+package io.weir.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

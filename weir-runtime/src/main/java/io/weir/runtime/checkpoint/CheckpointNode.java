@@ -12,6 +12,7 @@ import io.weir.protocol.net.Link;
 import io.weir.runtime.channel.ChannelId;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.channel.Marker;
+import io.weir.runtime.operator.source.BacklogLimits;
 import io.weir.runtime.operator.source.SharedSource;
 import io.weir.state.TaskSnapshot;
 import java.util.ArrayList;

@@ -8,6 +8,7 @@ import io.weir.protocol.job.JobHost;
 import io.weir.protocol.job.SharedPosition;
 import io.weir.protocol.job.SourceDirective;
 import io.weir.runtime.channel.Marker;
+import io.weir.runtime.operator.source.BacklogLimits;
 import io.weir.runtime.pacing.ByteBudget;
 import io.weir.runtime.pacing.IntervalRule;
 import io.weir.runtime.pacing.Transfer;

@@ -1,5 +1,6 @@
 package io.weir.runtime.checkpoint;
 
+import io.weir.runtime.operator.source.BacklogLimits;
 import io.weir.runtime.pacing.Workload;
 
 /**

@@ -3,6 +3,7 @@ package io.weir.runtime.checkpoint;
 import io.weir.protocol.job.SharedPosition;
 import io.weir.protocol.job.SourceDirective;
 import io.weir.runtime.channel.Marker;
+import io.weir.runtime.operator.source.BacklogLimits;
 import java.util.List;
 
 /** A message between neighbors in the checkpoint tree, or within a write group. */

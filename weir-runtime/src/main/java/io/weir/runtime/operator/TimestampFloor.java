@@ -5,6 +5,7 @@ import io.weir.protocol.job.OperatorDescription;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
+import io.weir.runtime.upgrade.UnknownLateness;
 import io.weir.state.TaskSnapshot;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;

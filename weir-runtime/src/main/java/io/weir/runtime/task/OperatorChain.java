@@ -15,6 +15,7 @@ import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.RecordEncoder;
 import io.weir.runtime.operator.Stages;
+import io.weir.runtime.operator.join.IntervalJoinOperator;
 import io.weir.runtime.operator.join.TemporalJoinOperator;
 import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.runtime.operator.keyed.ProcessOperator;
@@ -26,7 +27,7 @@ import io.weir.runtime.operator.order.Stamper;
 import io.weir.runtime.operator.sink.SinkOperator;
 import io.weir.runtime.operator.source.SourceOperator;
 import io.weir.runtime.operator.source.SourceSetup;
-import io.weir.runtime.operator.window.CombiningOperators;
+import io.weir.runtime.operator.window.WindowOperators;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.SourceRules;
 import io.weir.runtime.record.CurrentRecord;
@@ -168,8 +169,22 @@ final class OperatorChain {
               createKeyedSetup(node, targets),
               (Operation.ProcessKeys<Object, Object, Object>) process,
               versionPositions);
-      case Operation.Combining combining ->
-          CombiningOperators.createOperator(combining, createKeyedSetup(node, targets));
+      case Operation.AggregateWindows<?, ?, ?> aggregate ->
+          WindowOperators.createAggregator(
+              createKeyedSetup(node, targets),
+              (Operation.AggregateWindows<Object, Object, Object>) aggregate);
+      case Operation.GroupWindows<?, ?, ?, ?> group ->
+          WindowOperators.createCoGroup(
+              createKeyedSetup(node, targets),
+              (Operation.GroupWindows<Object, Object, Object, Object>) group);
+      case Operation.JoinWindows<?, ?, ?> join ->
+          WindowOperators.createJoin(
+              createKeyedSetup(node, targets),
+              (Operation.JoinWindows<Object, Object, Object>) join);
+      case Operation.IntervalJoin<?, ?, ?> join ->
+          new IntervalJoinOperator(
+              createKeyedSetup(node, targets),
+              (Operation.IntervalJoin<Object, Object, Object>) join);
       case Operation.TemporalJoin<?, ?, ?> _ -> createJoin(node, targets);
       case Operation.Stateless _ ->
           throw new IllegalStateException("stateless operator " + node.name() + " heads a vertex");

@@ -1,5 +1,6 @@
 package io.weir.runtime.upgrade;
 
+import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.OperatorDescription.Keyed;
@@ -17,12 +18,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Describes a plan of format version 1 whose graph cannot be built. Its vertices and edges give the
  * operators and their inputs. All other settings are assumed to be those of its successor, and
- * {@link InferredFloors} covers the lateness.
+ * {@code InferredFloors} covers the lateness.
  */
-final class InferredDescriptions {
+public final class InferredDescriptions {
   private static final String FIRST_INPUT_SUFFIX = "/input-0";
 
   private InferredDescriptions() {}
+
+  /** Returns true if the plan of {@code deployment} was made without the settings of its base. */
+  public static boolean needsInference(Deployment deployment) {
+    return deployment.base() != null
+        && deployment.plan().isDescribed()
+        && needsInference(deployment.base().plan());
+  }
 
   /** Returns false for a described plan, and for a built savepoint, which has read no input. */
   static boolean needsInference(JobPlan plan) {

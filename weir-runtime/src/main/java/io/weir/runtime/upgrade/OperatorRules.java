@@ -9,7 +9,6 @@ import io.weir.protocol.job.OperatorDescription.RemovedSource;
 import io.weir.protocol.job.OperatorDescription.Sink;
 import io.weir.protocol.job.OperatorDescription.Source;
 import io.weir.protocol.job.RuntimeParameters;
-import io.weir.runtime.operator.UnknownLateness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

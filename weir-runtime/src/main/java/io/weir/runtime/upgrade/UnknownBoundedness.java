@@ -9,7 +9,9 @@ public final class UnknownBoundedness {
 
   /** Checks a {@code source} that has restored a finished partition. */
   public static void checkFinishedSource(Deployment deployment, Source<?> source) {
-    if (InferredFloors.isNeeded(deployment) && !source.isBounded() && declaresBoundedness(source)) {
+    if (InferredDescriptions.needsInference(deployment)
+        && !source.isBounded()
+        && declaresBoundedness(source)) {
       throw new IllegalStateException(
           "the source was bounded under release 0.1.0, and would skip the further records of each partition that has finished: keep it bounded, or give it a new id and pass --allow-dropped-state");
     }

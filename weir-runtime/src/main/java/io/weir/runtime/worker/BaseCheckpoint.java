@@ -10,7 +10,7 @@ import io.weir.protocol.job.Placement;
 import io.weir.runtime.operator.join.JoinRelocation;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.snapshot.RestoredState;
-import io.weir.runtime.upgrade.InferredFloors;
+import io.weir.runtime.upgrade.InferredDescriptions;
 import io.weir.state.JobStorage;
 import io.weir.state.TaskSnapshot;
 import java.io.IOException;
@@ -94,7 +94,7 @@ final class BaseCheckpoint {
         snapshots.add(readSnapshot(base, new TaskId(baseVertex, index)));
       }
     }
-    if (InferredFloors.isNeeded(deployment)) {
+    if (InferredDescriptions.needsInference(deployment)) {
       snapshots.replaceAll(
           snapshot -> getFloors(graph, vertex.id()).addFloor(vertex.id(), snapshot));
     }

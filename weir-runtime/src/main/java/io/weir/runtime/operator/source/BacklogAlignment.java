@@ -1,7 +1,6 @@
 package io.weir.runtime.operator.source;
 
 import io.weir.protocol.concurrent.Scheduler;
-import io.weir.runtime.checkpoint.BacklogLimits;
 import io.weir.runtime.plan.SourceGroups;
 import io.weir.runtime.record.Times;
 import java.util.Map;

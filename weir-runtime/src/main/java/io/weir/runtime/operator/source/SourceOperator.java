@@ -11,7 +11,6 @@ import io.weir.api.graph.Operation;
 import io.weir.api.io.Decoder;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.SourceDirective;
-import io.weir.runtime.checkpoint.BacklogLimits;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.TimestampFloor;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.TestTasks;
-import io.weir.runtime.checkpoint.BacklogLimits;
 import io.weir.runtime.record.Times;
 import java.lang.reflect.InvocationHandler;
 import java.util.Map;

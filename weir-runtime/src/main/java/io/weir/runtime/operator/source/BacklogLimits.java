@@ -1,4 +1,4 @@
-package io.weir.runtime.checkpoint;
+package io.weir.runtime.operator.source;
 
 import io.weir.runtime.record.Times;
 import java.util.Map;
@@ -16,7 +16,7 @@ public record BacklogLimits(Map<Integer, Long> limitByGroup) {
     return limitByGroup.getOrDefault(group, Times.END);
   }
 
-  BacklogLimits mergeWith(BacklogLimits other) {
+  public BacklogLimits mergeWith(BacklogLimits other) {
     if (other.limitByGroup.isEmpty()) {
       return this;
     }

@@ -1,4 +1,4 @@
-package io.weir.runtime.operator;
+package io.weir.runtime.upgrade;
 
 import static io.weir.protocol.job.RuntimeParameters.PREVIOUS_LATENESS;
 

@@ -1,22 +1,21 @@
-package io.weir.runtime.upgrade;
+package io.weir.runtime.worker;
 
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.Windows;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
-import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.OperatorDescription.Keyed;
 import io.weir.protocol.job.OperatorDescription.Kind;
 import io.weir.runtime.operator.TimestampFloor;
-import io.weir.runtime.operator.UnknownLateness;
 import io.weir.runtime.plan.OperatorDescriptions;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
+import io.weir.runtime.upgrade.UnknownLateness;
 import io.weir.state.JobStorage;
 import io.weir.state.KeyedSnapshot;
 import io.weir.state.KeyedStore;
@@ -35,7 +34,7 @@ import java.util.stream.Collectors;
  * from what the operators behind them have stored. With an unchanged lateness, no accepted record
  * is behind that floor. Thread-safe and blocking.
  */
-public final class InferredFloors {
+final class InferredFloors {
   /** The first component of the sections of a source, a timer queue and a temporal join. */
   record TimePrefix(long time) {}
 
@@ -68,7 +67,7 @@ public final class InferredFloors {
    *
    * @param snapshotReader returns the snapshots of all tasks that the base has for an operator id
    */
-  public InferredFloors(
+  InferredFloors(
       JobPlan plan,
       PhysicalGraph graph,
       String vertexId,
@@ -95,14 +94,7 @@ public final class InferredFloors {
             .collect(Collectors.toSet());
   }
 
-  /** Returns true if the plan of {@code deployment} was made without the settings of its base. */
-  public static boolean isNeeded(Deployment deployment) {
-    return deployment.base() != null
-        && deployment.plan().isDescribed()
-        && InferredDescriptions.needsInference(deployment.base().plan());
-  }
-
-  public synchronized TaskSnapshot addFloor(String vertexId, TaskSnapshot snapshot) {
+  synchronized TaskSnapshot addFloor(String vertexId, TaskSnapshot snapshot) {
     return switch (plan.findOperator(vertexId)) {
       case OperatorDescription.Source source ->
           new TimestampFloor(

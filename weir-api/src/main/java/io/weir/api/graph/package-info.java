@@ -1,0 +1,2 @@
+/** The logical graph that the stream classes build and the planner reads. */
+package io.weir.api.graph;

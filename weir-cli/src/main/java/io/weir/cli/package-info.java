@@ -1,0 +1,2 @@
+/** The entry point of the {@code weir} command. */
+package io.weir.cli;

@@ -1,0 +1,2 @@
+/** Derives binary codecs, schemas and in-place mergers from Java types. See docs/types.md. */
+package io.weir.codec;

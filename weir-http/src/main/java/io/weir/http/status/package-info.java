@@ -1,0 +1,2 @@
+/** Derives the status of jobs, tasks and workers from the workers' reports. */
+package io.weir.http.status;

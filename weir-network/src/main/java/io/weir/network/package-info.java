@@ -1,0 +1,2 @@
+/** Authenticated links between nodes, which deliver messages in order across reconnections. */
+package io.weir.network;

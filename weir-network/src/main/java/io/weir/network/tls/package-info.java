@@ -1,0 +1,2 @@
+/** Adds TLS to a byte stream transport. */
+package io.weir.network.tls;

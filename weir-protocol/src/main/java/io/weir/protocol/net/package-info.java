@@ -1,0 +1,2 @@
+/** The messaging interfaces that the real and the simulated network implement. */
+package io.weir.protocol.net;

@@ -1,0 +1,2 @@
+/** Merges the accumulators of a window aggregation before the shuffle. */
+package io.weir.runtime.combine;

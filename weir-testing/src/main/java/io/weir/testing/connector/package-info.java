@@ -1,0 +1,2 @@
+/** The contract tests for sources and sinks. */
+package io.weir.testing.connector;

@@ -1,0 +1,2 @@
+/** Starts local PostgreSQL and SeaweedFS servers for tests. */
+package io.weir.testing.server;

@@ -1,0 +1,2 @@
+/** The contract tests for object stores. */
+package io.weir.testing.store;

@@ -1,0 +1,2 @@
+/** The contract tests for transports. */
+package io.weir.testing.transport;

@@ -14,7 +14,8 @@ public interface ShardClaim {
   }
 
   /**
-   * Returns the sequence after which the writer continues. Any exception refuses the claim.
+   * Returns the sequence after which the writer continues. Any exception refuses the claim. A sink
+   * calls it again for each part of the destination that has other progress.
    *
    * @param current the progress of the shard's owner, or null if the destination has none
    */
@@ -26,6 +27,15 @@ public interface ShardClaim {
    */
   default boolean inheritsChunksOf(SinkProgress progress) {
     return false;
+  }
+
+  /**
+   * Returns false if the writer will never receive the last chunk of {@code progress}: that is
+   * known to be published, or the job does not continue its output. A sink need not verify such a
+   * chunk.
+   */
+  default boolean mayHoldChunk(SinkProgress progress) {
+    return true;
   }
 
   /** Returns true if an operator has accepted the loss of output that the destination lacks. */

@@ -32,16 +32,17 @@ final class BatchFormat {
 
   /**
    * Returns a copy of {@code batch} that belongs to a producer's transaction. It has the current
-   * time, because retention counts from a batch's timestamp, and an outage can exceed it.
+   * time, or {@code minTimestamp} if that is later, because retention counts from a batch's
+   * timestamp, and an outage can exceed it.
    */
   static ByteBuffer assignProducer(
-      ByteBuffer batch, long producerId, short producerEpoch, int baseSequence) {
+      ByteBuffer batch, long producerId, short producerEpoch, int baseSequence, long minTimestamp) {
     ByteBuffer copy =
         ByteBuffer.allocate(batch.remaining()).put(0, batch, batch.position(), batch.remaining());
-    long nowMillis = System.currentTimeMillis();
+    long timestamp = Math.max(minTimestamp, System.currentTimeMillis());
     copy.putShort(ATTRIBUTES, (short) (copy.getShort(ATTRIBUTES) | TRANSACTIONAL_FLAG))
-        .putLong(BASE_TIMESTAMP, nowMillis)
-        .putLong(MAX_TIMESTAMP, nowMillis)
+        .putLong(BASE_TIMESTAMP, timestamp)
+        .putLong(MAX_TIMESTAMP, timestamp)
         .putLong(PRODUCER_ID, producerId)
         .putShort(PRODUCER_EPOCH, producerEpoch)
         .putInt(BASE_SEQUENCE, baseSequence);

@@ -109,11 +109,22 @@ final class BrokerClient implements AutoCloseable {
   @SuppressWarnings("TypeParameterUnusedInFormals")
   <R extends AbstractResponse> R sendRequest(Node node, AbstractRequest.Builder<?> request)
       throws IOException {
-    PendingRequest pending = connections.startRequest(node, request);
-    while (!pending.isDone()) {
-      connections.pollNetwork(requestTimeoutMillis);
+    return this.<R>sendRequests(Map.of(node, request)).getFirst();
+  }
+
+  /** Sends to the nodes in parallel, like {@link #sendRequest}. */
+  <R extends AbstractResponse> List<R> sendRequests(Map<Node, AbstractRequest.Builder<?>> requests)
+      throws IOException {
+    var started = new ArrayList<PendingRequest>();
+    requests.forEach((node, request) -> started.add(connections.startRequest(node, request)));
+    var responses = new ArrayList<R>();
+    for (PendingRequest pending : started) {
+      while (!pending.isDone()) {
+        connections.pollNetwork(requestTimeoutMillis);
+      }
+      responses.add(pending.getResponse());
     }
-    return pending.getResponse();
+    return responses;
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals")

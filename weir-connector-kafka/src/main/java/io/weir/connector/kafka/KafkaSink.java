@@ -9,11 +9,7 @@ import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.Encoder;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +28,6 @@ public final class KafkaSink<T> implements ClaimableSink<T> {
   private final Function<? super T, byte @Nullable []> keyFunction;
   private final Encoder<? super T> valueEncoder;
   private final LearnedLimits limits;
-
-  /** By shard, the commit that a closed writer has requested without a response. */
-  private final Map<Integer, AtomicReference<@Nullable EndTxnRequestData>> unconfirmedCommits =
-      new ConcurrentHashMap<>();
 
   /** 0 if the runtime chooses it. */
   private final int shardCount;
@@ -147,15 +139,7 @@ public final class KafkaSink<T> implements ClaimableSink<T> {
     var client = new BrokerClient(settings);
     try {
       var writer =
-          new ShardWriter(
-              settings,
-              client,
-              context,
-              topic,
-              shard,
-              getShardCount(),
-              limits,
-              unconfirmedCommits.computeIfAbsent(shard, _ -> new AtomicReference<>()));
+          new ShardWriter(settings, client, context, topic, shard, getShardCount(), limits);
       writer.claimShard(claim);
       return writer;
     } catch (IOException | RuntimeException exception) {

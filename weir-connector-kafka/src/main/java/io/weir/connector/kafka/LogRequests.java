@@ -1,8 +1,11 @@
 package io.weir.connector.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,21 +114,36 @@ final class LogRequests {
   static long fetchOffset(
       BrokerClient client, Node leader, TopicPartition partition, long timestamp)
       throws IOException {
-    var topic =
-        new ListOffsetsRequestData.ListOffsetsTopic()
-            .setName(partition.topic())
-            .setPartitions(
-                List.of(
-                    new ListOffsetsRequestData.ListOffsetsPartition()
-                        .setPartitionIndex(partition.partition())
-                        .setTimestamp(timestamp)));
     ListOffsetsResponse response =
         client.sendRequest(
-            leader,
-            ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
-                .setTargetTimes(List.of(topic)));
-    var result = response.topics().getFirst().partitions().getFirst();
-    BrokerClient.checkError(result.errorCode(), "list the offsets of " + partition);
-    return result.offset();
+            leader, createListOffsets(partition.topic(), Map.of(partition.partition(), timestamp)));
+    return requireNonNull(getOffsets(response).get(partition.partition()));
+  }
+
+  /** Returns a read_uncommitted request for each partition's offset at its timestamp. */
+  static ListOffsetsRequest.Builder createListOffsets(String topic, Map<Integer, Long> timestamps) {
+    var request = new ListOffsetsRequestData.ListOffsetsTopic().setName(topic);
+    timestamps.forEach(
+        (partition, timestamp) ->
+            request
+                .partitions()
+                .add(
+                    new ListOffsetsRequestData.ListOffsetsPartition()
+                        .setPartitionIndex(partition)
+                        .setTimestamp(timestamp)));
+    return ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
+        .setTargetTimes(List.of(request));
+  }
+
+  /** Returns the offsets in the response to {@link #createListOffsets}, by partition. */
+  static Map<Integer, Long> getOffsets(ListOffsetsResponse response) throws IOException {
+    var topic = response.topics().getFirst();
+    var offsets = new HashMap<Integer, Long>();
+    for (var result : topic.partitions()) {
+      var partition = new TopicPartition(topic.name(), result.partitionIndex());
+      BrokerClient.checkError(result.errorCode(), "list the offsets of " + partition);
+      offsets.put(partition.partition(), result.offset());
+    }
+    return offsets;
   }
 }

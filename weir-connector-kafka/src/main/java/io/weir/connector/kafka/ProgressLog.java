@@ -1,67 +1,52 @@
 package io.weir.connector.kafka;
 
-import io.weir.api.connector.ConnectorContext;
-import io.weir.api.connector.SinkProgress;
-import io.weir.api.connector.SourceRecord;
-import io.weir.api.io.ByteWriter;
-import io.weir.api.io.Decoder;
-import io.weir.api.io.Encoder;
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.io.MalformedRecordException;
-import io.weir.codec.json.Json;
-import io.weir.codec.json.JsonNaming;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
-import org.apache.kafka.common.Node;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One shard's partition of the progress topic. No other shard's open transaction can hide its
- * records. Their keys name the job, so that compaction keeps the last record of each.
- */
+/** One shard's partition of the progress topic. */
 final class ProgressLog {
-  private static final int FORMAT_VERSION = 1;
+  /**
+   * A writer begins at most one transaction after one whose commit is not confirmed. It writes no
+   * output before it has recorded any partial commit of an earlier writer.
+   */
+  private static final int MAX_UNCONFIRMED_COUNT = 2;
 
-  /** The value of a progress record. */
-  record Progress(int formatVersion, String jobId, long jobSequence, int attempt, long sequence) {}
+  /**
+   * The end of the log.
+   *
+   * @param committed the last committed record
+   * @param unconfirmed the last record of each transaction that may have another outcome in the
+   *     output topic: {@code committed}, or an aborted one after it
+   */
+  record Tail(ProgressRecord committed, List<ProgressRecord> unconfirmed) {}
 
-  private final Encoder<Progress> encoder =
-      Json.createEncoder(Progress.class, JsonNaming.SNAKE_CASE);
-  private final Decoder<Progress> decoder =
-      Json.createDecoder(Progress.class, JsonNaming.SNAKE_CASE);
-  private final BrokerClient client;
+  private final LogScanner scanner;
   private final TopicPartition partition;
-  private final Node leader;
 
   /** The log is known to have reached this offset. */
   private long endOffset;
 
-  ProgressLog(BrokerClient client, TopicPartition partition, Node leader) {
-    this.client = client;
-    this.partition = partition;
-    this.leader = leader;
+  ProgressLog(BrokerClient client, TopicDefinition topic, int shard) {
+    scanner = new LogScanner(client, topic);
+    partition = new TopicPartition(topic.name(), shard);
   }
 
   TopicPartition getPartition() {
     return partition;
-  }
-
-  ByteBuffer createBatch(ConnectorContext context, long sequence) {
-    var record = new ByteWriter();
-    record.writeBytes(("progress-" + context.jobSequence()).getBytes(StandardCharsets.UTF_8));
-    int keyLength = record.getPosition();
-    encoder.encodeValue(
-        new Progress(
-            FORMAT_VERSION, context.jobId(), context.jobSequence(), context.attempt(), sequence),
-        record);
-    var batch = new BatchWriter(2 * record.getPosition());
-    batch.addRecord(record.getArray(), 0, keyLength, record.getPosition() - keyLength);
-    return batch.finishBatch();
   }
 
   /** Checks that a record that was appended at {@code offset} follows all known records. */
@@ -75,67 +60,104 @@ final class ProgressLog {
   }
 
   /**
-   * Returns the last committed progress that matches {@code filter}. Searches backward from the
-   * high watermark, so that the time does not grow with the log. No transaction may be open.
+   * Returns the last records whose job sequence matches {@code jobFilter}, or null if none is
+   * committed. Searches backward from the high watermark, so that the time does not grow with the
+   * log. No transaction may be open.
    */
-  @Nullable SinkProgress findProgress(Predicate<SinkProgress> filter) throws IOException {
-    long startOffset =
-        LogRequests.fetchOffset(client, leader, partition, ListOffsetsRequest.EARLIEST_TIMESTAMP);
-    endOffset =
-        LogRequests.fetchOffset(client, leader, partition, ListOffsetsRequest.LATEST_TIMESTAMP);
-    SinkProgress progress = null;
-    for (long end = endOffset, distance = 16;
-        progress == null && end > startOffset;
-        end -= distance, distance *= 8) {
-      progress = readLastProgress(Math.max(startOffset, end - distance), end, filter);
+  @Nullable Tail findProgress(LongPredicate jobFilter) throws IOException {
+    long startOffset = fetchOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    endOffset = fetchOffset(ListOffsetsRequest.LATEST_TIMESTAMP);
+    Tail tail = null;
+    for (long offset = endOffset, distance = 32;
+        tail == null && offset > startOffset;
+        distance *= 8) {
+      offset = Math.max(startOffset, endOffset - distance);
+      var reader = new TailReader(jobFilter);
+      scanner.scanBatches(
+          Map.of(partition.partition(), offset), Map.of(partition.partition(), endOffset), reader);
+      tail = reader.getTail();
     }
-    return progress;
+    return tail;
   }
 
-  private @Nullable SinkProgress readLastProgress(
-      long start, long end, Predicate<SinkProgress> filter) throws IOException {
-    var records = new RecordDecoder();
-    SinkProgress last = null;
-    for (long offset = start; offset < end; ) {
-      FetchResponse response =
-          client.sendRequest(
-              leader,
-              LogRequests.createFetch(
-                  partition.topic(), Map.of(partition.partition(), offset), 1000, 1024 * 1024));
-      var partitions = LogRequests.getPartitions(response, partition.topic());
-      if (partitions.isEmpty()) {
-        continue;
+  private long fetchOffset(long timestamp) throws IOException {
+    int index = partition.partition();
+    return requireNonNull(scanner.fetchOffsets(Set.of(index), timestamp).get(index));
+  }
+
+  /** Orders transactions by their records, since the markers of two can be in either order. */
+  private final class TailReader implements LogScanner.BatchVisitor {
+    private final LongPredicate jobFilter;
+
+    /** By producer id, the offset and value of its open transaction's last record. */
+    private final Map<Long, Map.Entry<Long, byte[]>> openRecords = new HashMap<>();
+
+    private final NavigableMap<Long, ProgressRecord> unconfirmed = new TreeMap<>();
+    private @Nullable ProgressRecord committed;
+    private long committedOffset = -1;
+
+    TailReader(LongPredicate jobFilter) {
+      this.jobFilter = jobFilter;
+    }
+
+    @Override
+    public boolean visitBatch(int index, RecordBatch batch) {
+      batch.ensureValid();
+      TransactionOutcome outcome = TransactionOutcome.parseMarker(batch);
+      if (outcome != TransactionOutcome.UNKNOWN) {
+        var last = openRecords.remove(batch.producerId());
+        if (last != null) {
+          addRecord(last.getKey(), last.getValue(), outcome);
+        }
+      } else if (!batch.isControlBatch()) {
+        for (var record : batch) {
+          byte[] value = record.hasValue() ? Utils.toArray(record.value()) : new byte[0];
+          if (batch.isTransactional()) {
+            openRecords.put(batch.producerId(), Map.entry(record.offset(), value));
+          } else {
+            addRecord(record.offset(), value, TransactionOutcome.COMMITTED);
+          }
+        }
       }
-      var data = partitions.getFirst();
-      BrokerClient.checkError(data.errorCode(), "read " + partition);
-      FetchedBatches fetched = FetchedBatches.selectCommitted(data, offset);
-      if (fetched.nextOffset() == offset) {
+      return true;
+    }
+
+    @Nullable Tail getTail() throws IOException {
+      if (!openRecords.isEmpty()) {
         throw new IOException(
-            "a transaction is still open at offset=" + offset + " of " + partition);
+            "a transaction is still open at offset=%d of %s"
+                .formatted(openRecords.values().iterator().next().getKey(), partition));
       }
-      for (records.openBatches(fetched); records.advanceRecord(); ) {
-        SinkProgress progress = decodeProgress(records.record);
-        last = filter.test(progress) ? progress : last;
-      }
-      offset = fetched.nextOffset();
+      return committed == null
+          ? null
+          : new Tail(committed, List.copyOf(unconfirmed.tailMap(committedOffset).values()));
     }
-    return last;
-  }
 
-  private SinkProgress decodeProgress(SourceRecord record) {
-    try {
-      Progress progress =
-          decoder.decodeValue(record.array, record.valueOffset, Math.max(0, record.valueLength));
-      if (progress.formatVersion() != FORMAT_VERSION) {
-        throw new MalformedRecordException(
-            "formatVersion=" + progress.formatVersion() + " is not " + FORMAT_VERSION);
+    private void addRecord(long offset, byte[] value, TransactionOutcome outcome) {
+      ProgressRecord record;
+      try {
+        record = ProgressRecord.decodeValue(value);
+      } catch (MalformedRecordException exception) {
+        if (outcome == TransactionOutcome.ABORTED) {
+          return;
+        }
+        throw new IllegalStateException(
+            "cannot read offset=%d of %s: %s".formatted(offset, partition, exception.getMessage()),
+            exception);
       }
-      return new SinkProgress(progress.jobSequence(), progress.attempt(), progress.sequence());
-    } catch (MalformedRecordException exception) {
-      throw new IllegalStateException(
-          "cannot read offset=%d of %s: %s"
-              .formatted(record.offset, partition, exception.getMessage()),
-          exception);
+      if (!jobFilter.test(record.jobSequence())) {
+        return;
+      }
+      if (outcome == TransactionOutcome.COMMITTED && offset > committedOffset) {
+        committed = record;
+        committedOffset = offset;
+      }
+      if (record.hasOutput()) {
+        unconfirmed.put(offset, record);
+      }
+      if (unconfirmed.size() > MAX_UNCONFIRMED_COUNT) {
+        unconfirmed.pollFirstEntry();
+      }
     }
   }
 }

@@ -3,6 +3,7 @@ package io.weir.connector.kafka;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_COMPACT;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_DELETE;
+import static org.apache.kafka.common.config.TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.SEGMENT_BYTES_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG;
@@ -33,6 +34,9 @@ final class ProgressTopic {
 
   /** Bounds the active segment, which is never compacted. */
   private static final int SEGMENT_BYTES = 64 * 1024 * 1024;
+
+  /** Retains the aborted records that a recovery reads, if a segment has ended just after them. */
+  private static final long COMPACTION_LAG_MILLIS = 3_600_000;
 
   private ProgressTopic() {}
 
@@ -82,6 +86,7 @@ final class ProgressTopic {
     var preferred = new HashMap<>(output.configuration());
     preferred.keySet().retainAll(List.of(MIN_IN_SYNC_REPLICAS_CONFIG));
     preferred.put(SEGMENT_BYTES_CONFIG, Integer.toString(SEGMENT_BYTES));
+    preferred.put(MIN_COMPACTION_LAG_MS_CONFIG, Long.toString(COMPACTION_LAG_MILLIS));
     preferred.putAll(required);
     try {
       client.ensureTopic(name, shardCount, output.getReplicaCount(), preferred);

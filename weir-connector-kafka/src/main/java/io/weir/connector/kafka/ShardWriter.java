@@ -8,28 +8,19 @@ import io.weir.api.connector.RecordDiverter;
 import io.weir.api.connector.RecordDiverter.RefusedRecord;
 import io.weir.api.connector.RecordRefusedException;
 import io.weir.api.connector.ShardClaim;
-import io.weir.api.connector.SinkProgress;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidTxnTimeoutException;
-import org.apache.kafka.common.errors.OffsetNotAvailableException;
-import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Timer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes one shard's chunks, in short transactions that also write the shard's progress.
@@ -48,14 +39,14 @@ final class ShardWriter implements PipelinedWriter {
 
   private final BrokerClient client;
   private final ConnectorContext context;
-  private final String topic;
   private final LearnedLimits limits;
   private final int timeoutMillis;
   private final BatchRepacker repacker;
   private final TransactionPacing pacing;
   private final ProgressLog progressLog;
   private final Transactions transactions;
-  private final AtomicReference<@Nullable EndTxnRequestData> unconfirmedCommit;
+  private final OutputLog outputLog;
+  private final ChunkWriter chunkWriter;
 
   /** The known chunks that are not published, by sequence. */
   private final NavigableMap<Long, byte[]> chunks = new ConcurrentSkipListMap<>();
@@ -75,11 +66,7 @@ final class ShardWriter implements PipelinedWriter {
   /** False once a failure may have left writes in flight, which an abort must not overtake. */
   private boolean abortable = true;
 
-  /**
-   * Fences the shard's earlier writers. {@link #claimShard} must follow.
-   *
-   * @param unconfirmedCommit passes a commit from each closed writer to the next
-   */
+  /** Fences the shard's earlier writers. {@link #claimShard} must follow. */
   ShardWriter(
       KafkaSettings settings,
       BrokerClient client,
@@ -87,14 +74,11 @@ final class ShardWriter implements PipelinedWriter {
       String topic,
       int shard,
       int shardCount,
-      LearnedLimits limits,
-      AtomicReference<@Nullable EndTxnRequestData> unconfirmedCommit)
+      LearnedLimits limits)
       throws IOException {
     this.client = client;
     this.context = context;
-    this.topic = topic;
     this.limits = limits;
-    this.unconfirmedCommit = unconfirmedCommit;
     timeoutMillis = limits.getTransactionTimeoutMillis();
     pacing = new TransactionPacing(client, timeoutMillis);
     TopicDefinition output = TopicDefinition.fetchDefinition(client, topic);
@@ -110,23 +94,22 @@ final class ShardWriter implements PipelinedWriter {
             context.operatorId(),
             Integer.toString(shardCount),
             topic);
-    Node progressLeader =
-        ProgressTopic.ensureTopic(settings, client, progressTopic, shardCount, output)
-            .leaders()
-            .get(shard);
-    progressLog = new ProgressLog(client, new TopicPartition(progressTopic, shard), progressLeader);
+    TopicDefinition progress =
+        ProgressTopic.ensureTopic(settings, client, progressTopic, shardCount, output);
+    progressLog = new ProgressLog(client, progress, shard);
+    outputLog = new OutputLog(client, output);
     Map<TopicPartition, Node> leaders = output.getLeadersByPartition();
-    leaders.put(progressLog.getPartition(), progressLeader);
+    leaders.put(progressLog.getPartition(), progress.leaders().get(shard));
+    var offsets = new OutputOffsets(client, output);
     try {
       transactions =
           new Transactions(
               client,
               progressLog,
+              offsets,
               timeoutMillis,
               Math.ceilDiv(shardCount, output.leaders().size()),
-              leaders,
-              unconfirmedCommit.get());
-      unconfirmedCommit.set(null);
+              leaders);
     } catch (IllegalStateException exception) {
       if (exception.getCause() instanceof InvalidTxnTimeoutException
           && limits.reportRefusedTimeout(timeoutMillis)) {
@@ -134,28 +117,18 @@ final class ShardWriter implements PipelinedWriter {
       }
       throw exception;
     }
+    chunkWriter = new ChunkWriter(context, topic, repacker, transactions, offsets);
   }
 
   void claimShard(ShardClaim claim) throws IOException {
-    SinkProgress current;
-    try {
-      current = progressLog.findProgress(_ -> true);
-    } catch (IOException exception) {
-      // A leader elected below min.insync.replicas raises its high watermark only at an append.
-      if (exception.getCause() instanceof OffsetNotAvailableException) {
-        transactions.appendMarker(progressLog.getPartition());
-      }
-      throw exception;
-    }
-    publishedSequence =
-        claim.resolveSequence(
-            current,
-            jobSequence -> progressLog.findProgress(each -> each.jobSequence() == jobSequence));
-    if (current == null
-        || current.jobSequence() != context.jobSequence()
-        || current.sequence() != publishedSequence) {
-      startWrite(List.of(), publishedSequence);
-      transactions.commitTransaction();
+    var recovery =
+        new ShardRecovery(progressLog, outputLog, transactions, claim, context.jobSequence());
+    ShardPosition position = recovery.resolvePosition();
+    publishedSequence = position.sequence();
+    chunkWriter.restorePosition(position);
+    if (!recovery.isRecorded(position)) {
+      chunkWriter.startTransaction(publishedSequence);
+      commitProgress(publishedSequence);
     }
     writtenSequence = publishedSequence;
   }
@@ -208,15 +181,12 @@ final class ShardWriter implements PipelinedWriter {
         () -> {
           transactions.awaitAdmission();
           pacing.startTransaction();
-          var refused = new ArrayList<RefusedRecord>();
-          for (BatchChunkBuilder.Batch batch : BatchChunkBuilder.readBatches(chunk)) {
-            writeAcceptedRecords(batch.partition(), batch.bytes(), refused);
-          }
+          chunkWriter.startTransaction(sequence - 1);
+          List<RefusedRecord> refused = chunkWriter.writeAcceptedRecords(chunk, sequence);
           if (!refused.isEmpty()) {
             diverter.divertRecords(refused);
           }
-          startWrite(List.of(), sequence);
-          transactions.commitTransaction();
+          commitProgress(sequence);
           publishedSequence = sequence;
           writtenSequence = sequence;
         });
@@ -239,8 +209,6 @@ final class ShardWriter implements PipelinedWriter {
       if (abortable) {
         abortable = false;
         transactions.abortTransactions();
-      } else {
-        transactions.findUnconfirmedCommit().ifPresent(unconfirmedCommit::set);
       }
     } catch (IOException _) {
       // The next writer's initialization aborts the transaction, or else its timeout does.
@@ -308,7 +276,13 @@ final class ShardWriter implements PipelinedWriter {
   private void beginTransaction(long lastSequence) throws IOException {
     limitSequence = lastSequence;
     pacing.startTransaction();
+    chunkWriter.startTransaction(writtenSequence);
     writeNextChunks();
+  }
+
+  private void commitProgress(long sequence) throws IOException {
+    chunkWriter.startWrite(List.of(), sequence, null);
+    transactions.commitTransaction();
   }
 
   /** Returns false if the checkpoint of the open transaction's last chunk is late. */
@@ -358,51 +332,8 @@ final class ShardWriter implements PipelinedWriter {
       }
       selected.add(chunk);
     }
-    startWrite(selected, writtenSequence);
-  }
-
-  /** Includes a progress record, so that the transaction can commit without a further write. */
-  private void startWrite(List<byte[]> selected, long lastSequence) throws IOException {
-    var batches = new HashMap<TopicPartition, List<ByteBuffer>>();
-    for (byte[] chunk : selected) {
-      for (BatchChunkBuilder.Batch batch : BatchChunkBuilder.readBatches(chunk)) {
-        batches
-            .computeIfAbsent(new TopicPartition(topic, batch.partition()), _ -> new ArrayList<>())
-            .add(batch.bytes());
-      }
-    }
-    for (var entry : batches.entrySet()) {
-      entry.setValue(repacker.repackBatches(entry.getValue()));
-    }
-    batches.put(
-        progressLog.getPartition(), List.of(progressLog.createBatch(context, lastSequence)));
-    var continued = new HashSet<TopicPartition>();
-    if (hasChunkWithinLimit() && pacing.permitsContinuation()) {
-      BatchChunkBuilder.readBatches(requireNonNull(chunks.get(writtenSequence + 1)))
-          .forEach(batch -> continued.add(new TopicPartition(topic, batch.partition())));
-      continued.add(progressLog.getPartition());
-    }
-    transactions.startWrite(batches, continued);
-  }
-
-  /** Finds the refused records by bisection. A refusal leaves the transaction open. */
-  private void writeAcceptedRecords(int partition, ByteBuffer batch, List<RefusedRecord> refused)
-      throws IOException {
-    try {
-      transactions.startWrite(
-          Map.of(new TopicPartition(topic, partition), List.of(batch)), Set.of());
-      transactions.awaitWrites();
-    } catch (BatchRefusedException exception) {
-      if (BatchFormat.getRecordCount(batch) == 1) {
-        refused.add(
-            new RefusedRecord(
-                RefusedRecords.formatRecord(topic, partition, batch),
-                requireNonNull(exception.getMessage())));
-        return;
-      }
-      for (ByteBuffer part : repacker.splitBatch(batch, 2)) {
-        writeAcceptedRecords(partition, part, refused);
-      }
-    }
+    boolean continued = hasChunkWithinLimit() && pacing.permitsContinuation();
+    chunkWriter.startWrite(
+        selected, writtenSequence, continued ? chunks.get(writtenSequence + 1) : null);
   }
 }

@@ -32,6 +32,7 @@ record TopicDefinition(
       List.of(
           TopicConfig.CLEANUP_POLICY_CONFIG,
           TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
+          TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG,
           TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
           TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG);
 
@@ -62,6 +63,16 @@ record TopicDefinition(
   Map<TopicPartition, Node> getLeadersByPartition() {
     var result = new HashMap<TopicPartition, Node>();
     leaders.forEach(leader -> result.put(new TopicPartition(name, result.size()), leader));
+    return result;
+  }
+
+  <V> Map<Node, Map<Integer, V>> groupByLeader(Map<Integer, V> valuesByPartition) {
+    var result = new HashMap<Node, Map<Integer, V>>();
+    valuesByPartition.forEach(
+        (partition, value) ->
+            result
+                .computeIfAbsent(leaders.get(partition), _ -> new HashMap<>())
+                .put(partition, value));
     return result;
   }
 

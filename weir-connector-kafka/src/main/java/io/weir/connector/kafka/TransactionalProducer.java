@@ -2,7 +2,6 @@ package io.weir.connector.kafka;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -63,6 +62,7 @@ final class TransactionalProducer {
   private State state = State.UNINITIALIZED;
   private long producerId;
   private short producerEpoch;
+  private long minTimestamp;
   private long beginMillis;
   private long retryMillis = Time.SYSTEM.hiResClockMs();
   private long waitedMillis;
@@ -90,6 +90,23 @@ final class TransactionalProducer {
 
   String getTransactionalId() {
     return transactionalId;
+  }
+
+  long getProducerId() {
+    return producerId;
+  }
+
+  short getProducerEpoch() {
+    return producerEpoch;
+  }
+
+  /** Returns a lower bound of the timestamps of later batches, even if the clock goes back. */
+  long getMinTimestamp() {
+    return minTimestamp;
+  }
+
+  void updateMinTimestamp() {
+    minTimestamp = System.currentTimeMillis();
   }
 
   /** Returns the age of the transaction that has begun and not ended, or 0. */
@@ -176,29 +193,12 @@ final class TransactionalProducer {
     return state != State.REGISTERING && state != State.ENDING;
   }
 
-  EndTxnRequestData createEndRequest(boolean committed) {
+  private EndTxnRequestData createEndRequest(boolean committed) {
     return new EndTxnRequestData()
         .setTransactionalId(transactionalId)
         .setProducerId(producerId)
         .setProducerEpoch(producerEpoch)
         .setCommitted(committed);
-  }
-
-  /**
-   * Returns true once the transaction of an earlier epoch's {@code commit} has an outcome.
-   *
-   * <p>A Kafka 4.4 coordinator that restarts before it is fenced writes commit markers for a
-   * decision that it never replicated. Its successor finds the transaction open, so an
-   * initialization would abort it in the remaining partitions.
-   */
-  boolean tryRepeatCommit(EndTxnRequestData commit) throws IOException {
-    if (!isRetryDue()) {
-      return false;
-    }
-    AbstractResponse response =
-        client.sendRequest(coordinator, new EndTxnRequest.Builder(commit, false));
-    return !Collections.disjoint(response.errorCounts().keySet(), RECOVERABLE_ERRORS)
-        || isAccepted(response);
   }
 
   /** Returns a copy of {@code batch} as this producer's next one for {@code partition}. */
@@ -207,7 +207,7 @@ final class TransactionalProducer {
     sequences.put(
         partition,
         DefaultRecordBatch.incrementSequence(sequence, BatchFormat.getRecordCount(batch)));
-    return BatchFormat.assignProducer(batch, producerId, producerEpoch, sequence);
+    return BatchFormat.assignProducer(batch, producerId, producerEpoch, sequence, minTimestamp);
   }
 
   /** Takes back the sequences of the last assigned {@code batch}, which the broker has refused. */

@@ -10,15 +10,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.ProduceResponse;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one shard's finished batches in consecutive transactions. After an IOException it must be
@@ -61,6 +58,7 @@ final class Transactions {
 
   private final BrokerClient client;
   private final ProgressLog progressLog;
+  private final OutputOffsets outputOffsets;
   private final int timeoutMillis;
   private final long maxUnreplicatedBytes;
   private final Map<TopicPartition, Node> leaders;
@@ -82,19 +80,18 @@ final class Transactions {
   /**
    * Fences every earlier writer of the shard, and ends its transactions. {@code leaders} has every
    * partition that any of them may write.
-   *
-   * @param unconfirmedCommit from {@link #findUnconfirmedCommit} of a closed writer
    */
   Transactions(
       BrokerClient client,
       ProgressLog progressLog,
+      OutputOffsets outputOffsets,
       int timeoutMillis,
       int shardsPerPartition,
-      Map<TopicPartition, Node> leaders,
-      @Nullable EndTxnRequestData unconfirmedCommit)
+      Map<TopicPartition, Node> leaders)
       throws IOException {
     this.client = client;
     this.progressLog = progressLog;
+    this.outputOffsets = outputOffsets;
     this.timeoutMillis = timeoutMillis;
     this.maxUnreplicatedBytes = MAX_UNREPLICATED_BYTES / shardsPerPartition;
     this.leaders = leaders;
@@ -103,10 +100,6 @@ final class Transactions {
       Node broker = client.findCoordinator(CoordinatorType.TRANSACTION, transactionalId);
       Node coordinator = BrokerConnections.createAlias(broker, 2 + index);
       producers.add(new TransactionalProducer(client, transactionalId, coordinator, leaders));
-      if (unconfirmedCommit != null
-          && unconfirmedCommit.transactionalId().equals(transactionalId)) {
-        pollUntil(() -> producers.getLast().tryRepeatCommit(unconfirmedCommit));
-      }
     }
     pollUntil(() -> producers.getFirst().tryInitialize(timeoutMillis));
     pollUntil(
@@ -117,6 +110,15 @@ final class Transactions {
           }
           return initialized;
         });
+  }
+
+  /** Returns the producer of the open transaction, or of the next one if none is open. */
+  TransactionalProducer getProducer() {
+    return producers.getFirst();
+  }
+
+  TopicPartition getProgressPartition() {
+    return progressLog.getPartition();
   }
 
   /** Returns true if the next transaction may be written while the previous one commits. */
@@ -215,12 +217,6 @@ final class Transactions {
     return committed;
   }
 
-  Optional<EndTxnRequestData> findUnconfirmedCommit() {
-    return committingPartitions.isEmpty()
-        ? Optional.empty()
-        : Optional.of(producers.getLast().createEndRequest(true));
-  }
-
   void commitTransaction() throws IOException {
     startCommit();
     awaitCommit(() -> false);
@@ -236,9 +232,9 @@ final class Transactions {
     }
   }
 
-  /** Appends only the abort marker of an empty transaction to {@code partition}. */
-  void appendMarker(TopicPartition partition) throws IOException {
-    pollUntil(() -> producers.getFirst().tryRegisterPartitions(Set.of(partition)));
+  /** Appends only the abort marker of an empty transaction to {@code partitions}. */
+  void appendMarkers(Set<TopicPartition> partitions) throws IOException {
+    pollUntil(() -> producers.getFirst().tryRegisterPartitions(partitions));
     abortTransactions();
   }
 
@@ -294,8 +290,8 @@ final class Transactions {
         var partition = new TopicPartition(topic.name(), result.index());
         Errors error = Errors.forCode(result.errorCode());
         boolean progress = partition.equals(progressLog.getPartition());
+        ByteBuffer batch = requireNonNull(batches.get(partition));
         if (!progress && BatchRefusedException.isRefusal(error)) {
-          ByteBuffer batch = requireNonNull(batches.get(partition));
           producers.getFirst().revokeBatch(partition, batch);
           throw new BatchRefusedException(partition, batch, result);
         }
@@ -303,6 +299,9 @@ final class Transactions {
             error, () -> "write to topic=" + topic.name() + " partition=" + result.index());
         if (progress) {
           progressLog.checkAppend(result.baseOffset());
+        } else {
+          outputOffsets.recordAppend(
+              result.index(), result.baseOffset() + BatchFormat.getRecordCount(batch));
         }
       }
     }

@@ -25,7 +25,8 @@ final class StoredChunkTest {
     for (var batch :
         BatchChunkBuilder.readBatches(Base64.getMimeDecoder().decode(VERSION_1_CHUNK))) {
       var records =
-          MemoryRecords.readableRecords(BatchFormat.assignProducer(batch.bytes(), 1, (short) 0, 0));
+          MemoryRecords.readableRecords(
+              BatchFormat.assignProducer(batch.bytes(), 1, (short) 0, 0, 0));
       records.firstBatch().ensureValid();
       for (var record : records.records()) {
         assertThat(record.timestamp())

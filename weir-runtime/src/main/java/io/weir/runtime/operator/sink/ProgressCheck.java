@@ -52,6 +52,16 @@ record ProgressCheck(
   }
 
   @Override
+  public boolean mayHoldChunk(SinkProgress progress) {
+    if (isOwn(progress)) {
+      return ownership.status() != Status.ADDED && progress.sequence() > minSequence;
+    }
+    return findPredecessor(progress)
+        .filter(predecessor -> progress.sequence() > minSequence + predecessor.sequenceOffset())
+        .isPresent();
+  }
+
+  @Override
   public boolean isReset() {
     return ownership.permission() == Permission.RESET;
   }

@@ -71,6 +71,24 @@ final class ProgressCheckTest {
     assertOutcome(new ProgressCheck(SHARD, ownership, 0, 2), current, retained, expected);
   }
 
+  /** The shard has published its chunk 1, which is chunk 6 of job 10. */
+  @ParameterizedTest
+  @CsvSource({
+    "RECORDED, 20/3/1, false",
+    "RECORDED, 20/3/2, true",
+    "RECORDED, 20/4/9, true",
+    "RECORDED, 10/9/6, false",
+    "RECORDED, 10/9/7, true",
+    "RECORDED, 15/1/7, false",
+    "ADDED,    20/2/9, false"
+  })
+  void reportsTheChunksThatTheWriterMayReceive(Status status, String progress, boolean expected) {
+    var predecessor = new Predecessor("job-10", 10, 9, 5, 7);
+    var ownership = new ShardOwnership("job", status, List.of(predecessor), Permission.NONE, "");
+    assertThat(new ProgressCheck(SHARD, ownership, 1, 2).mayHoldChunk(parseProgress(progress)))
+        .isEqualTo(expected);
+  }
+
   private static void assertOutcome(
       ProgressCheck check, @Nullable String current, @Nullable String retained, String expected)
       throws IOException {

@@ -1,0 +1,23 @@
+package io.weir.connector.kafka;
+
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/** How a transaction has ended in one partition. */
+enum TransactionOutcome {
+  COMMITTED,
+  ABORTED,
+  UNKNOWN;
+
+  /** Returns {@link #UNKNOWN} for a data batch, and for a marker that compaction has emptied. */
+  static TransactionOutcome parseMarker(RecordBatch batch) {
+    if (!batch.isControlBatch() || !batch.iterator().hasNext()) {
+      return UNKNOWN;
+    }
+    return switch (ControlRecordType.parse(batch.iterator().next().key())) {
+      case COMMIT -> COMMITTED;
+      case ABORT -> ABORTED;
+      default -> UNKNOWN;
+    };
+  }
+}

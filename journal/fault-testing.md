@@ -116,15 +116,14 @@ So the restarted broker must have acted on a decision that only its own log held
 
 | option | verdict |
 | --- | --- |
-| The next writer repeats the unanswered `EndTxn` with the old epoch before it initializes. | Chosen. It costs nothing without a fault. A new attempt does not know of the commit. |
+| The next writer repeats the unanswered `EndTxn` with the old epoch before it initializes. | The first fix, since removed. A new attempt does not know of the commit, and an expired transaction cannot commit. |
 | Commit an open transaction if one of its partitions has a marker. | `DescribeProducers` shows neither the marker's type nor whether the write ever arrived, so this could publish uncommitted output. |
 | Write an intent record before each commit. | Adds a replicated round trip to all output. |
+| Let Kafka abort the rest, read the markers, and publish what is missing. | [Chosen](kafka-sink.md#a-partial-commit). |
 
 `UnconfirmedCommitTest` writes one such marker itself. The audit before, with seed 71, 61 faults and 3.6 million input records, had no violation.
-After the fix, seed 72 and a variant with 35 broker kills had none either. In their 40 broker kills, the segment files show 15 commits that a new coordinator decided for an open transaction.
+After the first fix, seed 72 and a variant with 35 broker kills had none either. In their 40 broker kills, the segment files show 15 commits that a new coordinator decided for an open transaction.
 Four of them already had commit markers, so the fault is common when a broker restarts within seconds.
-
-The remaining case needs recovery without memory: each progress record would hold the producer's sequences, and a new attempt would read the markers' types from the output logs. It is not built.
 
 ## The audit with direct I/O
 

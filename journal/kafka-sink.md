@@ -93,3 +93,24 @@ transport share this code. The longest time without a commit, in seconds, for fo
 | pause of broker 3 | 9.0, 9.0, 40.4, 40.5 | 31.0, 40.0, 41.1, 61.1 |
 
 The 40 s of both clients are probably the 30 s timeout of a request between the brokers; that was not traced.
+
+## A partial commit
+
+**Problem.** Kafka can [commit a transaction in only some partitions](fault-testing.md#a-transaction-that-kafka-committed-in-part). Repeating the commit needs the failed writer's memory and an unexpired transaction,
+so after a rollback records were lost or repeated. A new writer must find each partition's outcome from the logs alone. The rejected options were reasoned, not built.
+
+| question | option | verdict |
+| --- | --- | --- |
+| how to read an outcome | `DescribeProducers` | It has no marker type, and the successor's abort marker also reaches the committed partitions. |
+| | the aborted transactions of a `read_committed` fetch | Any other producer's open transaction would delay the recovery. |
+| | the producer's first marker after its records, `read_uncommitted` | Chosen. |
+| where to read | exact offsets in the progress record | The record would have to wait for the output's acknowledgment: one more replicated round trip. |
+| | backward from the log's end | Unbounded if the write never arrived. |
+| | from the writer's last acknowledged offset in the partition | Chosen. It needs no sequence numbers, and the time index skips a long run of other producers' records. |
+| how to repair | copy the aborted records from the log | Compaction removes them. |
+| | report the sequence before the transaction, and skip the chunks that a partition has | Chosen. The partitions that are ahead are in each progress record, so a repair can itself be partial. |
+
+A commit has no further request, and its progress record grows by one offset for each written partition.
+An opening takes two `ListOffsets` round trips and reads the transaction's bytes, for each of at most two transactions. It skips one whose chunks the checkpoint has released.
+
+An outcome that retention has removed follows the progress record unless another partition contradicts that. Stopping instead would stop every job whose outage outlasts the retention.

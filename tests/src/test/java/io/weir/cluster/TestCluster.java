@@ -63,6 +63,7 @@ final class TestCluster implements AutoCloseable {
 
   TestCluster(Path directory, boolean withBroker) throws IOException {
     this.directory = directory;
+    RestartReporter.setLogDirectory(directory.resolve("cluster/logs"));
     this.bootstrapServers =
         "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d"
             .formatted(brokerPort, brokerPort + 2, brokerPort + 4);

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,9 @@ final class RegionPlacementTest {
       new SimulatedRaft(
           queue, SimulatedCluster.COORDINATOR_IDS, (_, committed) -> this.state = committed);
   private ReplicatedState state;
+
+  /** Gives the TCP host of each host label. */
+  private UnaryOperator<String> tcpHosts = UnaryOperator.identity();
 
   @ParameterizedTest
   @CsvSource({"2, 1, 30, 32", "5, 1, 15, 2", "2, 2, 20, 2", "4, 4, 4, 2"})
@@ -155,6 +159,48 @@ final class RegionPlacementTest {
   }
 
   @Test
+  void movesNothingWhileAnOverloadedMachineStallsItsWorkersInTurn() {
+    tcpHosts = _ -> "127.0.0.1";
+    startJob(3, 1, 60, 2);
+    for (String id : workers.keySet()) {
+      starveWorkers(List.of(id), 500, 2500);
+      advanceClock(5000);
+      pauseNode(id, 2000);
+      advanceClock(7000);
+    }
+
+    assertThat(listAttempts()).containsExactly(1, 1);
+  }
+
+  @Test
+  void leavesAPersistentlyStarvedOrSilentWorkerOfTheOnlyMachine() {
+    tcpHosts = _ -> "127.0.0.1";
+    startJob(5, 1, 60, 2);
+    NodeAddress first = getSmallWorker();
+    starveWorkers(List.of(first.id()), 100, 6000);
+    NodeAddress second = getSmallWorker();
+    assertThat(second).isNotEqualTo(first);
+
+    advanceClock(30_000);
+    pauseNode(second.id(), 20_000);
+    advanceClock(3500);
+    assertThat(getSmallWorker()).isNotEqualTo(second);
+  }
+
+  @Test
+  void movesNothingToMachinesThatWereJustStarved() {
+    startJob(5, 1, 60, 2);
+    String smallId = getSmallWorker().id();
+    List<String> otherIds = workers.keySet().stream().filter(id -> !id.equals(smallId)).toList();
+    for (int index = 0; index < 10; index++) {
+      starveWorkers(otherIds, 500, 2000);
+      starveWorkers(List.of(smallId), 500, 2000);
+    }
+
+    assertThat(listAttempts()).containsExactly(1, 1);
+  }
+
+  @Test
   void scalesWithTheLoadUpToOneThreadPerTask() {
     startJob(12, 1, 88, 4);
     assertThat(getDeployment(true).placement().workers()).hasSize(1);
@@ -214,7 +260,13 @@ final class RegionPlacementTest {
     workers.put(
         id,
         new ScriptedWorker(
-            new SimulatedNode(queue, nodes, new CreditLedger(queue), id, hostLabel),
+            new SimulatedNode(
+                queue,
+                nodes,
+                new CreditLedger(queue),
+                id,
+                hostLabel,
+                Map.of("tcp", tcpHosts.apply(hostLabel) + ":" + (7000 + workers.size()))),
             SimulatedCluster.COORDINATOR_IDS));
   }
 

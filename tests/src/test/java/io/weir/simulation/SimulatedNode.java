@@ -45,10 +45,20 @@ final class SimulatedNode implements Scheduler, Network {
       CreditLedger credits,
       String id,
       String hostLabel) {
+    this(queue, nodesById, credits, id, hostLabel, Map.of());
+  }
+
+  SimulatedNode(
+      EventQueue queue,
+      Map<String, SimulatedNode> nodesById,
+      CreditLedger credits,
+      String id,
+      String hostLabel,
+      Map<String, String> endpoints) {
     this.credits = credits;
     this.queue = queue;
     this.nodesById = nodesById;
-    this.address = new NodeAddress(id, queue.getEventCount() + 1, hostLabel, Map.of());
+    this.address = new NodeAddress(id, queue.getEventCount() + 1, hostLabel, endpoints);
     nodesById.put(id, this);
     probeLinks();
   }

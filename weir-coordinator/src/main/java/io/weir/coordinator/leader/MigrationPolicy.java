@@ -85,8 +85,7 @@ final class MigrationPolicy {
   boolean hasExcludedMember() {
     if (RegionPlacer.isSmall(deployment)
         && getAttemptMillis() > CATCH_UP_MILLIS
-        && members.stream().anyMatch(workers::isStarved)
-        && workers.avoidStarvedWorkers()) {
+        && members.stream().anyMatch(workers::avoidStarvedWorkers)) {
       LOGGER.warn(
           "a worker of job={} region={} runs less than a third of the time, so its tasks move",
           deployment.job().name(),

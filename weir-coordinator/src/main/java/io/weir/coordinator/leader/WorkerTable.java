@@ -2,7 +2,6 @@ package io.weir.coordinator.leader;
 
 import io.weir.coordinator.session.ControlMessage;
 import io.weir.coordinator.session.Exclusion;
-import io.weir.coordinator.session.StallMeter;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.Deployment;
@@ -83,6 +82,7 @@ public final class WorkerTable {
     /** Until then, it gets tasks only if no other worker can. */
     long starvationEndMillis = Long.MIN_VALUE;
 
+    final StallHistory stalls = new StallHistory();
     ControlMessage.Heartbeat heartbeat;
     List<AttemptReport> reports = List.of();
 
@@ -131,6 +131,7 @@ public final class WorkerTable {
     }
     worker.lastSeenMillis = getMillis();
     worker.heartbeat = heartbeat;
+    worker.stalls.recordScore(heartbeat.stallScore(), getMillis());
     if (worker.starvationEndMillis >= getMillis() && isStarved(sender)) {
       worker.starvationEndMillis = getMillis() + QUARANTINE_MILLIS;
     }
@@ -203,18 +204,29 @@ public final class WorkerTable {
 
   boolean isStarved(NodeAddress address) {
     Worker worker = workers.get(address);
-    return worker != null && worker.heartbeat.stallScore() >= StallMeter.STARVED_SCORE;
+    return worker != null && worker.stalls.isStarved();
   }
 
   /**
    * Makes the starved workers, and those with stalls on the same hosts, unavailable until they have
-   * run normally for 30 s. Returns false, and does nothing, unless at least half of all workers
-   * have no stalls.
+   * run normally for 30 s. Returns false, and does nothing, unless {@code address} is starved and
+   * at least half of all workers have no recent stalls. If those share its machine, its starvation
+   * must be persistent: an overloaded machine stalls its processes in turn.
    */
-  boolean avoidStarvedWorkers() {
-    long healthyCount =
-        listAvailable().stream().filter(worker -> worker.heartbeat.stallScore() == 0).count();
-    if (healthyCount == 0 || 2 * healthyCount < countResponsive()) {
+  boolean avoidStarvedWorkers(NodeAddress address) {
+    Worker suspect = workers.get(address);
+    if (suspect == null || !suspect.stalls.isStarved()) {
+      return false;
+    }
+    List<NodeAddress> healthy =
+        listAvailable().stream()
+            .filter(worker -> !worker.stalls.hasRecentStall(getMillis()))
+            .map(worker -> worker.address)
+            .toList();
+    if (healthy.isEmpty()
+        || 2L * healthy.size() < countResponsive()
+        || (healthy.stream().allMatch(address::sharesMachineWith)
+            && !suspect.stalls.isPersistentlyStarved())) {
       return false;
     }
     Set<String> starvedHosts =
@@ -353,7 +365,10 @@ public final class WorkerTable {
         .orElse(null);
   }
 
-  /** Another worker's regular heartbeats show that this replica was neither paused nor cut off. */
+  /**
+   * Regular heartbeats from another machine show that this replica was neither paused nor cut off,
+   * and that a move would escape an overload.
+   */
   private boolean isSilentAlone(NodeAddress address) {
     Worker suspect = workers.get(address);
     return suspect != null
@@ -361,7 +376,8 @@ public final class WorkerTable {
         && listAvailable().stream()
             .anyMatch(
                 other ->
-                    other.regularSinceMillis < suspect.lastSeenMillis
+                    !other.address.sharesMachineWith(address)
+                        && other.regularSinceMillis < suspect.lastSeenMillis
                         && getMillis() - other.lastSeenMillis < MAX_REGULAR_GAP_MILLIS);
   }
 

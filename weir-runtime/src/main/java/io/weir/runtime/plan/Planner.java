@@ -11,6 +11,7 @@ import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.record.Origins;
+import io.weir.runtime.upgrade.BoundedPartitions;
 import io.weir.runtime.upgrade.OperatorRules;
 import io.weir.runtime.upgrade.StateRules;
 import java.io.IOException;
@@ -144,6 +145,10 @@ public final class Planner {
               "partitionCount",
               read.source().fetchPartitionCount(),
               Origins.MAX_PARTITION_COUNT);
+      if (read.source().isBounded() && previousPlan != null) {
+        partitionCount =
+            BoundedPartitions.continueCount(id, partitionCount, previousPlan, job.parameters());
+      }
       parallelism = Math.min(parallelism, partitionCount);
     } else if (vertex.head().operation() instanceof Operation.Write<?> write) {
       kind = JobPlan.VertexKind.SINK;

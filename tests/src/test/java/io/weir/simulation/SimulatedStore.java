@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * A store whose calls can fail. A failed write takes effect at once, seconds later or never, and a
@@ -28,11 +29,15 @@ final class SimulatedStore implements ObjectStore {
   private final CommitHistory commits;
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
   private final Map<String, byte[]> unsyncedDeletions = new TreeMap<>();
+  private final Set<String> unlistedNames = new HashSet<>();
   private long errorsUntilMillis;
   private int errorOdds = 1;
 
   /** The files that a compaction has written and the collector has deleted. */
   int collectedCompactionCount;
+
+  /** Receives the name of each object before {@link #putObject} writes it. */
+  Consumer<String> writeListener = _ -> {};
 
   SimulatedStore(EventQueue queue, CommitHistory commits) {
     this.queue = queue;
@@ -43,6 +48,15 @@ final class SimulatedStore implements ObjectStore {
   void startErrors(int durationMillis, int odds) {
     errorsUntilMillis = queue.getMillis() + durationMillis;
     errorOdds = odds;
+  }
+
+  /** Omits an object from listings, as if it had been written to a copy of the store. */
+  void hideObject(String name) {
+    unlistedNames.add(name);
+  }
+
+  void revealObjects() {
+    unlistedNames.clear();
   }
 
   void undoDeletions() {
@@ -57,6 +71,7 @@ final class SimulatedStore implements ObjectStore {
 
   @Override
   public void putObject(String name, ObjectContent content) throws IOException {
+    writeListener.accept(name);
     var bytes = new ByteArrayOutputStream();
     content.writeTo(Channels.newChannel(bytes));
     applyWrite(
@@ -95,6 +110,7 @@ final class SimulatedStore implements ObjectStore {
     injectError();
     return objects.subMap(prefix, prefix + Character.MAX_VALUE).entrySet().stream()
         .filter(object -> object.getKey().compareTo(startAfter) > 0)
+        .filter(object -> !unlistedNames.contains(object.getKey()))
         .map(object -> new ObjectInfo(object.getKey(), object.getValue().length))
         .toList();
   }

@@ -8,6 +8,7 @@ import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -253,6 +254,7 @@ final class HaltController {
     var _ =
         context
             .runInStore(() -> context.services.store().putPin(spec.id(), checkpoint, pinId))
+            .thenCompose(_ -> confirmPin(pinId))
             .whenCompleteAsync(
                 (_, error) -> {
                   var _ =
@@ -261,6 +263,26 @@ final class HaltController {
                           : endRequest().completeExceptionally(error);
                 },
                 context);
+  }
+
+  /**
+   * A later leader does not withhold commit notices, so a collector may have missed a pin that was
+   * stored after this period. That leader's deletion of earlier pins may have missed it too.
+   */
+  private CompletableFuture<?> confirmPin(long pinId) {
+    return context
+        .services
+        .log()
+        .confirmLeadership(context.term)
+        .thenCompose(
+            confirmed ->
+                context.runInStore(
+                    () -> {
+                      if (!confirmed || context.end.isDone()) {
+                        context.services.store().deletePin(spec.id(), pinId);
+                        throw new IOException("this replica no longer leads term=" + context.term);
+                      }
+                    }));
   }
 
   private void refuseDroppingOutput(JobObservation job) {

@@ -296,6 +296,9 @@ final class JobSupervisor {
       JobRecord.Failure last = listErrors().getLast();
       return "attempt " + last.attempt() + " failed: " + last.error().message();
     }
+    if (root.verifier.getMismatch() != null) {
+      return root.verifier.getMismatch();
+    }
     String taskStall = reports.findStall();
     if (taskStall != null || !isStalled()) {
       return taskStall;

@@ -17,6 +17,7 @@ final class RootSession {
   private final RegionGroup group;
   private final HaltController halts;
   private final JobRecord record;
+  final CommitVerifier verifier;
   private long proposedCheckpointId;
   private @Nullable CommitProposal committedProposal;
   private List<SourceDirective> sentDirectives = List.of();
@@ -26,6 +27,7 @@ final class RootSession {
     this.group = group;
     this.halts = halts;
     this.record = record;
+    verifier = new CommitVerifier(context, record.deployment());
   }
 
   boolean hasProposed() {
@@ -70,6 +72,10 @@ final class RootSession {
   void handleProposal(CommitProposal proposal, CommitProgress progress, Runnable listener) {
     if (proposal.checkpointId() <= proposedCheckpointId) {
       answerProposal(proposal, listener);
+      return;
+    }
+    verifier.verifyCommit(getCommittedId());
+    if (verifier.getMismatch() != null) {
       return;
     }
     proposedCheckpointId = proposal.checkpointId();

@@ -116,6 +116,12 @@ final class Savepoints {
                 link));
   }
 
+  /** Throws a RefusalException if {@code store} lacks an object that {@code base} refers to. */
+  static void checkComplete(ObjectStore store, String jobId, Deployment.Base base)
+      throws IOException {
+    var _ = listCopies(new Location(store, jobId), base, null);
+  }
+
   /** The main region is the last, since its description completes the savepoint. */
   private CompletableFuture<Savepoint> exportRegions(
       RegionGroup job, Map<JobSupervisor, Deployment.Base> pins, ObjectStore target) {

@@ -56,6 +56,8 @@ final class SimulatedSink implements ClaimableSink<String> {
   }
 
   boolean available = true;
+  boolean hashConsistent = true;
+  String destination = "log=output";
   long lineCount;
 
   /** A line that the destination refuses, or null. */
@@ -110,7 +112,12 @@ final class SimulatedSink implements ClaimableSink<String> {
 
   @Override
   public String getDestination() {
-    return "log=output";
+    return destination;
+  }
+
+  @Override
+  public boolean fetchHashConsistency() {
+    return hashConsistent;
   }
 
   @Override

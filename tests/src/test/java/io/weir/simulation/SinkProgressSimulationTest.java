@@ -10,6 +10,9 @@ import io.weir.api.connector.Sink;
 import io.weir.api.store.ObjectInfo;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.JobStore;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
@@ -104,6 +107,7 @@ final class SinkProgressSimulationTest {
   private EventQueue queue;
   private SimulatedCluster cluster;
   private CopyJob job;
+  private String destination = "log=output";
   private Runnable deleteProgress;
   private long savepointCheckpointId;
 
@@ -232,6 +236,81 @@ final class SinkProgressSimulationTest {
   }
 
   @SeededTest(seedCount = 6)
+  void repeatsNothingOfAResumedJobWhoseProgressWasDeleted(long seed) {
+    startJob(seed, seed % 2 == 0);
+    MemoryStore savepoint = stopWithSavepoint();
+    updateJob(Map.of());
+    runFor(1000);
+    cancelJob("job");
+    deleteProgress.run();
+    restoreJob("job", savepoint);
+    assertStopped("progress is absent", "--allow-repeated-output");
+  }
+
+  /** The store has no record of the first restore, as in another cluster. */
+  @SeededTest(seedCount = 4)
+  void repeatsNothingInASecondRestoreToAnUnnamedDestination(long seed) {
+    destination = "";
+    startJob(seed, seed % 2 == 0);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    restoreJob("job", savepoint);
+    runFor(1000);
+    cancelJob("job");
+    deleteProgress.run();
+    restoreJob("job", savepoint);
+    assertStopped("progress is absent", "--allow-repeated-output");
+  }
+
+  @SeededTest(seedCount = 4)
+  void continuesInANewDestinationOfTheSameNameAfterAReset(long seed) {
+    startJob(seed, seed % 2 == 0);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    deleteProgress.run();
+    restoreJob("job", savepoint);
+    assertStopped(RESET_COMMAND);
+    repairSink(Repair.Action.RESET_SINK);
+    assertExactOutput();
+  }
+
+  @SeededTest(seedCount = 8)
+  void continuesAnInterruptedRestoreWithProgressOrAnotherDestination(long seed) {
+    startJob(seed, seed % 2 == 0);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    if (seed % 3 == 0) {
+      deleteProgress.run();
+      job.sink.destination = "log=other";
+    }
+    restoreJob("job", savepoint);
+    killWorkerSoon();
+    assertExactOutput();
+  }
+
+  /** A plan of format version 1 has no operator descriptions, and shards every sink by hash. */
+  @SeededTest(seedCount = 4)
+  void routesAnUpsertJobOfFormatVersion1ToTheFirstShard(long seed) throws IOException {
+    startJob(seed, true);
+    List.copyOf(cluster.nodes.keySet()).forEach(id -> cluster.restartNode(id, 100));
+    JobRecord record = cluster.getLastRecord();
+    Deployment stored = record.deployment();
+    assertThat(getSinkRouting()).isEqualTo(JobPlan.Routing.SHARDED);
+    var undescribed =
+        new Deployment(
+            stored.job(),
+            stored.attempt(),
+            stored.plan().withOperators(List.of()),
+            stored.placement(),
+            stored.base());
+    new JobStore(cluster.store)
+        .putRecord(record.withVersion(record.version() + 1).withDeployment(undescribed));
+    job.sink.hashConsistent = false;
+    waitUntil(() -> getSinkRouting() == JobPlan.Routing.FIRST_SHARD);
+    assertExactOutput();
+  }
+
+  @SeededTest(seedCount = 6)
   void publishesAllLaterRecordsOfASinkThatIsAddedAgain(long seed) {
     startJob(seed, seed % 2 == 0);
     updateJob(Map.of(SECOND_SINK_PARAMETER, "true"));
@@ -270,10 +349,15 @@ final class SinkProgressSimulationTest {
     cluster = new SimulatedCluster(queue, directory, CopyJob::new);
     job = (CopyJob) cluster.job;
     job.claimable = claimable;
+    job.sink.destination = destination;
     deleteProgress = job.sink.createBackup();
     runFor(600);
     callLeader(leader -> leader.submitJob(createSpec("job")));
     runFor(1000 + queue.random.nextInt(1000));
+  }
+
+  private JobPlan.Routing getSinkRouting() {
+    return cluster.getLastRecord().deployment().plan().edges().getFirst().routing();
   }
 
   private MemoryStore stopWithSavepoint() {

@@ -120,9 +120,11 @@ final class StateTransfer {
 
   private static Deployment.Origin mergeOrigins(Deployment.Origin first, Deployment.Origin second) {
     return new Deployment.Origin(
-        first.jobName(),
-        first.jobSequence(),
-        Math.max(first.attempt(), second.attempt()),
-        first.published() && second.published());
+            first.jobName(),
+            first.jobSequence(),
+            Math.max(first.attempt(), second.attempt()),
+            first.published() && second.published(),
+            first.destinationBySinkId())
+        .addDestinations(second.destinationBySinkId());
   }
 }

@@ -2,6 +2,8 @@ package io.weir.protocol.job;
 
 import io.weir.codec.DefaultFor;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +43,24 @@ public record Deployment(
    *
    * @param attempt that of the job when the savepoint was taken
    * @param published true if that job is known to have published it
+   * @param destinationBySinkId the names of the destinations that the job wrote to, where known
    */
-  public record Origin(String jobName, long jobSequence, int attempt, boolean published) {}
+  public record Origin(
+      String jobName,
+      long jobSequence,
+      int attempt,
+      boolean published,
+      Map<String, String> destinationBySinkId) {
+    public Origin(String jobName, long jobSequence, int attempt, boolean published) {
+      this(jobName, jobSequence, attempt, published, Map.of());
+    }
+
+    public Origin addDestinations(Map<String, String> added) {
+      var merged = new TreeMap<>(destinationBySinkId);
+      merged.putAll(added);
+      return new Origin(jobName, jobSequence, attempt, published, merged);
+    }
+  }
 
   /**
    * A checkpoint with the plan and placement that wrote it.

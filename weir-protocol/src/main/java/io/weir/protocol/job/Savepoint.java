@@ -140,8 +140,17 @@ public record Savepoint(
   }
 
   private Deployment.@Nullable Origin findOrigin() {
-    return origin != null || jobSequence == 0
-        ? origin
-        : new Deployment.Origin(jobName, jobSequence, CheckpointIds.getAttempt(checkpointId), true);
+    Deployment.Origin job =
+        origin != null || jobSequence == 0
+            ? origin
+            : new Deployment.Origin(
+                jobName, jobSequence, CheckpointIds.getAttempt(checkpointId), true);
+    var destinations = new TreeMap<String, String>();
+    for (OperatorDescription operator : plan.operators()) {
+      if (operator instanceof OperatorDescription.Sink sink && !sink.destination().isEmpty()) {
+        destinations.put(sink.id(), sink.destination());
+      }
+    }
+    return job == null ? null : job.addDestinations(destinations);
   }
 }

@@ -14,6 +14,7 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RegionRole;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.runtime.worker.WorkerRuntime;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -79,8 +81,13 @@ final class EmbeddedWorker implements CoordinatorClient {
             _ -> job,
             MEMORY_BYTES,
             List.of());
+    var specParameters = new HashMap<>(parameters);
+    if (saved != null) {
+      // A driver's sinks start without the savepoint's progress.
+      specParameters.put(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
+    }
     var spec =
-        new JobSpec(Savepoint.JOB_ID, SUBMISSION_MILLIS, "test", "", parameters, List.of(), 1)
+        new JobSpec(Savepoint.JOB_ID, SUBMISSION_MILLIS, "test", "", specParameters, List.of(), 1)
             .withRegion(Savepoint.JOB_ID, RegionRole.UNDIVIDED);
     JobPlan plan =
         planJob(

@@ -38,7 +38,8 @@ record ProgressCheck(
       throw shard.createResetError(
           "the destination's progress is absent, and the job has published up to sequence="
               + toRecordedSequence(minSequence)
-              + ": the progress was deleted, or the destination replaced. Restore it");
+              + ": the progress was deleted, or the destination replaced. Restore it"
+              + (ownership.predecessors().isEmpty() ? "" : ", or for a new destination submit the savepoint with --allow-repeated-output"));
     }
     return minSequence;
   }

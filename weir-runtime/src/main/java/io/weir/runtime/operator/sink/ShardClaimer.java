@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.sink;
 
+import java.util.Optional;
 import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.FencedException;
@@ -68,7 +69,9 @@ final class ShardClaimer {
                 context.operatorId(),
                 check.shard().index(),
                 sink.getDestination());
-    String restoredId = storage.findRestore(restoreKey).orElse(context.jobId());
+    Optional<String> recordedId = storage.findRestore(restoreKey);
+    opened |= recordedId.equals(Optional.of(context.jobId()));
+    String restoredId = recordedId.orElse(context.jobId());
     if (!restoredId.equals(context.jobId()) && check.ownership().permission() == Permission.NONE) {
       throw ProgressCheck.createRepetitionError(
           "job " + restoredId + " has restored the savepoint to " + sink.getDestination());
@@ -125,12 +128,16 @@ final class ShardClaimer {
       long sequence = writer.getPublishedSequence();
       if (sequence > 0 || job.sequenceOffset() == 0) {
         predecessorProgress = new SinkProgress(job.jobSequence(), job.attempt(), sequence);
-        var _ = check.resolveSequence(predecessorProgress, _ -> null);
       }
+      var _ = check.resolveSequence(predecessorProgress, _ -> null);
     } catch (FencedException _) {
       if (!permitted && !opened) {
         throw ProgressCheck.createRepetitionError(
             "a later job or attempt has claimed the destination since the savepoint");
+      }
+      if (job.sequenceOffset() == job.lastSequence()) {
+        // This job has replaced the progress after checking it, and inherits no chunk.
+        return new SinkProgress(job.jobSequence(), job.attempt(), job.lastSequence());
       }
     }
     return predecessorProgress;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.runtime.operator.OperatorContext;
@@ -51,7 +52,7 @@ record ShardState(
                 context.restored().readSections(VERSION_1_SECTION, StoredVersion1.class).stream()
                     .map(section -> migrateSection(section, deployment)))
             .findFirst()
-            .map(stored -> deployment.startsFromSavepoint() ? stored.passTo(deployment) : stored)
+            .map(stored -> deployment.startsFromSavepoint() ? stored.passTo(context) : stored)
             .orElseGet(
                 () ->
                     createEmpty(
@@ -95,7 +96,8 @@ record ShardState(
   }
 
   /** Returns a savepoint's state for a new job, whose first chunks are the unpublished ones. */
-  private ShardState passTo(Deployment deployment) {
+  private ShardState passTo(OperatorContext context) {
+    Deployment deployment = context.deployment();
     JobSpec job = deployment.job();
     Deployment.Origin origin = requireNonNull(deployment.base()).origin();
     long offset = origin == null || origin.published() ? getLastSequence() : releasedSequence;
@@ -114,7 +116,9 @@ record ShardState(
             0,
             getLastSequence()));
     predecessors.replaceAll(predecessor -> predecessor.skipChunks(offset));
-    boolean recorded = unpublished && (offset > 0 || ownership.status() == Status.RECORDED);
+    boolean recorded =
+        (unpublished || !hasNewDestination(context, origin))
+            && (offset > 0 || ownership.status() == Status.RECORDED);
     return new ShardState(
         0,
         packs.stream()
@@ -129,6 +133,15 @@ record ShardState(
             repeating ? Permission.REPEAT_OUTPUT : Permission.NONE,
             repeating ? "" : ownership.conflict()),
         0);
+  }
+
+  /** Only another name tells a new destination from one whose progress was deleted. */
+  private static boolean hasNewDestination(OperatorContext context, Deployment.Origin origin) {
+    String sinkId = context.vertex().id();
+    String savedDestination = origin.destinationBySinkId().get(sinkId);
+    return savedDestination != null
+        && context.deployment().plan().findOperator(sinkId) instanceof OperatorDescription.Sink sink
+        && !savedDestination.equals(sink.destination());
   }
 
   private static ShardState createEmpty(String jobName, Status status) {

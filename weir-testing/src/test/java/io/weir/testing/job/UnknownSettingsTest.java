@@ -98,6 +98,14 @@ final class UnknownSettingsTest {
     assertThat(readFinishedOutput(true)).isEmpty();
   }
 
+  @Test
+  void keepsPartitionsFinishedIfPartialResultsAreAllowed() throws IOException {
+    try (JobTestDriver driver =
+        restoreIntervalJob("finished", false, Map.of("weir.allow-partial-results", "true"))) {
+      assertThat(driver.readOutput("pairs", String.class)).isEmpty();
+    }
+  }
+
   private static List<String> readFinishedOutput(boolean bounded) throws IOException {
     try (JobTestDriver driver = restoreIntervalJob("finished", bounded, Map.of())) {
       return driver.readOutput("pairs", String.class);

@@ -129,7 +129,7 @@ final class PlacementSimulationTest {
   }
 
   @Test
-  void ignoresASilentLinkDuringTheFirstCommits() {
+  void ignoresASilentLinkDuringTheFirstCommits() throws IOException {
     commitBesideACutLink(10);
     assertThat(fenced).isFalse();
     advanceClock(5000);
@@ -137,18 +137,17 @@ final class PlacementSimulationTest {
   }
 
   @Test
-  void replacesAnAttemptWhoseLinkStaysSilentDespiteCommits() {
+  void replacesAnAttemptWhoseLinkStaysSilentDespiteCommits() throws IOException {
     commitBesideACutLink(17);
     assertThat(fenced).isTrue();
   }
 
-  private void commitBesideACutLink(int seconds) {
+  private void commitBesideACutLink(int seconds) throws IOException {
     SimulatedNode reporter = requireNonNull(nodes.get("worker-1"));
     reporter.getLink(requireNonNull(nodes.get("worker-2")).getLocalAddress(), "auto");
     reporter.cutUntilNanos.put("worker-2", queue.getNanos() + TimeUnit.MINUTES.toNanos(1));
     for (long checkpointId = 1; checkpointId <= seconds; checkpointId++) {
-      workers.getFirst().proposeCommit(checkpointId);
-      advanceClock(1000);
+      commitCheckpoint(checkpointId);
     }
   }
 
@@ -166,7 +165,7 @@ final class PlacementSimulationTest {
 
   @Test
   void stopsAtLastCommitIfNoCheckpointAligns() throws IOException {
-    commitFirstCheckpoint();
+    commitCheckpoint(1);
     CompletableFuture<?> stop = callLeader(leader -> leader.stopJob("job"));
     advanceClock(25_000);
     assertThat(stop).isCompleted();
@@ -195,7 +194,7 @@ final class PlacementSimulationTest {
 
   @Test
   void recordsLastCommitOfCancelledJob() throws IOException {
-    commitFirstCheckpoint();
+    commitCheckpoint(1);
     cancelJob();
     assertThat(lastRecord.deployment().base().checkpointId()).isEqualTo(1);
   }
@@ -256,13 +255,13 @@ final class PlacementSimulationTest {
     assertThat(attempt).isEqualTo(1);
   }
 
-  private void commitFirstCheckpoint() throws IOException {
+  private void commitCheckpoint(long checkpointId) throws IOException {
     for (int index = 0; index < workers.size(); index++) {
       objectStore.putObject(
-          StoreLayout.getCheckpointObject(lastRecord.getJobId(), 1, index),
+          StoreLayout.getCheckpointObject(lastRecord.getJobId(), checkpointId, index),
           ObjectContent.wrapBytes(new byte[0]));
     }
-    workers.getFirst().proposeCommit(1);
+    workers.getFirst().proposeCommit(checkpointId);
     advanceClock(1000);
   }
 

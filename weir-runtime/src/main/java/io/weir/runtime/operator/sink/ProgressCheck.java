@@ -39,7 +39,9 @@ record ProgressCheck(
           "the destination's progress is absent, and the job has published up to sequence="
               + toRecordedSequence(minSequence)
               + ": the progress was deleted, or the destination replaced. Restore it"
-              + (ownership.predecessors().isEmpty() ? "" : ", or for a new destination submit the savepoint with --allow-repeated-output"));
+              + (ownership.predecessors().isEmpty()
+                  ? ""
+                  : ", or for a new destination submit the savepoint with --allow-repeated-output"));
     }
     return minSequence;
   }

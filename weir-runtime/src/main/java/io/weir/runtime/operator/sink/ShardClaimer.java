@@ -1,6 +1,5 @@
 package io.weir.runtime.operator.sink;
 
-import java.util.Optional;
 import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.FencedException;
@@ -14,6 +13,7 @@ import io.weir.runtime.operator.sink.ShardOwnership.Permission;
 import io.weir.runtime.operator.sink.ShardOwnership.Predecessor;
 import io.weir.state.JobStorage;
 import java.io.IOException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the writers of one shard and attempt, each after a {@link ProgressCheck}. */

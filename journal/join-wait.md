@@ -10,8 +10,15 @@ And a source sent its versions and progress at most four times per checkpoint in
   Waiting for a batch's last record would delay its earlier ones. The reader copies a kept batch, since fetch buffers are reused.
   A batch is read anyway if it is over 1 s ahead of the versions, after 250 ms without their progress, or beyond one fetch of kept bytes.
   A snapshot waits for the batches that the last versions have released; otherwise their alerts would miss the checkpoint.
-- **Deferral inside a batch.** On real machines a batch spans 20 to 40 ms, and the rest of each straddling batch still made checkpoints of 870 kB. The reader now stops at the first waiting record, and decodes that batch again later: 24 kB.
-  The timeout rose to 750 ms and the byte limit to a third of the task's memory, since a close stalled the versions for longer ([deployment](deployment.md)). The CPU time of decoding again was not measured.
+- **Deferral inside a batch.** On real machines a batch spans 20 to 40 ms, and the rest of each straddling batch still made checkpoints of 870 kB. The reader now stops at the first waiting record: 24 kB.
+  The timeout rose to 750 ms and the byte limit to a third of the task's memory, since a close stalled the versions for longer ([deployment](deployment.md)).
+- **Resuming a batch.** At first the reader copied the batch at each stop, and decoded it again from its start. It now retains the uncompressed rest, within the same byte limit.
+  The table has the decoder's CPU ns per record for an LZ4 batch of 1,000 synthetic readings, in three alternating rounds after a warm-up, on a shared machine.
+
+  | stops in the batch | 0 | 1 | 3 | 7 |
+  | --- | --- | --- | --- | --- |
+  | decoding again | 34 to 54 | 56 to 87 | 107 to 117 | 211 to 246 |
+  | retaining the rest | 34 to 55 | 50 to 64 | 44 to 46 | 49 to 62 |
 
 ## A failed comparison
 

@@ -1,6 +1,7 @@
 package io.weir.connector.kafka;
 
 import io.weir.api.connector.SourceOutput;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,12 +15,20 @@ final class DeferredBatches {
     boolean shouldDeferRecord(int partition, long timestamp);
   }
 
+  /** Where the bytes of returned batches are. */
+  private enum Storage {
+    RESPONSE_BUFFER,
+    COPY
+  }
+
+  /** The next record's timestamp in a partly read batch, and what the decoder retains of it. */
+  private record ResumePoint(long timestamp, int retainedBytes) {}
+
   private final long maxBytes;
   private final Map<Integer, ArrayDeque<FetchedBatches>> queueByPartition = new HashMap<>();
 
-  /** By partition, the next record's timestamp if the first held batch is partly read. */
-  private final Map<Integer, Long> resumeTimestamps = new HashMap<>();
-
+  private final Map<Integer, ResumePoint> resumePoints = new HashMap<>();
+  private Storage lastStorage = Storage.RESPONSE_BUFFER;
   private long byteCount;
 
   /** Beyond {@code maxBytes}, it returns batches regardless of their time. */
@@ -31,6 +40,7 @@ final class DeferredBatches {
   @Nullable FetchedBatches admitBatches(FetchedBatches fetched, Condition condition) {
     ArrayDeque<FetchedBatches> queue =
         queueByPartition.computeIfAbsent(fetched.partition(), _ -> new ArrayDeque<>());
+    lastStorage = Storage.RESPONSE_BUFFER;
     int readyCount = queue.isEmpty() ? countReadyBatches(fetched, condition) : 0;
     if (queue.isEmpty() && readyCount == fetched.batches().size()) {
       return fetched;
@@ -43,28 +53,45 @@ final class DeferredBatches {
     return byteCount > maxBytes ? pollBatches(condition) : null;
   }
 
-  /** Takes back the unread {@code rest} of returned batches, which starts at {@code timestamp}. */
-  void returnBatches(FetchedBatches rest, long timestamp) {
+  /**
+   * Takes back the unread {@code rest} of the last returned batches, which starts with the current
+   * record of {@code decoder}.
+   */
+  void returnBatches(FetchedBatches rest, RecordDecoder decoder) throws IOException {
     queueByPartition
         .computeIfAbsent(rest.partition(), _ -> new ArrayDeque<>())
-        .addFirst(rest.copyBytes());
+        .addFirst(lastStorage == Storage.COPY ? rest : rest.copyBytes());
     byteCount += rest.sizeBytes();
-    resumeTimestamps.put(rest.partition(), timestamp);
+    int retainedBytes = decoder.suspendBatch(maxBytes - byteCount);
+    byteCount += retainedBytes;
+    resumePoints.put(rest.partition(), new ResumePoint(decoder.record.timestamp, retainedBytes));
+  }
+
+  long countOffsets() {
+    long count = 0;
+    for (ArrayDeque<FetchedBatches> queue : queueByPartition.values()) {
+      count += queue.isEmpty() ? 0 : queue.getLast().nextOffset() - queue.getFirst().startOffset();
+    }
+    return count;
   }
 
   /** Removes and returns some held batches that can be read now, if there are any. */
   @Nullable FetchedBatches pollBatches(Condition condition) {
+    lastStorage = Storage.COPY;
     for (ArrayDeque<FetchedBatches> queue : queueByPartition.values()) {
       FetchedBatches first = queue.peek();
       if (first == null) {
         continue;
       }
-      Long resumeTimestamp = resumeTimestamps.get(first.partition());
-      if (resumeTimestamp != null && !isReady(first.partition(), resumeTimestamp, condition)) {
+      ResumePoint resumePoint = resumePoints.get(first.partition());
+      if (resumePoint != null && !isReady(first.partition(), resumePoint.timestamp, condition)) {
         continue;
       }
-      resumeTimestamps.remove(first.partition());
       int readyCount = countReadyBatches(first, condition);
+      if (resumePoint != null && readyCount > 0) {
+        resumePoints.remove(first.partition());
+        byteCount -= resumePoint.retainedBytes;
+      }
       if (readyCount == first.batches().size()) {
         byteCount -= first.sizeBytes();
         return queue.remove();

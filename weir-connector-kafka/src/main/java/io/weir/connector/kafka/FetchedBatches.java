@@ -124,10 +124,8 @@ record FetchedBatches(
 
   /** Returns what follows the first {@code count} batches. */
   FetchedBatches dropPrefix(int count) {
-    List<ByteBuffer> rest = batches.subList(count, batches.size());
-    long offset = count == 0 ? startOffset : parseBatch(batches.get(count - 1)).nextOffset();
-    return new FetchedBatches(
-        partition, offset, nextOffset, finished, sumBytes(rest), rest, lastBatch);
+    return dropRecordsBefore(
+        count == 0 ? startOffset : parseBatch(batches.get(count - 1)).nextOffset());
   }
 
   /** Returns the records from {@code offset} on, which may lie inside a batch. */

@@ -99,8 +99,7 @@ final class KafkaReader<T> implements SourceReader<T> {
     current = null;
     if (cursor.hasDeferredRecord()) {
       setLastBatch(fetched.partition(), fetched.findBatch(cursor.getLastOffset()));
-      deferred.returnBatches(
-          fetched.dropRecordsBefore(cursor.getLastOffset() + 1), records.record.timestamp);
+      deferred.returnBatches(fetched.dropRecordsBefore(cursor.getLastOffset() + 1), records);
       return true;
     }
     output.advanceOffset(fetched.partition(), fetched.nextOffset());

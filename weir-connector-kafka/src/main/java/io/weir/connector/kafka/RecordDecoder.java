@@ -5,11 +5,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +25,22 @@ final class RecordDecoder {
   private static final int BUFFER_BYTES = 64 * 1024;
   private static final int MAX_LENGTH_BYTES = 5;
 
+  /** The uncompressed unread records of the batch at {@code baseOffset}. */
+  private record SuspendedBatch(long baseOffset, int recordCount, ByteBuffer records) {}
+
   final SourceRecord record = new SourceRecord();
   private final BufferSupplier buffers = BufferSupplier.create();
   private byte[] decompressed = new byte[0];
   private @Nullable InputStream decompressor;
   private final ArrayDeque<ByteBuffer> batches = new ArrayDeque<>();
+  private final Map<Integer, SuspendedBatch> suspendedByPartition = new HashMap<>();
+
+  /** The records of the open batch, if it was suspended before. */
+  private @Nullable ByteBuffer resumedRecords;
+
+  /** The size of the current record without its length prefix. */
+  private int recordBytes;
+
   private long startOffset;
   private int remainingCount;
   private int position;
@@ -61,6 +76,26 @@ final class RecordDecoder {
     return true;
   }
 
+  /**
+   * Retains the open batch from the current record on, unless that exceeds {@code maxBytes}, so
+   * that it is decoded only once. Returns the retained size. {@link #openBatches} must follow.
+   */
+  int suspendBatch(long maxBytes) throws IOException {
+    int prefixBytes = ByteUtils.sizeOfVarint(recordBytes);
+    ByteBuffer records =
+        resumedRecords == null
+            ? copyUnreadRecords(prefixBytes, Math.clamp(maxBytes, 0, MAX_RECORD_BYTES))
+            : resumedRecords.position(position - recordBytes - prefixBytes);
+    closeBatch();
+    if (records == null || records.capacity() > maxBytes) {
+      return 0;
+    }
+    ByteUtils.writeVarint(recordBytes, records.duplicate());
+    suspendedByPartition.put(
+        record.partition, new SuspendedBatch(baseOffset, remainingCount + 1, records));
+    return records.capacity();
+  }
+
   /** Releases the native memory of the decompressor. */
   void closeBatch() throws IOException {
     InputStream closing = decompressor;
@@ -68,6 +103,28 @@ final class RecordDecoder {
     if (closing != null) {
       closing.close();
     }
+  }
+
+  /** Returns null if they exceed {@code maxBytes}. The first record's length prefix is not set. */
+  private @Nullable ByteBuffer copyUnreadRecords(int prefixBytes, int maxBytes) throws IOException {
+    int size = prefixBytes + recordBytes + limit - position;
+    if (size > maxBytes) {
+      return null;
+    }
+    long estimatedBytes = (remainingCount + 1L) * (prefixBytes + recordBytes) * 9 / 8;
+    var copy = new byte[decompressor == null ? size : Math.clamp(estimatedBytes, size, maxBytes)];
+    System.arraycopy(record.array, position - recordBytes, copy, prefixBytes, size - prefixBytes);
+    while (decompressor != null) {
+      size += decompressor.readNBytes(copy, size, copy.length - size);
+      if (size < copy.length) {
+        break;
+      }
+      if (size == maxBytes) {
+        return null;
+      }
+      copy = Arrays.copyOf(copy, Math.min(2 * size, maxBytes));
+    }
+    return ByteBuffer.wrap(copy, 0, size);
   }
 
   private void readRecord() throws IOException {
@@ -79,6 +136,7 @@ final class RecordDecoder {
     if (limit - position < length) {
       fillBuffer(length);
     }
+    recordBytes = length;
     int end = position + length;
     position++;
     long timestampDelta = readVarLong();
@@ -142,6 +200,9 @@ final class RecordDecoder {
     baseTimestamp =
         batch.getLong(
             record.logAppendTime ? BatchFormat.MAX_TIMESTAMP : BatchFormat.BASE_TIMESTAMP);
+    if (resumeBatch()) {
+      return;
+    }
     remainingCount = batch.getInt(BatchFormat.RECORD_COUNT);
     record.array = batch.array();
     position = batch.arrayOffset() + BatchFormat.RECORDS;
@@ -155,6 +216,22 @@ final class RecordDecoder {
               .wrapForInput(compressed, RecordBatch.MAGIC_VALUE_V2, buffers);
       limit = position;
     }
+  }
+
+  /** Returns false if the batch at {@link #baseOffset} is not suspended. */
+  private boolean resumeBatch() {
+    SuspendedBatch suspended = suspendedByPartition.get(record.partition);
+    resumedRecords = null;
+    if (suspended == null || suspended.baseOffset != baseOffset) {
+      return false;
+    }
+    suspendedByPartition.remove(record.partition);
+    resumedRecords = suspended.records;
+    remainingCount = suspended.recordCount;
+    position = resumedRecords.arrayOffset() + resumedRecords.position();
+    limit = position + resumedRecords.remaining();
+    record.array = resumedRecords.array();
+    return true;
   }
 
   private String describeBatch() {

@@ -23,7 +23,15 @@ abstract class CheckedJob implements Job {
   }
 
   boolean isFullyRead() {
-    return sources.stream().allMatch(SimulatedSource::isFullyRead);
+    return isFullyRead(Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns true if the sources have read all that needs no commit after {@code
+   * majorityLossMillis}.
+   */
+  boolean isFullyRead(long majorityLossMillis) {
+    return sources.stream().allMatch(source -> source.isFullyRead(majorityLossMillis));
   }
 
   boolean isFullyPublished() {

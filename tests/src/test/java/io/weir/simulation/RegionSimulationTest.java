@@ -87,8 +87,9 @@ final class RegionSimulationTest {
     queue.runUntil(10_000, () -> cluster.entryCount == entryCount);
 
     cluster.raft.loseMajority();
+    long majorityLossMillis = queue.getMillis();
 
-    assertThat(queue.runUntil(15_000, cluster.job::isFullyRead)).isTrue();
+    assertThat(queue.runUntil(15_000, () -> cluster.job.isFullyRead(majorityLossMillis))).isTrue();
   }
 
   private int countEntriesUntilStop(long seed) {

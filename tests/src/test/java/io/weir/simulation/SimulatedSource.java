@@ -22,6 +22,9 @@ import java.util.stream.IntStream;
  * at every restore: no attempt starts before an acknowledged offset.
  */
 final class SimulatedSource<T> implements Source<T> {
+  /** Without faults, the regions commit the start time of an added partition within this time. */
+  private static final int START_AGREEMENT_TIMEOUT_MILLIS = 1000;
+
   /** One record. */
   record Entry<T>(int partition, int offset, long logTime, T value) {}
 
@@ -79,8 +82,21 @@ final class SimulatedSource<T> implements Source<T> {
         .subList(0, acknowledgedOffsets.getOrDefault(partition, 0L).intValue());
   }
 
-  boolean isFullyRead() {
-    return copies.values().stream().allMatch(Copy::isFullyRead);
+  /**
+   * Returns true if each region has read all records. An added partition may be entirely unread
+   * only if several regions read it, and they had no time to commit its start before {@code
+   * majorityLossMillis}.
+   */
+  boolean isFullyRead(long majorityLossMillis) {
+    List<Copy> openedCopies = copies.values().stream().filter(copy -> copy.hasReader).toList();
+    boolean mayLackStart =
+        openedCopies.size() > 1
+            && openedCopies.stream()
+                .anyMatch(
+                    copy ->
+                        copy.additionMillis > majorityLossMillis - START_AGREEMENT_TIMEOUT_MILLIS);
+    return !openedCopies.isEmpty()
+        && openedCopies.stream().allMatch(copy -> copy.isFullyRead(mayLackStart));
   }
 
   @Override
@@ -130,6 +146,12 @@ final class SimulatedSource<T> implements Source<T> {
     /** The latest attempt that an acknowledgment has relied on. */
     int acknowledgingAttempt;
 
+    /** When a reader first took the added partition, or -1. */
+    long additionMillis = -1;
+
+    /** Stays false in a region that has no consumer of the source. */
+    boolean hasReader;
+
     Copy(CommitHistory history) {
       this.history = history;
       history.addWriteListener(
@@ -150,15 +172,20 @@ final class SimulatedSource<T> implements Source<T> {
 
     @Override
     public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
+      hasReader = true;
       return new Reader(this, context, wakeUp);
     }
 
-    /** A partition that appears later waits for a commit of its start time. */
-    boolean isFullyRead() {
+    boolean isFullyRead(boolean mayLackStart) {
+      if (discoveryMillis > 0 && additionMillis < 0) {
+        return false;
+      }
+      int startedCount = mayLackStart ? fetchPartitionCount() : partitions.size();
       return readOffsets.values().stream()
           .anyMatch(
               offsets ->
-                  IntStream.range(0, fetchPartitionCount())
+                  IntStream.range(0, partitions.size())
+                      .filter(index -> index < startedCount || offsets[index] > 0)
                       .allMatch(index -> offsets[index] == partitions.get(index).size()));
     }
 
@@ -212,6 +239,9 @@ final class SimulatedSource<T> implements Source<T> {
                 + ", before acknowledgedOffsets="
                 + acknowledgedOffsets);
       }
+      if (partition >= copy.fetchPartitionCount() && copy.additionMillis < 0) {
+        copy.additionMillis = queue.getMillis();
+      }
       offsets.put(partition, (int) Math.max(0, startOffset));
       copy.getReadOffsets(attempt)[partition] = offsets.get(partition);
     }
@@ -237,7 +267,6 @@ final class SimulatedSource<T> implements Source<T> {
             && !output.shouldDeferRecord(
                 position.getKey(), entries.get(position.getValue()).logTime())) {
           Entry<T> entry = entries.get(position.setValue(position.getValue() + 1));
-          copy.getReadOffsets(attempt)[entry.partition()] = position.getValue();
           var record = new SourceRecord();
           record.partition = entry.partition();
           record.offset = entry.offset();
@@ -245,7 +274,7 @@ final class SimulatedSource<T> implements Source<T> {
           record.timestamp = entry.logTime();
           record.array = new byte[1];
           record.valueLength = 1;
-          if (!output.emitRecord(record, (_, _, _) -> entry.value())
+          if (!output.emitRecord(record, (_, _, _) -> decodeEntry(entry))
               || queue.random.nextInt(20) == 0) {
             return true;
           }
@@ -278,6 +307,12 @@ final class SimulatedSource<T> implements Source<T> {
 
     @Override
     public void close() {}
+
+    /** A record counts as read only here, since a shared source discards those beyond a limit. */
+    private T decodeEntry(Entry<T> entry) {
+      copy.getReadOffsets(attempt)[entry.partition()] = entry.offset() + 1;
+      return entry.value();
+    }
 
     private List<Copy> listCurrentCopies() {
       return commits.getRecords().stream()

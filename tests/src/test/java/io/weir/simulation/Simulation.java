@@ -170,7 +170,10 @@ final class Simulation {
   private void runWithoutMajority() {
     queue.runUntil(500 + queue.random.nextInt(RandomJob.DURATION_MILLIS), () -> false);
     cluster.raft.loseMajority();
-    requireEvent("P5: the sources stop reading without a majority", cluster.job::isFullyRead);
+    long majorityLossMillis = queue.getMillis();
+    requireEvent(
+        "P5: the sources stop reading without a majority",
+        () -> cluster.job.isFullyRead(majorityLossMillis));
     cluster.raft.electLeader();
     finishFirstAttempt();
   }

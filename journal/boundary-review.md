@@ -67,6 +67,40 @@ and a node reads that from its own store before it accepts control or Raft messa
 | A second restore repeated output once the sink's progress was deleted. | The store records each restore by savepoint, shard and destination name. | Recording every claim, which adds a store write to each recovery. |
 | A copy was mounted over a running node's directory store. | An outage while the identity has other inode numbers. | The device number, which a remount changes. |
 
+## The tests against 0.1.0
+
+A regression test that passes on the faulty code checks nothing, so these were compiled and run against the sources of 0.1.0. Test methods that need a newer API were removed first.
+
+| kind | test | adaptation | failure on 0.1.0 |
+| --- | --- | --- | --- |
+| positions | `SourceContract.refusesAPositionInAReplacedLogOfAnyLength`, for files and Kafka; `ChangedFileTest`; `KafkaSourceTest.continuesAfterABrokerRestartOnlyIfNoReadRecordWasLost` | restores by offset alone, and accepts any `IOException` | no error |
+| event time | `SourceSimulationTest.judgesOnlyAReachablePartitionIdle`, `acceptsPunctualRecordsOfAddedPartitions` | the log reports its count through `updatePartitionCount` | a punctual record is late, in 6 of 6 seeds each |
+| | `TimeJumpTest.countsEachRecordInItsOwnWindowAcrossRestores` | none | rejects and wrong counts |
+| sink progress | `SinkProgressSimulationTest.stopsWhileProgressHasGoneBack` | the old simulated sink gains backups and the sequence check | chunks are skipped, in 6 of 6 seeds |
+| | `SinkProgressSimulationTest.repeatsNothingInASecondRestore` | the same, without the checks against commits | a duplicate line, in 10 of 10 seeds |
+| | `JobRescueTest.publishesAcknowledgedRecordsBeforeItCancels` | repeats the cancellation until it takes effect | lines stay unpublished, in the 4 seeds with a failing job |
+| | `PostgresSinkTest.stopsAnOpenWriterWhoseProgressHasGoneBack` | none | no error |
+| | `ProgressTopicTest.correctsAnExistingTopicWithOneReplicaAndRetention` | none | the topic is not corrected |
+| updates | `LatenessUpdateTest.firesEachWindowOnceWithAllAcceptedRecords` | none | wrong output |
+| | `OperatorUpdateTest.refusesReusedIds`, `refusesANewSourceInAnUpdateAndFromASavepoint`; `StateUpdateTest.refusesARenamedOrRemovedComponentAndKeepsItsValue` | none | the update is accepted |
+| update order | `UpdateOrderTest` | the present `ExpectedOutput` | a stale update follows a later one; 23 of 60 seeds fail |
+| identity | `ClusterCommandTest.storeBelongsToOneClusterUntilAnotherAdoptsIt` | the second cluster has its own ports | it starts |
+| | `DeposedLeaderTest` | no `@Override` | the deposed leader answers |
+| tombstones | `TombstoneTest.deletesKeysFromTheirLogTimeOn`, `rejectsATombstoneWithoutAKeyDecoder` | the driver gains `pipeTombstone`; no key decoder | the deleted version is joined, without a reject |
+| pooler | `PostgresSinkTest.sharesOneSessionOfATransactionPooler` | the present `PostgresServer` | the sink throws, since statement names collide; it passes with `prepareThreshold=0` |
+| upserts | `UpsertTest`, both methods | calls `publishChunks` | rows are lost, and depend on the batch size |
+| CSV | `CsvQuotingTest`; `CsvTimeTest.readsEveryHourOfAYearByItsZoneName` | none | merged rows; wrong times |
+| file modes | `DirectoryStoreTest.keepsOtherUsersOutOfWrittenAndLinkedObjects` | none | other users can read |
+| `final equals` | `CodecsTest.tellsADeclaredFinalEqualsFromTheDerivedOne` | none | it counts as derived |
+| staged timestamps | `StoredChunkTest` | none | the record has its staging time |
+
+Two tests pass on 0.1.0:
+
+- `PlacementSimulationTest.recordsNoBaseForJobCancelledBeforeItsFirstCommit`. Checkpoint 0 was suspected of becoming a base, but it belongs to attempt 0, which no job has.
+- `SinkContract.neverContinuesOverDeletedProgress`, for all three sinks. An open writer already failed. The fault was that the runtime took the next writer's sequence of 0 as valid, which `continuesWithoutProgressOnlyAfterAReset` detects in 6 of 6 seeds.
+
+`MembershipTest`, `VerifiedStoreTest`, `StoredWatermarksTest`, and the contracts' tests of end offsets, partition counts and claims cover classes and methods that 0.1.0 lacks, and were not ported.
+
 ## Not fixed
 
 These were found by reading, and none was reproduced.

@@ -92,6 +92,14 @@ public interface SourceReader<T> extends AutoCloseable {
   }
 
   /**
+   * Returns {@link #getLag} without the records that {@link SourceOutput#shouldDeferRecord} has
+   * left unread. Only this part lengthens the checkpoint interval.
+   */
+  default long getReadableLag() {
+    return getLag();
+  }
+
+  /**
    * Returns true if {@code partition} is known to have unread records. Tasks that are far ahead of
    * it in log time then pause.
    */

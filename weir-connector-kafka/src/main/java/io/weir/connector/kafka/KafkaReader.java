@@ -127,6 +127,11 @@ final class KafkaReader<T> implements SourceReader<T> {
 
   @Override
   public long getLag() {
+    return fetcher.getLag() + deferred.countOffsets();
+  }
+
+  @Override
+  public long getReadableLag() {
     return fetcher.getLag();
   }
 

@@ -71,6 +71,29 @@ final class KafkaSourceTest {
   }
 
   @Test
+  void countsDeferredRecordsAsLagThatIsNotReadable() throws Exception {
+    String topic = kafka.createTopic(1);
+    long startMillis = System.currentTimeMillis();
+    try (var producer =
+        kafka.createProducer(Map.of("compression.type", "lz4", "linger.ms", 60_000))) {
+      for (int index = 0; index < 5; index++) {
+        var _ =
+            producer.send(new ProducerRecord<>(topic, 0, startMillis + index, null, "v" + index));
+      }
+    }
+
+    try (var reader = new TestReader(createSource(topic))) {
+      reader.minDeferredTimestamp = startMillis + 2;
+      reader.readValues(2);
+      assertThat(reader.reader.getLag()).isEqualTo(3);
+      assertThat(reader.reader.getReadableLag()).isZero();
+      reader.minDeferredTimestamp = Long.MAX_VALUE;
+      assertThat(reader.readValues(5)).containsExactly("v0", "v1", "v2", "v3", "v4");
+      assertThat(reader.reader.getLag()).isZero();
+    }
+  }
+
+  @Test
   void resumesInsideABatch() throws Exception {
     String topic = kafka.createTopic(1);
     try (var producer =

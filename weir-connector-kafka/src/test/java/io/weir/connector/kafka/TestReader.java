@@ -36,6 +36,7 @@ final class TestReader implements SourceOutput<String>, AutoCloseable {
   final List<Entry> entries = new ArrayList<>();
   final Map<Integer, Long> nextOffsets = new HashMap<>();
   final Set<Integer> finishedPartitions = new HashSet<>();
+  long minDeferredTimestamp = Long.MAX_VALUE;
   private final Semaphore wakeUps = new Semaphore(0);
   private int partitionCount;
 
@@ -84,6 +85,11 @@ final class TestReader implements SourceOutput<String>, AutoCloseable {
             decodeText(record.array, record.keyOffset, record.keyLength),
             decodeText(record.array, record.valueOffset, record.valueLength)));
     return entries.size() % 7 != 0;
+  }
+
+  @Override
+  public boolean shouldDeferRecord(int partition, long timestamp) {
+    return timestamp >= minDeferredTimestamp;
   }
 
   @Override

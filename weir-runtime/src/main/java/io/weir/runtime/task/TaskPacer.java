@@ -151,7 +151,7 @@ final class TaskPacer {
         delayNanos = Math.min(delayNanos, requestDelayNanos);
       }
     }
-    if (replaying && chain.source != null && chain.source.getLag() == 0) {
+    if (replaying && chain.source != null && chain.source.getReadableLag() == 0) {
       replaying = false;
       setup.host().reportCaughtUp(snapshotId);
     }
@@ -211,7 +211,10 @@ final class TaskPacer {
     snapshotInputPosition += offsetCount;
     var load =
         SourceLoad.describeTask(
-            offsetCount, source.getLag(), source.getMaxLogTime(), scheduler.getEpochMillis());
+            offsetCount,
+            source.getReadableLag(),
+            source.getMaxLogTime(),
+            scheduler.getEpochMillis());
     replaying = load.replayingTaskCount() > 0;
     return load;
   }

@@ -152,6 +152,11 @@ final class LimitedReader implements SourceReader<Object> {
   }
 
   @Override
+  public long getReadableLag() {
+    return reader.getReadableLag();
+  }
+
+  @Override
   public boolean hasUnreadRecords(int partition) {
     return !limits.hasLimits() && reader.hasUnreadRecords(partition);
   }

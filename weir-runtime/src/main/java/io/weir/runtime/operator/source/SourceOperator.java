@@ -269,6 +269,10 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     return reader.getLag();
   }
 
+  public long getReadableLag() {
+    return reader.getReadableLag();
+  }
+
   public List<AttemptReport.PartitionReport> createPartitionReports() {
     long nowNanos = context.scheduler().getNanoTime();
     return partitions.stream()

@@ -260,7 +260,8 @@ public final class LocalCluster {
     for (LocalNode node : nodes) {
       // The files are named after the port, which another cluster may be using.
       if (stopped.contains(node) || isPortFree(node.port())) {
-        ShmTransport.deleteFiles(new InetSocketAddress("127.0.0.1", node.port()));
+        ShmTransport.deleteFiles(
+            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), node.port()));
       }
     }
   }

@@ -9,6 +9,7 @@ import io.weir.coordinator.membership.SameStoreNetwork;
 import io.weir.coordinator.session.CoordinatorSession;
 import io.weir.network.ClusterSecret;
 import io.weir.network.NodeNetwork;
+import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.runtime.worker.JarJobLoader;
 import io.weir.runtime.worker.WorkerRuntime;
@@ -97,16 +98,8 @@ public final class WorkerCommand {
             options.getCoordinators(),
             threadCount,
             store);
-    Path stateDirectory = PrivateFiles.createDirectory(options.dataDirectory.resolve("state"));
-    var backend =
-        diskCacheGib == null
-            ? new StateBackend(store, stateDirectory, plan.getStateBytes(), scheduler)
-            : new StateBackend(
-                store,
-                stateDirectory,
-                plan.getStateBytes(),
-                (long) (diskCacheGib * (1L << 30)),
-                scheduler);
+    StateBackend backend =
+        createBackend(options.dataDirectory, store, plan, diskCacheGib, scheduler);
     MemoryGuard.startGuard(plan, backend.getMemory(), scheduler);
     session.startSession(
         new WorkerRuntime(
@@ -120,5 +113,23 @@ public final class WorkerCommand {
     Runtime.getRuntime().addShutdownHook(new Thread(network::close));
     options.logStart("worker", address);
     LogRotation.rotateUntilExit();
+  }
+
+  private static StateBackend createBackend(
+      Path dataDirectory,
+      ObjectStore store,
+      MemoryPlan plan,
+      @Nullable Double diskCacheGib,
+      Scheduler scheduler)
+      throws IOException {
+    Path stateDirectory = PrivateFiles.createDirectory(dataDirectory.resolve("state"));
+    return diskCacheGib == null
+        ? new StateBackend(store, stateDirectory, plan.getStateBytes(), scheduler)
+        : new StateBackend(
+            store,
+            stateDirectory,
+            plan.getStateBytes(),
+            (long) (diskCacheGib * (1L << 30)),
+            scheduler);
   }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.weir.coordinator.session.ControlMessage;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.ReplicatedState;
-import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
@@ -16,7 +15,6 @@ import io.weir.protocol.net.NodeAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 final class JobSupervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobSupervisor.class);
-  private static final int MAX_ERROR_COUNT = 8;
   private static final long STALL_MILLIS = 3000;
 
   /**
@@ -104,24 +101,8 @@ final class JobSupervisor {
     return getRole().qualifyName(record.deployment().job().name());
   }
 
-  /**
-   * Returns the plan that an update must be compatible with. A release that fails before its first
-   * commit has written nothing, so it can be rolled back whatever it changed.
-   */
   @Nullable JobPlan getStatePlan() {
-    Deployment deployment = record.deployment();
-    Deployment.Base base = deployment.base();
-    List<JobRecord.Failure> errors = listErrors();
-    boolean failing =
-        !errors.isEmpty()
-            && errors.getLast().error().causedByJob()
-            && errors.getLast().attempt() >= deployment.attempt() - group.listRegions().size();
-    boolean advanced =
-        getState().committedCheckpointId() > (base == null ? 0 : base.checkpointId());
-    if (record.state() == JobRecord.State.RUNNING && (!failing || advanced)) {
-      return deployment.plan();
-    }
-    return base == null ? null : base.plan();
+    return readHistory().getStatePlan(group.listRegions().size());
   }
 
   /** Returns true if the job should commit and has not for several seconds. */
@@ -140,7 +121,7 @@ final class JobSupervisor {
             && !inTransition
             && deployment.mode() == Deployment.Mode.PROCESS
             && deployer.isRunningOnAllMembers(),
-        getReportedCheckpointId(),
+        readHistory().getReportedCheckpointId(),
         progress.getLastCommitAgeMillis(context.workers.getMillis()),
         record.state() == JobRecord.State.RUNNING ? findStallCause(reports) : null,
         reports.reports());
@@ -258,14 +239,8 @@ final class JobSupervisor {
     }
   }
 
-  /** Returns the record with the failure and the repairs' states since it was stored. */
   JobRecord createCurrentRecord() {
-    return new JobRecord(
-        record.version(),
-        record.state(),
-        record.deployment(),
-        listErrors(),
-        new RepairLog(record).applyCheckpoint(getReportedCheckpointId()).listEntries());
+    return readHistory().createCurrentRecord();
   }
 
   private JobObservation observeJob() {
@@ -284,16 +259,12 @@ final class JobSupervisor {
   }
 
   Deployment.@Nullable Base findLastCheckpoint() {
-    Deployment deployment = record.deployment();
-    long checkpointId = getReportedCheckpointId();
-    return checkpointId >= CheckpointIds.getFirstId(deployment.attempt())
-        ? deployment.createBase(checkpointId)
-        : deployment.base();
+    return readHistory().findLastCheckpoint();
   }
 
   private @Nullable String findStallCause(TaskReports reports) {
     if (failure != null || backoff.expectsFailure(migration.getAttemptMillis())) {
-      JobRecord.Failure last = listErrors().getLast();
+      JobRecord.Failure last = readHistory().listErrors().getLast();
       return "attempt " + last.attempt() + " failed: " + last.error().message();
     }
     if (root.verifier.getMismatch() != null) {
@@ -309,23 +280,13 @@ final class JobSupervisor {
             .formatted(progress.getLastCommitAgeMillis(context.workers.getMillis()) / 1000);
   }
 
-  /** Is at least what any earlier leader has reported, even if the log has lost commits. */
-  private long getReportedCheckpointId() {
-    return Math.max(getState().committedCheckpointId(), durableCheckpointId);
-  }
-
-  private boolean hasCommitted() {
-    return CheckpointIds.getAttempt(getState().committedCheckpointId())
-        == record.deployment().attempt();
-  }
-
   private void reconcileAttempt() {
-    boolean committed = hasCommitted();
+    boolean committed = readHistory().hasCommitted();
     progress.observeAttempt(committed, context.workers.getMillis());
     String loss =
         failure == null
-            ? context.workers.findLoss(
-                record.deployment(), migration.getAttemptMillis(), committed, progress)
+            ? new LossDetector(context.workers, record.deployment())
+                .findLoss(migration.getAttemptMillis(), committed, progress)
             : null;
     if (loss != null) {
       progress.recordWorkerLoss(committed);
@@ -433,27 +394,11 @@ final class JobSupervisor {
 
   private JobRecord buildRecord(
       JobRecord.State state, Deployment deployment, @Nullable Repair repair) {
-    Deployment.Base base = deployment.base();
-    RepairLog repairs =
-        new RepairLog(record).applyCheckpoint(base == null ? 0 : base.checkpointId());
-    if (failure != null) {
-      repairs.applyError(failure.error());
-    }
-    List<Repair> pending =
-        Stream.concat(repairs.listPending().stream(), Stream.ofNullable(repair)).toList();
-    if (repair != null && deployment.mode() != Deployment.Mode.TRIAL) {
-      repairs.addRepair(repair, context.services.scheduler().getEpochMillis());
-    }
-    return new JobRecord(
-        record.version(),
-        state,
-        deployment.withRepairs(pending),
-        listErrors(),
-        repairs.listEntries());
+    return readHistory()
+        .createNextRecord(state, deployment, repair, context.services.scheduler().getEpochMillis());
   }
 
   private void activateRecord(JobRecord next) {
-
     record = next;
     migration = new MigrationPolicy(context, next.deployment());
     deployer = new Deployer(context, next.deployment());
@@ -474,10 +419,9 @@ final class JobSupervisor {
     }
   }
 
-  private List<JobRecord.Failure> listErrors() {
-    List<JobRecord.Failure> errors =
-        Stream.concat(record.errors().stream(), Stream.ofNullable(failure)).toList();
-    return errors.subList(Math.max(0, errors.size() - MAX_ERROR_COUNT), errors.size());
+  private RegionHistory readHistory() {
+    return new RegionHistory(
+        record, failure, getState().committedCheckpointId(), durableCheckpointId);
   }
 
   private ReplicatedState.Job getState() {

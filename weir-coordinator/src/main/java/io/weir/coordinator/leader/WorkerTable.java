@@ -8,7 +8,6 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.net.NodeAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,50 +17,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What a replica has heard of the workers, and the verdicts on them. Peers report failures; this
- * class decides.
- */
+/** What a replica has heard of the workers, and which of them can take tasks. */
 public final class WorkerTable {
   /** Well above a pause that must not cause a rollback. */
-  private static final long SILENCE_MILLIS = 3000;
-
-  /**
-   * Longer than {@link #SILENCE_MILLIS}, so that a worker that has just resumed is not taken for a
-   * partitioned one.
-   */
-  private static final long PARTITION_MILLIS = 5000;
-
-  /** For the only worker of a small region, which sends a heartbeat at least every 250 ms. */
-  private static final long SHORT_SILENCE_MILLIS = 1500;
+  static final long SILENCE_MILLIS = 3000;
 
   /** Every worker sends a heartbeat each second, so a longer gap is a pause or a network fault. */
-  private static final long MAX_REGULAR_GAP_MILLIS = 1200;
-
-  private static final long RECONNECT_MARGIN_MILLIS = 1000;
-  private static final long STALE_REPORT_MILLIS = 15_000;
-
-  /**
-   * Until an attempt has committed, only an ended process or a longer silence is a loss. Many
-   * workers that start tasks at once can starve each other, and replacing the attempt would repeat
-   * that. The silence also doubles with each attempt that was lost before its first commit.
-   */
-  private static final long START_SILENCE_MILLIS_PER_WORKER = 15;
-
-  private static final int MAX_DOUBLING_COUNT = 3;
-
-  /** The longer silence applies for this multiple of it. */
-  private static final int START_TIMEOUT_SILENCES = 4;
+  static final long MAX_REGULAR_GAP_MILLIS = 1200;
 
   private static final long QUARANTINE_MILLIS = 30_000;
 
-  /**
-   * How long other workers must be heard, and a root not, before a job leaves that root. Longer
-   * than links take to reconnect after a partition.
-   */
-  private static final long ROOT_SILENCE_MILLIS = 10_000;
-
-  private static final int MAX_MISSED_PROBE_COUNT = 6;
+  static final int MAX_MISSED_PROBE_COUNT = 6;
 
   /** One worker process. */
   public static final class Worker {
@@ -270,129 +236,25 @@ public final class WorkerTable {
     return TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime());
   }
 
-  /**
-   * Returns why the attempt has lost a worker, or null. Silence towards the coordinator alone is no
-   * reason, since the job may be healthy; a responsive peer must have lost the worker too. The root
-   * is the exception, because nothing commits without it.
-   */
-  @Nullable String findLoss(
-      Deployment deployment,
-      long attemptMillis,
-      boolean attemptCommitted,
-      CommitProgress progress) {
-    List<NodeAddress> members = deployment.placement().workers();
-    var silenceMillis = new HashMap<NodeAddress, Long>();
-    var conflictCounts = new LinkedHashMap<Worker, Integer>();
-    var memberSet = new HashSet<>(members);
-    for (NodeAddress member : members) {
-      if (ended.contains(member)) {
-        return "the process of " + member.id() + " has ended";
-      }
-      Worker reporter = workers.get(member);
-      if (reporter != null
-          && reporter.missedProbeCount > MAX_MISSED_PROBE_COUNT
-          && !listAvailable().isEmpty()) {
-        return member.id() + " cannot write to the store";
-      }
-      if (reporter != null && getMillis() - reporter.lastSeenMillis < SILENCE_MILLIS / 2) {
-        reporter.heartbeat.suspicions().stream()
-            .filter(suspicion -> memberSet.contains(suspicion.peer()))
-            .forEach(
-                suspicion -> {
-                  silenceMillis.merge(suspicion.peer(), suspicion.silenceMillis(), Math::max);
-                  Worker suspect = workers.get(suspicion.peer());
-                  // A silence from before the attempt may be that of a healed link that has yet to
-                  // reconnect.
-                  if (suspect != null
-                      && Math.min(
-                              suspicion.silenceMillis(), attemptMillis - RECONNECT_MARGIN_MILLIS)
-                          >= PARTITION_MILLIS) {
-                    conflictCounts.merge(suspect, 1, Integer::sum);
-                    conflictCounts.merge(reporter, 1, Integer::sum);
-                  }
-                });
-      }
-    }
-    if (attemptCommitted
-        && members.size() == 1
-        && RegionPlacer.isSmall(deployment)
-        && isSilentAlone(members.getFirst())) {
-      expireOverdueWorkers();
-      return members.getFirst().id() + " is silent";
-    }
-    int lostStartCount = progress.getLostStartCount();
-    long startSilenceMillis =
-        Math.max(
-            START_SILENCE_MILLIS_PER_WORKER * members.size(),
-            lostStartCount == 0
-                ? 0
-                : SILENCE_MILLIS << Math.min(lostStartCount, MAX_DOUBLING_COUNT));
-    boolean starting =
-        !attemptCommitted && attemptMillis < START_TIMEOUT_SILENCES * startSilenceMillis;
-    long timeoutMillis = Math.max(SILENCE_MILLIS, starting ? startSilenceMillis : 0);
-    for (NodeAddress member : members) {
-      boolean confirmed =
-          silenceMillis.getOrDefault(member, 0L) >= SILENCE_MILLIS - 500
-              || (members.size() == 1 && !listStable(SILENCE_MILLIS).isEmpty());
-      Worker suspect = workers.get(member);
-      if (confirmed
-          && getMillis() - (suspect == null ? startMillis : suspect.lastSeenMillis)
-              >= timeoutMillis) {
-        expireOverdueWorkers();
-        return member.id() + " is silent";
-      }
-    }
-    if (starting) {
-      return null;
-    }
-    if (isRootUnreachable(members)) {
-      return "the root " + members.getFirst().id() + " does not reach the coordinator";
-    }
-    // Reports from a slow start can outlive its first commit. Later ones count despite commits,
-    // which continue even if a sink's worker receives no notice of them.
-    if (progress.getFirstCommitAgeMillis(getMillis()) < STALE_REPORT_MILLIS
-        && progress.getLastCommitAgeMillis(getMillis())
-            < PARTITION_MILLIS - RECONNECT_MARGIN_MILLIS) {
-      return null;
-    }
-    return conflictCounts.entrySet().stream()
-        .max(Map.Entry.comparingByValue())
-        .map(
-            conflict -> {
-              conflict.getKey().quarantineEndMillis = getMillis() + QUARANTINE_MILLIS;
-              return conflict.getKey().address.id() + " is cut off from its peers";
-            })
-        .orElse(null);
+  boolean hasEnded(NodeAddress address) {
+    return ended.contains(address);
   }
 
-  /**
-   * Regular heartbeats from another machine show that this replica was neither paused nor cut off,
-   * and that a move would escape an overload.
-   */
-  private boolean isSilentAlone(NodeAddress address) {
-    Worker suspect = workers.get(address);
-    return suspect != null
-        && getMillis() - suspect.lastSeenMillis > SHORT_SILENCE_MILLIS
-        && listAvailable().stream()
-            .anyMatch(
-                other ->
-                    !other.address.sharesMachineWith(address)
-                        && other.regularSinceMillis < suspect.lastSeenMillis
-                        && getMillis() - other.lastSeenMillis < MAX_REGULAR_GAP_MILLIS);
+  /** Returns the time since the worker's last heartbeat, or else since this table's creation. */
+  long getSilenceMillis(NodeAddress address) {
+    Worker worker = workers.get(address);
+    return getMillis() - (worker == null ? startMillis : worker.lastSeenMillis);
   }
 
-  /** Requires workers for half of the placement, so that a leader that is cut off moves no job. */
-  private boolean isRootUnreachable(List<NodeAddress> members) {
-    Worker root = workers.get(members.getFirst());
-    return (root == null || getMillis() - root.lastSeenMillis > ROOT_SILENCE_MILLIS)
-        && 2 * listStable(ROOT_SILENCE_MILLIS).size() >= members.size();
+  void quarantineWorker(Worker worker) {
+    worker.quarantineEndMillis = getMillis() + QUARANTINE_MILLIS;
   }
 
   /**
    * Workers that failed at one instant sent their last heartbeats up to a period apart. This keeps
    * the next attempt off those whose timeout has yet to pass, until they are heard again.
    */
-  private void expireOverdueWorkers() {
+  void expireOverdueWorkers() {
     for (Worker worker : workers.values()) {
       if (getMillis() - worker.lastSeenMillis > SILENCE_MILLIS / 2) {
         worker.lastSeenMillis = Math.min(worker.lastSeenMillis, getMillis() - SILENCE_MILLIS);

@@ -1,0 +1,99 @@
+package io.weir.coordinator.leader;
+
+import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.CheckpointIds;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.Repair;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A region's stored record, with the failure and the commits since it was stored.
+ *
+ * @param failure that of the record's attempt, or null
+ * @param committedCheckpointId the last commit in the replicated log
+ * @param durableCheckpointId see {@link RecordAdoption.Adopted}
+ */
+record RegionHistory(
+    JobRecord record,
+    JobRecord.@Nullable Failure failure,
+    long committedCheckpointId,
+    long durableCheckpointId) {
+  private static final int MAX_ERROR_COUNT = 8;
+
+  /**
+   * Returns the plan that an update must be compatible with. A release that fails before its first
+   * commit has written nothing, so it can be rolled back whatever it changed.
+   */
+  @Nullable JobPlan getStatePlan(int regionCount) {
+    Deployment deployment = record.deployment();
+    Deployment.Base base = deployment.base();
+    List<JobRecord.Failure> errors = listErrors();
+    boolean failing =
+        !errors.isEmpty()
+            && errors.getLast().error().causedByJob()
+            && errors.getLast().attempt() >= deployment.attempt() - regionCount;
+    boolean advanced = committedCheckpointId > (base == null ? 0 : base.checkpointId());
+    if (record.state() == JobRecord.State.RUNNING && (!failing || advanced)) {
+      return deployment.plan();
+    }
+    return base == null ? null : base.plan();
+  }
+
+  /** Returns the record with the failure and the repairs' states since it was stored. */
+  JobRecord createCurrentRecord() {
+    return new JobRecord(
+        record.version(),
+        record.state(),
+        record.deployment(),
+        listErrors(),
+        new RepairLog(record).applyCheckpoint(getReportedCheckpointId()).listEntries());
+  }
+
+  Deployment.@Nullable Base findLastCheckpoint() {
+    Deployment deployment = record.deployment();
+    long checkpointId = getReportedCheckpointId();
+    return checkpointId >= CheckpointIds.getFirstId(deployment.attempt())
+        ? deployment.createBase(checkpointId)
+        : deployment.base();
+  }
+
+  /** Is at least what any earlier leader has reported, even if the log has lost commits. */
+  long getReportedCheckpointId() {
+    return Math.max(committedCheckpointId, durableCheckpointId);
+  }
+
+  boolean hasCommitted() {
+    return CheckpointIds.getAttempt(committedCheckpointId) == record.deployment().attempt();
+  }
+
+  /** Returns the next record, with the errors and repairs so far and the new {@code repair}. */
+  JobRecord createNextRecord(
+      JobRecord.State state, Deployment deployment, @Nullable Repair repair, long epochMillis) {
+    Deployment.Base base = deployment.base();
+    RepairLog repairs =
+        new RepairLog(record).applyCheckpoint(base == null ? 0 : base.checkpointId());
+    if (failure != null) {
+      repairs.applyError(failure.error());
+    }
+    List<Repair> pending =
+        Stream.concat(repairs.listPending().stream(), Stream.ofNullable(repair)).toList();
+    if (repair != null && deployment.mode() != Deployment.Mode.TRIAL) {
+      repairs.addRepair(repair, epochMillis);
+    }
+    return new JobRecord(
+        record.version(),
+        state,
+        deployment.withRepairs(pending),
+        listErrors(),
+        repairs.listEntries());
+  }
+
+  List<JobRecord.Failure> listErrors() {
+    List<JobRecord.Failure> errors =
+        Stream.concat(record.errors().stream(), Stream.ofNullable(failure)).toList();
+    return errors.subList(Math.max(0, errors.size() - MAX_ERROR_COUNT), errors.size());
+  }
+}

@@ -1,97 +1,60 @@
-# Sourced by node: one run. The machines exchange no commands; each acts at fixed offsets from the start time.
+# Sourced by node: one live run, and the phases that it shares with a backlog run.
 
-run_name=run-${option[start-time]}
-kafka=(--bootstrap-servers "$bootstrap_servers" --topic-prefix "$run_name.")
-job_options=(--window-ms "${option[window-ms]}" --lateness-ms 5000)
-load_options=("${kafka[@]}" "${job_options[@]}" --rate "${option[rate]}" --seed "${option[start-time]}" --start-ms "${option[start-time]}000"
-  --duration "${option[duration]}" --timeout "${option[timeout]}")
-coordinators=$(tr , '\n' <<<"${option[coordinators]}" | awk '{ printf "%scoordinator-%d=%s:7400", (NR > 1 ? "," : ""), NR, $0 }')
-cluster=(--coordinators "$coordinators" --secret-file "$directory/secret")
+# Derives the commands' arguments from the options. $1 is the index of the group of machines in a backlog run.
+configure_run() {
+  group_suffix=${1:+-group-$1}
+  run_name=run-${option[start-time]}$group_suffix
+  kafka=(--bootstrap-servers "$bootstrap_servers" --topic-prefix "$run_name.")
+  job_options=(--window-ms "${option[window-ms]}" --lateness-ms 5000 --season-windows "$season_windows")
+  load_options=("${kafka[@]}" "${job_options[@]}" --rate "${option[rate]}" --seed "${option[start-time]}${1:-}" --partitions "${option[partitions]}")
+  cluster=(--secret-file "$directory/secret" --coordinators "$(tr , '\n' <<<"${option[coordinators]}" |
+    awk -v port=$((7400 - 2 * ${1:-0})) '{ printf "%scoordinator-%d=%s:%d", (NR > 1 ? "," : ""), NR, $0, port }')")
+}
 
-sleep_until_offset() { while (($(date +%s) < ${option[start-time]} + $1)); do sleep 0.1; done; }
+sleep_until_offset() { while ((EPOCHSECONDS < load_start_time + $1)); do sleep 0.1; done; }
 
+# Deletes the topics of the previous run, and creates those of the run names in the arguments.
 replace_topics() {
   if [[ -e $directory/previous-run ]]; then
-    "$gridcheck" topics "${kafka[@]}" --topic-prefix "$(<"$directory/previous-run")." --delete || true
+    xargs -P 4 -I NAME "$gridcheck" topics "${kafka[@]}" --topic-prefix NAME. --delete <"$directory/previous-run" || true
   fi
-  echo "$run_name" >"$directory/previous-run"
-  "$gridcheck" topics "${kafka[@]}" --replication-factor 3
+  printf '%s\n' "$@" >"$directory/previous-run"
+  xargs -P 4 -I NAME "$gridcheck" topics "${kafka[@]}" --topic-prefix NAME. --replication-factor "${option[replicas]}" \
+    --partitions "${option[partitions]}" --window-partitions "${option[window-partitions]}" <"$directory/previous-run"
 }
 
-# Prints the ids of this machine's workers.
-list_workers() {
-  local index
-  ! index=$(find_index workers) || seq -f 'worker-%g' $((index * ${option[worker-count]} + 1)) $(((index + 1) * ${option[worker-count]}))
+trim_readings() {
+  while :; do
+    "$gridcheck" trim "${kafka[@]}" --retention "${option[retention]}" --parts "${option[key-parts]}" --kept-parts "${option[verify]}" &
+    echo $! >"$directory/pids/trim-command"
+    wait $!
+  done
 }
 
-list_coordinators() {
-  local index
-  ! index=$(find_index coordinators) || echo "coordinator-$((index + 1))"
+list_engine_directories() { cat "$directory"/pids/{worker,coordinator,floor,jet}* 2>/dev/null | sed 's|^|/proc/|' || true; }
+
+# Prints the id, the CPU ticks and the name without numbers of each thread of the engine.
+sample_threads() {
+  { cat /dev/null $(list_engine_directories | sed 's|$|/task/*/stat|') 2>/dev/null || true; } | awk '
+    match($0, /\(.*\)/) {
+      name = substr($0, RSTART + 1, RLENGTH - 2); split(substr($0, RSTART + RLENGTH), fields)
+      gsub(/[-#]?[0-9]+$|[-#][0-9]+/, "", name); gsub(/ /, "_", name)
+      print $1, fields[12] + fields[13], name }'
 }
 
-start_node() {
-  local store=${option[store]:-s3://weir/RUN?endpoint=$gateway} role_options=()
-  [[ $1 != worker-* ]] || role_options=(--listen "$host:$((7411 + (${1#worker-} - 1) % ${option[worker-count]}))" ${option[worker]})
-  start_process "$1" "$weir" "${1%-*}" run "${cluster[@]}" --allow-plaintext --store "${store/RUN/$run_name}" --id "$1" \
-    --data-directory "$directory/engine/$1" "${role_options[@]}"
-}
-
-restart_node() {
-  mv "$logs/$1.log" "$logs/$1.killed-$EPOCHSECONDS.log"
-  start_node "$1"
-}
-
-start_weir() {
-  local id
-  # Not a secret: the deployment is for a private network, like its Kafka and its store.
-  (umask 077 && printf '%032d' "${option[start-time]}" >"$directory/secret")
-  export WEIR_LOG_LEVEL=${WEIR_LOG_LEVEL:-debug} WEIR_JAVA_OPTIONS="${WEIR_JAVA_OPTIONS:-} -Xlog:async -Xlog:safepoint:file=$logs/pauses-%p.log:timemillis"
-  for id in $(list_coordinators) $(list_workers); do start_node "$id"; done
-}
-
-# Prints the id of the node that fault target $1 names, if it runs on this machine.
-find_local_target() {
-  if [[ $1 != leader ]]; then
-    has_role workers && list_workers | grep -x "$(find_region_worker "$run_name" "$1")"
-  else
-    has_role coordinators && [[ $(curl -s --noproxy '*' "http://$host:7401/ready") == *'"leader":true'* ]] && list_coordinators
-  fi
-}
-
-# Takes KIND:TARGET@SECONDS.
-inject_fault() {
-  local name=${1%@*} id
-  sleep_until_offset $((${1#*@} - 8))
-  id=$(find_local_target "${name#*:}") || return 0
-  sleep_until_offset "${1#*@}"
-  echo "$name($id) $(date +%s%3N)" >>"$logs/faults.txt"
-  apply_fault "${name%:*}" "$id" $(cd "$directory/pids" && cat "$id" $(list_coordinators) $(list_workers))
-}
-
-# Two jobs, with the settings of its lowest delay on one machine and Weir's output compression.
-start_jet() {
-  [[ ! -d $weir_root/jet-build ]] || export JET_CACHE_DIRECTORY=$weir_root/jet-build
-  start_process launcher "$weir_root/benchmarks/peers/jet/run" "${kafka[@]}" "${job_options[@]}" --hosts "${option[workers]}" \
-    --members "$(count_hosts workers)" --member-index "$(find_index workers)" --base-port 7500 --log-directory "$logs" \
-    --pid-file "$directory/pids/jet" --heap 12g --gc z --source-threads 2 --cooperative-threads 2 --sink-threads 2 \
-    --alert-snapshot-interval-ms 10 --compression zstd ${option[submit]}
-  until [[ -e $directory/pids/jet ]]; do kill -0 "$(<"$directory/pids/launcher")" && sleep 0.1 || exit 1; done
-}
-
-submit_job() {
-  until (($("$weir" worker list "${cluster[@]}" | grep -c '^worker-') == $(count_hosts workers) * ${option[worker-count]})); do sleep 1; done
-  "$weir" job submit "${cluster[@]}" "$weir_root/examples/grid/target/grid.jar" --name "$run_name" --param "bootstrap-servers=$bootstrap_servers" \
-    --param "topic-prefix=$run_name." --param "window-ms=${option[window-ms]}" --param lateness-ms=5000 ${option[submit]}
-  echo "submitted $((${option[start-time]} - $(date +%s))) s before the load"
-  sleep_until_offset $((option[duration] - 5))
-  "$weir" job status "${cluster[@]}" "$run_name"
-  "$weir" job status "${cluster[@]}" "$run_name" --json >"$logs/status.json"
+# Prints the CPU ticks of the measured interval by thread name. It omits the threads that end earlier.
+measure_threads() {
+  sleep_until_offset "${option[warmup]}"
+  sample_threads >"$directory/threads"
+  sleep_until_offset "${option[duration]}"
+  sample_threads | awk 'FILENAME == ARGV[1] { start[$1] = $2; next } { ticks[$3] += $2 - start[$1] }
+    END { for (name in ticks) print ticks[name], name }' "$directory/threads" -
 }
 
 # Prints each second: the time, the machine's busy and stolen CPU ticks, its bytes received and sent, and the engine's CPU ticks.
 sample_machine() {
   while sleep 1; do
-    local stat_files=$(cat "$directory"/pids/{worker,coordinator,floor,jet}* 2>/dev/null | sed 's|.*|/proc/&/stat|')
+    local stat_files=$(list_engine_directories | sed 's|$|/stat|')
     { cat /proc/stat /proc/net/dev $stat_files 2>/dev/null || true; } | awk -v time="$EPOCHREALTIME" '
       $1 == "cpu" { busy = $2 + $3 + $4 + $7 + $8; steal = $9 }
       $1 ~ /:$/ && $1 != "lo:" { if ($2 > received) received = $2; if ($10 > sent) sent = $10 }
@@ -100,53 +63,126 @@ sample_machine() {
   done
 }
 
-start_load_part() {
-  start_process "$1" "$gridcheck" live-part "${load_options[@]}" --warmup "${option[warmup]}" \
-    --part "$(find_index "$1s")" --parts "$(count_hosts "$1s")" "${@:2}" ${option[load]}
+# Starts the process $1 with this machine's part, as a host of role $2, of the gridcheck command in the other arguments.
+start_live_part() {
+  start_process "$1" "$gridcheck" "$3" "${load_options[@]}" --start-ms "${load_start_time}000" --duration "${option[duration]}" \
+    --timeout "${option[timeout]}" --part "$(find_index "$2")" --parts "$(count_hosts "$2")" "${@:4}"
 }
 
-# The writer and worker machines divide the 8 output partitions among them.
+# Waits for at most $1 seconds.
+wait_for_idle_output() {
+  local group_options=()
+  [[ ${option[engine]} != weir ]] || group_options=(--group "weir-$run_name")
+  "$gridcheck" offsets "${kafka[@]}" "${group_options[@]}" --until-idle "${option[timeout]}" --timeout "$1"
+}
+
+# Verifies this machine's parts of the keys. The first writer waits for all parts, because its next run deletes the topics.
 verify_output() {
-  local part status=0
-  option[verifiers]=$(tr , '\n' <<<"${option[writers]},${option[workers]}" | awk '!seen[$0]++' | paste -s -d ,)
-  has_role verifiers || return 0
-  for ((part = $(find_index verifiers); part < 8; part += $(count_hosts verifiers))); do
-    "$gridcheck" verify "${kafka[@]}" "${job_options[@]}" --part "$part" --timeout 20 >"$logs/verify-$part.log" 2>&1 || status=1
-  done
+  local part status=0 preloaded_meter_count=0
+  if has_history; then preloaded_meter_count=$meter_count; fi
+  if has_role verifiers; then
+    for ((part = $(find_index verifiers); part < ${option[verify]}; part += $(count_hosts verifiers))); do
+      "$gridcheck" verify "${kafka[@]}" "${job_options[@]}" --preloaded-meters "$preloaded_meter_count" --part "$part" --parts "${option[key-parts]}" \
+        --timeout 20 >"$logs/verify-$part$group_suffix.log" 2>&1 || status=1
+      open_barrier "verified-$part$group_suffix"
+    done
+  fi
+  if is_first writers; then
+    for ((part = 0; part < ${option[verify]}; part++)); do wait_for_barrier "verified-$part$group_suffix"; done
+  fi
   return "$status"
 }
 
 stop_run() {
   local name
-  for name in fault worker coordinator floor jet launcher writer reader machine submit; do kill_processes "$name"; done
+  for name in fault trim status pin machine threads worker coordinator floor jet launcher writer reader; do kill_processes "$name"; done
   rm -rf "$directory/engine"
 }
 
-run_measurement() {
-  local role fault
-  trap stop_run EXIT
+handle_exit() {
+  local status=$?
+  report_failure "$status"
+  stop_run
+  echo "$status" >"$logs/exit-status.txt"
+}
+
+# Returns when the store and the topics of the run names in the arguments are ready.
+prepare_run() {
+  local role
   logs=$logs/$run_name
-  mkdir -p "$logs"
+  mkdir "$logs" || exit_with_error "start-time=${option[start-time]} names an earlier run"
+  trap handle_exit EXIT
+  trap 'exit 130' INT TERM
+  stop_run
   for role in brokers volumes coordinators workers writers readers; do ! has_role "$role" || echo "$role"; done >"$logs/roles.txt"
-  echo "$((${option[start-time]} + option[warmup])) $((${option[start-time]} + option[duration])) ${option[rate]}" >"$logs/interval.txt"
-  sleep_until_offset "-${option[lead]}"
-  if is_first writers; then replace_topics >"$logs/topics.log" 2>&1; fi
-  sleep_until_offset $((5 - option[lead]))
+  echo "$(($# * ${option[verify]})) $(($# * ${option[key-parts]}))" >"$logs/key-parts.txt"
+  # Not a secret: the deployment is for a private network, like its Kafka and its store.
+  (umask 077 && printf '%032d' "${option[start-time]}" >"$directory/secret")
+  if is_first writers; then
+    if has_history; then clear_history_store; fi
+    run_logged topics replace_topics "$@"
+    open_barrier topics
+  fi
+  wait_for_barrier topics
+}
+
+# Sets load_start_time once the engine's jobs run.
+start_engine() {
+  local submitter_role=workers earliest_time
   if [[ ${option[engine]} == weir ]]; then
+    submitter_role=coordinators
     start_weir
-    if is_first coordinators; then start_process submit submit_job; fi
+    if is_first coordinators; then
+      if has_history; then run_logged merge merge_history; fi
+      wait_until have_workers_joined
+      submit_job
+    fi
   elif [[ ${option[engine]} == jet ]] && has_role workers; then
     start_jet
-  elif has_role workers; then
-    start_process floor "$gridcheck" floor "${load_options[@]}" --part "$(find_index workers)" --parts "$(count_hosts workers)"
   fi
+  if is_first "$submitter_role"; then
+    earliest_time=$((EPOCHSECONDS + option[lead]))
+    open_barrier load $((earliest_time > ${option[start-time]} ? earliest_time : ${option[start-time]}))
+  fi
+  load_start_time=$(wait_for_barrier load)
+}
+
+start_load() {
+  local fault
+  echo "$((load_start_time + option[warmup])) $((load_start_time + option[duration])) ${option[rate]}" >"$logs/interval.txt"
+  if is_first writers; then echo "the load starts at epoch second $load_start_time"; fi
   start_process machine sample_machine
+  if has_role workers; then start_process threads measure_threads; fi
+  if [[ ${option[engine]} == floor ]] && has_role workers; then start_live_part floor workers floor; fi
+  if has_role writers; then start_live_part writer writers live-part --warmup "${option[warmup]}" --timeline "$logs/timeline.csv" ${option[load]}; fi
+  if has_role readers; then start_live_part reader readers live-part --warmup "${option[warmup]}" --windows ${option[load]}; fi
+  if [[ -n ${option[retention]} ]] && is_first readers; then start_process trim trim_readings; fi
   for fault in ${option[faults]}; do start_process "fault-$fault" inject_fault "$fault"; done
-  if has_role writers; then start_load_part writer --timeline "$logs/timeline.csv"; fi
-  if has_role readers; then start_load_part reader --windows; fi
+  if [[ ${option[engine]} == weir ]] && is_first coordinators; then
+    start_process status record_status
+    [[ -z ${option[pin]} ]] || start_process pin measure_pinned_savepoint
+  fi
+}
+
+run_measurement() {
+  local role
+  : "${option[verifiers]:=$(tr , '\n' <<<"${option[writers]},${option[workers]}" | awk '!seen[$0]++' | paste -s -d ,)}"
+  prepare_run "$run_name"
+  start_engine
+  start_load
+  sleep_until_offset "${option[duration]}"
+  if is_first writers; then
+    [[ ${option[engine]} == floor ]] || wait_for_idle_output 120 >"$logs/idle.log" 2>&1 || true
+    open_barrier idle
+  fi
   sleep_until_offset $((option[duration] + option[timeout]))
-  for role in writer reader; do [[ ! -e $directory/pids/$role ]] || wait "$(<"$directory/pids/$role")"; done
+  # The report lists their errors.
+  for role in writer reader; do [[ ! -e $directory/pids/$role ]] || wait "$(<"$directory/pids/$role")" || true; done
+  wait_for_barrier idle
   stop_run
-  if [[ ${option[engine]} == weir ]] && is_first volumes; then clear_store; fi
+  if [[ ${option[engine]} == weir ]]; then
+    if has_role workers; then summarize_store_reads >"$logs/store-reads.txt"; fi
+    if is_first volumes; then clear_store; fi
+  fi
   if [[ ${option[engine]} != floor ]]; then verify_output; fi
 }

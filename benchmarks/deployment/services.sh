@@ -4,14 +4,37 @@ master=${option[volumes]%%,*}:5333
 filer=${option[volumes]%%,*}:5888
 volume_server_count=$(($(count_hosts volumes) > 1 ? $(count_hosts volumes) - 1 : 1))
 gateway=http://$host:5433
+history_store=history/cluster
 
 send_request() { curl -fs --noproxy '*' --retry 90 --retry-delay 1 --retry-all-errors "$@"; }
 
-# SeaweedFS would keep only 7 volumes writable, and create them during the first writes.
-grow_volumes() { send_request "http://$master/vol/grow?collection=weir&count=$((8 * volume_server_count))" >/dev/null; }
+# Prints the names in the filer's directories that the arguments name. A missing directory is empty.
+list_filer_directory() {
+  local path
+  for path; do
+    curl -fs --noproxy '*' --max-time 20 -H 'Accept: application/json' "http://$filer/$path/?limit=100000" |
+      grep -o '"FullPath":"[^"]*' | sed 's|.*/||' || true
+  done
+}
+
+# Prints the store URI that the nodes on host $1 use, with the optional subpath $2.
+format_store_uri() {
+  local uri=${option[store]:-s3://weir/RUN?endpoint=http://$1:5433}
+  if has_history; then echo "${uri/weir\/RUN/$history_store${2:-}}"; else echo "${uri/RUN/runs/$run_name}"; fi
+}
+
+# Gives the bucket $1 equally many volumes on each server. SeaweedFS would keep only 7 writable, and create them during the first writes.
+grow_volumes() {
+  local name
+  for name in $(tr , '\n' <<<"${option[volumes]}" | tail -n "$volume_server_count"); do
+    send_request "http://$master/vol/grow?collection=$1&count=8&dataNode=$name:5080" >/dev/null
+  done
+}
+
+have_volume_servers_joined() { (($(send_request "http://$master/dir/status" | grep -o '"Url"' | wc -l) == volume_server_count)); }
 
 start_store() {
-  local address=(-ip="$host" -ip.bind="$host")
+  local bucket address=(-ip="$host" -ip.bind="$host")
   mkdir -p "$directory"/{master,filer,volume}
   if is_first volumes; then
     start_process master weed master "${address[@]}" -port=5333 -mdir="$directory/master" -peers=none -telemetry=false -volumeSizeLimitMB=4096
@@ -25,25 +48,29 @@ start_store() {
     send_request "$gateway" >/dev/null
   fi
   if is_first volumes; then
-    until (($(send_request "http://$master/dir/status" | grep -o '"Url"' | wc -l) == volume_server_count)); do sleep 1; done
-    send_request -X PUT "$gateway/weir"
-    grow_volumes
+    wait_until have_volume_servers_joined
+    for bucket in weir "${history_store%/*}"; do
+      send_request -X PUT "$gateway/$bucket"
+      grow_volumes "$bucket"
+    done
   fi
 }
 
 # Frees the disk space of the run's objects.
 clear_store() {
-  send_request -X DELETE "http://$filer/buckets/weir/$run_name?recursive=true"
+  send_request -X DELETE "http://$filer/buckets/weir/runs?recursive=true"
   send_request "http://$master/col/delete?collection=weir"
-  grow_volumes
+  grow_volumes weir
 }
 
 start_services() {
-  [[ -z ${option[volumes]} ]] || start_store
+  start_store
+  # Kafka frees disk space by segment.
+  [[ -z ${option[retention]} ]] || option[kafka]+=" --setting log.segment.bytes=33554432"
   if has_role brokers; then
     # Kafka's operations guide runs brokers with a fixed heap of 6 GB.
     GRIDCHECK_JAVA_OPTS=${GRIDCHECK_JAVA_OPTS:--Xms6g -Xmx6g -XX:+AlwaysPreTouch} \
       start_process broker "$gridcheck" broker --directory "$directory/kafka" --host "$host" --port 9092 --members "$bootstrap_servers" ${option[kafka]}
-    until grep -q '"ready"' "$logs/broker.log"; do kill -0 "$(<"$directory/pids/broker")" && sleep 0.5 || exit 1; done
+    until grep -qs '"ready"' "$logs/broker.log"; do kill -0 "$(<"$directory/pids/broker")" && sleep 0.5 || exit 1; done
   fi
 }

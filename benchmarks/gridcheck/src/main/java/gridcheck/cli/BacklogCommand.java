@@ -1,7 +1,9 @@
 package gridcheck.cli;
 
+import gridcheck.job.Topic;
 import gridcheck.kafka.Cluster;
 import gridcheck.kafka.KafkaInputLogs;
+import gridcheck.kafka.Part;
 import gridcheck.load.LoadWriter;
 import gridcheck.load.SendListener;
 import gridcheck.load.WallClock;
@@ -34,6 +36,14 @@ final class BacklogCommand implements Callable<Integer> {
       description = "Do not read the input back to count the expected output.")
   private boolean noCount;
 
+  @Option(names = "--part", description = "This process's index.")
+  private int partIndex;
+
+  @Option(
+      names = "--parts",
+      description = "Number of writing processes. Above 1, implies --no-count.")
+  private int partCount = 1;
+
   @Mixin private LoadOptions loadOptions;
 
   @Mixin private JobOptions jobOptions;
@@ -46,6 +56,7 @@ final class BacklogCommand implements Callable<Integer> {
     WriterSettings settings =
         loadOptions.createSettings(false, Runtime.getRuntime().availableProcessors(), LINGER_MS);
     try (Cluster cluster = clusterOptions.connectCluster()) {
+      cluster.selectPart(new Part(partIndex, partCount), Topic.READINGS, Topic.FEEDER_EVENTS);
       long writeStartMs = WallClock.getEpochMs();
       InputCounts written =
           LoadWriter.writeWorkload(cluster, workload, context, settings, SendListener.NONE);
@@ -56,7 +67,7 @@ final class BacklogCommand implements Callable<Integer> {
               .addField("start_ms", context.startMs())
               .addField("end_ms", context.getEndMs())
               .addField("write_seconds", (WallClock.getEpochMs() - writeStartMs) / 1000.0);
-      if (!noCount) {
+      if (!noCount && partCount == 1) {
         var expected = Oracle.computeOutput(context.job(), new KafkaInputLogs(cluster));
         summary.addField("expected", expected.countRecords());
       }

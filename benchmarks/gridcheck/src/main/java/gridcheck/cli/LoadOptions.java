@@ -1,6 +1,7 @@
 package gridcheck.cli;
 
 import gridcheck.job.JobParameters;
+import gridcheck.job.Topic;
 import gridcheck.load.WriterSettings;
 import gridcheck.workload.Workload;
 import gridcheck.workload.WorkloadContext;
@@ -26,6 +27,9 @@ final class LoadOptions {
 
   @Option(names = "--feeders", description = "Number of feeders.")
   private int feederCount = 4000;
+
+  @Option(names = "--partitions", description = "Partitions of readings.")
+  private int readingPartitionCount = Topic.READINGS.getPartitionCount();
 
   @Option(names = "--seed", description = "Random seed.")
   private long seed = 1;
@@ -60,7 +64,8 @@ final class LoadOptions {
 
   WorkloadContext createContext(JobParameters job, long startMs, long readingCount) {
     int meters = meterCount != null ? meterCount : Math.toIntExact(rate * REPORT_INTERVAL_SECONDS);
-    return new WorkloadContext(job, seed, startMs, readingCount, rate, meters, feederCount);
+    return new WorkloadContext(
+        job, seed, startMs, readingCount, rate, meters, feederCount, readingPartitionCount);
   }
 
   WriterSettings createSettings(boolean paced, long defaultThreadCount, int lingerMs) {

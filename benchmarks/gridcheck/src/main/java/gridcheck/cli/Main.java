@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
       FloorCommand.class,
       WatchCommand.class,
       OffsetsCommand.class,
+      TrimCommand.class,
       VerifyCommand.class
     })
 public final class Main {

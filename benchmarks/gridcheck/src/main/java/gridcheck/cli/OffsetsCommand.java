@@ -2,6 +2,9 @@ package gridcheck.cli;
 
 import gridcheck.job.Topic;
 import gridcheck.kafka.Cluster;
+import gridcheck.kafka.Polling;
+import gridcheck.load.WallClock;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -13,20 +16,62 @@ import picocli.CommandLine.Option;
     name = "offsets",
     description = "Print the sums of the input, acknowledged and visible output offsets.")
 final class OffsetsCommand implements Callable<Integer> {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
   @Mixin private ClusterOptions clusterOptions;
 
-  @Option(names = "--group", required = true, description = "The engine's consumer group.")
+  @Option(names = "--group", description = "The engine's consumer group, if it commits offsets.")
   private String group;
+
+  @Option(
+      names = "--until-idle",
+      paramLabel = "SECONDS",
+      description =
+          "First wait until all input is acknowledged and the output is unchanged for this long.")
+  private Long idleSeconds;
+
+  @Option(names = "--timeout", description = "Seconds after which --until-idle fails.")
+  private long timeoutSeconds = 300;
+
+  private long outputOffsetSum;
+  private long lastOutputMs;
 
   @Override
   public Integer call() {
     try (Cluster cluster = clusterOptions.connectCluster()) {
-      return new Summary(true)
-          .addField("input", sumEndOffsets(cluster, Topic.READINGS, Topic.FEEDER_EVENTS))
-          .addField("acknowledged", cluster.sumGroupOffsets(group))
-          .addField("output", sumEndOffsets(cluster, Topic.ALERTS, Topic.WINDOWS, Topic.REJECTS))
+      Summary summary =
+          idleSeconds == null
+              ? new Summary(true)
+              : new Summary(
+                      Polling.waitUntil(
+                          Duration.ofSeconds(timeoutSeconds), () -> pollIdle(cluster)))
+                  .addField("last_output_epoch_ms", lastOutputMs);
+      return summary
+          .addField("input", sumInputOffsets(cluster))
+          .addField("acknowledged", group == null ? null : cluster.sumGroupOffsets(group))
+          .addField("output", sumOutputOffsets(cluster))
           .printLine();
     }
+  }
+
+  private boolean pollIdle(Cluster cluster) {
+    Polling.sleepFor(POLL_INTERVAL);
+    long sum = sumOutputOffsets(cluster);
+    if (sum != outputOffsetSum) {
+      outputOffsetSum = sum;
+      lastOutputMs = WallClock.getEpochMs();
+    }
+    return sum > 0
+        && WallClock.getEpochMs() - lastOutputMs >= idleSeconds * 1000
+        && (group == null || cluster.sumGroupOffsets(group) == sumInputOffsets(cluster));
+  }
+
+  private static long sumInputOffsets(Cluster cluster) {
+    return sumEndOffsets(cluster, Topic.READINGS, Topic.FEEDER_EVENTS);
+  }
+
+  private static long sumOutputOffsets(Cluster cluster) {
+    return sumEndOffsets(cluster, Topic.ALERTS, Topic.WINDOWS, Topic.REJECTS);
   }
 
   private static long sumEndOffsets(Cluster cluster, Topic... topics) {

@@ -17,6 +17,12 @@ final class TopicsCommand implements Callable<Integer> {
       description = "Replicas per partition, or -1 for the cluster's default.")
   private short replicationFactor = -1;
 
+  @Option(names = "--partitions", description = "Partitions of readings.")
+  private int readingPartitionCount = Topic.READINGS.getPartitionCount();
+
+  @Option(names = "--window-partitions", description = "Partitions of windows.")
+  private int windowPartitionCount = Topic.WINDOWS.getPartitionCount();
+
   @Option(
       names = "--log-append-time",
       description = "Use LogAppendTime for the inputs. The last windows stay open.")
@@ -41,11 +47,19 @@ final class TopicsCommand implements Callable<Integer> {
         cluster.deleteTopics(topics);
       }
       if (!delete) {
-        cluster.createTopics(topics, replicationFactor, logAppendTime);
+        cluster.createTopics(topics, this::getPartitionCount, replicationFactor, logAppendTime);
       }
       return new Summary(true)
           .addField(delete ? "deleted" : "created", cluster.getTopicNames(topics))
           .printLine();
     }
+  }
+
+  private int getPartitionCount(Topic topic) {
+    return switch (topic) {
+      case READINGS -> readingPartitionCount;
+      case WINDOWS -> windowPartitionCount;
+      default -> topic.getPartitionCount();
+    };
   }
 }

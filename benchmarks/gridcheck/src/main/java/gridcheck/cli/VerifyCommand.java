@@ -36,9 +36,13 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Option(
       names = "--part",
-      description =
-          "Check only this partition of the output topics. Readings must be partitioned by key.")
+      description = "Check only this part of the keys. Readings must be partitioned by key.")
   private Integer partIndex;
+
+  @Option(
+      names = "--parts",
+      description = "Number of parts: a divisor of the readings' partitions.")
+  private int partCount = Topic.WINDOWS.getPartitionCount();
 
   @Mixin private JobOptions jobOptions;
 
@@ -48,12 +52,7 @@ final class VerifyCommand implements Callable<Integer> {
     long startMs = WallClock.getEpochMs();
     try (Cluster cluster = clusterOptions.connectCluster()) {
       if (partIndex != null) {
-        cluster.selectPart(
-            new Part(partIndex, cluster.getPartitionCount(Topic.WINDOWS)),
-            Topic.READINGS,
-            Topic.ALERTS,
-            Topic.WINDOWS,
-            Topic.REJECTS);
+        cluster.selectKeys(new Part(partIndex, partCount));
       }
       VerifyReport report =
           prefixOk

@@ -1,17 +1,22 @@
 package gridcheck.kafka;
 
+import gridcheck.job.RecordKey;
 import gridcheck.job.Topic;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
@@ -25,8 +30,8 @@ public final class Cluster implements AutoCloseable {
   private final String bootstrapServers;
   private final String topicPrefix;
   private final Admin admin;
-  private Part part = Part.ALL;
-  private Set<Topic> dividedTopics = Set.of();
+  private final Map<Topic, Part> partsByTopic = new EnumMap<>(Topic.class);
+  private Part keyPart = Part.ALL;
 
   public Cluster(String bootstrapServers, String topicPrefix) {
     this.bootstrapServers = bootstrapServers;
@@ -48,12 +53,19 @@ public final class Cluster implements AutoCloseable {
   }
 
   /** Creates topics and returns when every partition has a leader. Fails if one exists. */
-  public void createTopics(List<Topic> topics, short replicationFactor, boolean logAppendTime) {
+  public void createTopics(
+      List<Topic> topics,
+      ToIntFunction<Topic> partitionCounts,
+      short replicationFactor,
+      boolean logAppendTime) {
     List<NewTopic> newTopics =
         topics.stream()
             .map(
                 topic ->
-                    new NewTopic(getTopicName(topic), topic.getPartitionCount(), replicationFactor)
+                    new NewTopic(
+                            getTopicName(topic),
+                            partitionCounts.applyAsInt(topic),
+                            replicationFactor)
                         .configs(createTopicConfig(topic, logAppendTime)))
             .toList();
     getResult(admin.createTopics(newTopics).all(), "create topics " + getTopicNames(topics));
@@ -68,14 +80,51 @@ public final class Cluster implements AutoCloseable {
         admin.deleteTopics(getTopicNames(topics)).all(), "delete topics " + getTopicNames(topics));
   }
 
+  /** Deletes the records below {@code offsets} in the partitions that match {@code filter}. */
+  public void deleteRecords(Topic topic, long[] offsets, IntPredicate filter) {
+    Map<TopicPartition, RecordsToDelete> request = new HashMap<>();
+    for (int partition = 0; partition < offsets.length; partition++) {
+      if (filter.test(partition)) {
+        request.put(
+            new TopicPartition(getTopicName(topic), partition),
+            RecordsToDelete.beforeOffset(offsets[partition]));
+      }
+    }
+    getResult(admin.deleteRecords(request).all(), "delete records of " + getTopicName(topic));
+  }
+
   /** Limits all later reads and writes of {@code topics} to the partitions of {@code part}. */
   public void selectPart(Part part, Topic... topics) {
-    this.part = part;
-    dividedTopics = Set.of(topics);
+    Arrays.stream(topics).forEach(topic -> partsByTopic.put(topic, part));
+  }
+
+  /** Selects the partitions of the readings and the output that hold the keys of {@code part}. */
+  public void selectKeys(Part part) {
+    int partitionCount = getPartitionCount(Topic.READINGS);
+    if (partitionCount % part.count() != 0) {
+      throw new IllegalArgumentException(
+          "parts="
+              + part.count()
+              + " does not divide the readings' partitionCount="
+              + partitionCount);
+    }
+    for (Topic topic : List.of(Topic.READINGS, Topic.ALERTS, Topic.WINDOWS, Topic.REJECTS)) {
+      int count =
+          BigInteger.valueOf(part.count())
+              .gcd(BigInteger.valueOf(getPartitionCount(topic)))
+              .intValue();
+      selectPart(new Part(part.index() % count, count), topic);
+    }
+    keyPart = part;
+  }
+
+  /** Returns false for a key outside the part of {@link #selectKeys}. */
+  public boolean includesKey(RecordKey key) {
+    return key.isNull() || keyPart.containsIndex(key.getPartition(keyPart.count()));
   }
 
   public boolean includesPartition(Topic topic, int partition) {
-    return !dividedTopics.contains(topic) || part.containsIndex(partition);
+    return partsByTopic.getOrDefault(topic, Part.ALL).containsIndex(partition);
   }
 
   public int getPartitionCount(Topic topic) {

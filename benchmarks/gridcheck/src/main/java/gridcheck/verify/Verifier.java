@@ -2,6 +2,7 @@ package gridcheck.verify;
 
 import gridcheck.job.Alert;
 import gridcheck.job.JobParameters;
+import gridcheck.job.RecordKey;
 import gridcheck.job.Reject;
 import gridcheck.job.Topic;
 import gridcheck.job.Window;
@@ -12,9 +13,13 @@ import gridcheck.kafka.TopicReader;
 import gridcheck.oracle.ExpectedOutput;
 import gridcheck.oracle.Oracle;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Checks the output topics of a cluster against the oracle. */
 public final class Verifier {
@@ -85,10 +90,25 @@ public final class Verifier {
 
   private TopicReader.BatchHandler createHandler(Topic topic) {
     TopicChecker checker = checkers.get(topic);
-    return (partition, records) ->
-        records.forEach(
-            record ->
-                checker.checkRecord(partition, record.offset(), record.key(), record.value()));
+    int partitionCount = cluster.getPartitionCount(topic);
+    Consumer<ConsumerRecord<byte[], byte[]>> check =
+        record -> {
+          var key = new RecordKey(record.key());
+          // A record in the wrong partition is a defect, also if its key belongs to another part.
+          if (cluster.includesKey(key) || key.getPartition(partitionCount) != record.partition()) {
+            checker.checkRecord(record.partition(), record.offset(), record.key(), record.value());
+          }
+        };
+    // The records of one key stay in order.
+    int shardCount = Runtime.getRuntime().availableProcessors();
+    return (_, records) ->
+        records.stream()
+            .collect(
+                Collectors.groupingBy(
+                    record -> Math.floorMod(Arrays.hashCode(record.key()), shardCount)))
+            .values()
+            .parallelStream()
+            .forEach(shard -> shard.forEach(check));
   }
 
   private VerifyReport createReport(boolean prefixOk) {

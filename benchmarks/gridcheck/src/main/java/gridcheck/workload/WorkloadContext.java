@@ -14,7 +14,8 @@ public record WorkloadContext(
     long readingCount,
     long rate,
     int meterCount,
-    int feederCount) {
+    int feederCount,
+    int readingPartitionCount) {
 
   public WorkloadContext {
     if (startMs < 0 || readingCount < 1 || rate < 1 || meterCount < 1 || feederCount < 1) {

@@ -77,7 +77,7 @@ class EndToEndTest {
         runCommand(
             0, "backlog --readings 400000 --rate 20000 --meters 3000 --feeders 200" + JOB_OPTIONS);
     assertEquals(400_000, backlog.get("readings").asLong());
-    assertEquals(400, backlog.at("/expected/alerts").asLong(), 80);
+    assertEquals(400, backlog.at("/expected/alerts").asDouble(), 80);
     assertTrue(backlog.at("/expected/rejects").asLong() > 0);
     Path backlogFile = Files.writeString(directory.resolve("backlog.json"), backlog.toString());
     runCommand(1, "drain --timeout 0 --expect " + backlogFile);
@@ -93,6 +93,30 @@ class EndToEndTest {
     duplicateAlert(true);
     assertEquals(1, runCommand(1, VERIFY).at("/alerts/duplicate").asLong());
     runCommand(1, VERIFY + " --prefix-ok");
+  }
+
+  @Test
+  void verifiesSampleOfKeysAfterTrimmingTheOthers() throws IOException {
+    String backlog = "backlog --readings 40000 --rate 20000 --meters 1000 --parts 2" + JOB_OPTIONS;
+    assertEquals(
+        40_000,
+        runCommand(0, backlog + " --part 0").get("readings").asLong()
+            + runCommand(0, backlog + " --part 1").get("readings").asLong());
+    runCommand(1, VERIFY + " --part 0 --parts 16");
+    try (var _ = new TestEngine(cluster, JOB)) {
+      runCommand(0, "drain --timeout 60 --expect-from-input" + JOB_OPTIONS);
+    }
+    long expectedCount = countVerifiedWindows(0, 8) - countVerifiedWindows(8, 16);
+    runCommand(0, "trim --retention 0 --parts 16 --kept-parts 1");
+    assertEquals(expectedCount, countVerifiedWindows(0, 16));
+    runCommand(2, VERIFY + " --part 8 --parts 16");
+    assertTrue(runCommand(2, VERIFY + " --part 0 --parts 3").toString().contains("parts=3"));
+  }
+
+  private long countVerifiedWindows(int partIndex, int partCount) throws IOException {
+    return runCommand(0, VERIFY + " --part " + partIndex + " --parts " + partCount)
+        .at("/windows/received")
+        .asLong();
   }
 
   @Test
@@ -129,8 +153,9 @@ class EndToEndTest {
         cluster, Topic.ALERTS, endOffsets, (_, records) -> records.forEach(alert::set));
     try (var producer = TestEngine.createTransactionalProducer(cluster)) {
       producer.beginTransaction();
-      producer.send(
-          new ProducerRecord<>(alert.get().topic(), alert.get().key(), alert.get().value()));
+      var _ =
+          producer.send(
+              new ProducerRecord<>(alert.get().topic(), alert.get().key(), alert.get().value()));
       producer.flush();
       if (commit) {
         producer.commitTransaction();
@@ -164,8 +189,8 @@ class EndToEndTest {
     for (int port = firstPort; port < FIRST_PORT + 100; port++) {
       try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
         return port;
-      } catch (BindException portInUse) {
-        continue;
+      } catch (BindException _) {
+        // The port is in use.
       }
     }
     throw new IOException("no free port from firstPort=" + firstPort);

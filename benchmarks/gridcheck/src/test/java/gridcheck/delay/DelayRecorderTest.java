@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The load runs in [10000, 13000) with a warmup of 1000 ms, window-ms=1000 and lateness-ms=100. */
 class DelayRecorderTest {
   private static final WorkloadContext CONTEXT =
-      new WorkloadContext(new JobParameters(1000, 100, 100, 1, 1), 1, 10_000, 3, 1, 1, 1);
+      new WorkloadContext(new JobParameters(1000, 100, 100, 1, 1), 1, 10_000, 3, 1, 1, 1, 1);
 
   private long nowMs;
   private final DelayRecorder recorder = new DelayRecorder(CONTEXT, 1000, () -> nowMs * 1000);

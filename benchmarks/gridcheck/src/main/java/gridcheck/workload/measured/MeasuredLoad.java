@@ -84,7 +84,8 @@ public class MeasuredLoad implements Workload {
     List<ReadingSource.Plan> plans = new ArrayList<>();
     double cumulativeShare = 0;
     long assignedCount = 0;
-    for (int[] devices : groupDevicesByPartition(context.meterCount())) {
+    for (int[] devices :
+        groupDevicesByPartition(context.meterCount(), context.readingPartitionCount())) {
       int sensorCount = (int) Arrays.stream(devices).filter(device -> device < 0).count();
       double sensorShare = SENSOR_TRAFFIC_SHARE * sensorCount / SENSOR_COUNT;
       double meterShare =
@@ -100,8 +101,7 @@ public class MeasuredLoad implements Workload {
     return plans;
   }
 
-  private static List<int[]> groupDevicesByPartition(int meterCount) {
-    int partitionCount = Topic.READINGS.getPartitionCount();
+  private static List<int[]> groupDevicesByPartition(int meterCount, int partitionCount) {
     int[] partitions =
         IntStream.range(-SENSOR_COUNT, meterCount)
             .parallel()

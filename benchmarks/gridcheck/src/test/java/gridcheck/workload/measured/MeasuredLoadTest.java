@@ -51,7 +51,7 @@ class MeasuredLoadTest {
 
   private static WorkloadContext createContext(long seed, int meterCount) {
     return new WorkloadContext(
-        JobParameters.DEFAULTS, seed, 1_000_000, 12_345, 1000, meterCount, 100);
+        JobParameters.DEFAULTS, seed, 1_000_000, 12_345, 1000, meterCount, 100, 64);
   }
 
   private static Stream<InputRecord> streamRecords(PartitionSource source) {

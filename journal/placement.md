@@ -30,6 +30,16 @@ and the wide region leaves 5 s later. Moving both at once would put the wide reg
   whose threshold is 700. The timer runs every 230 ms while the score is 0, and every 10 ms otherwise. A host that takes the CPU away in slices below 20 ms is not detected.
   If most workers stall, nothing moves.
 
+## An overloaded machine
+
+With the test suite's clusters sharing one machine, two rules rolled back a job of 10,000 readings/s, each followed by a rollback of the wide region:
+
+- The alert worker was found starved, because the only other worker's score was 0 at that instant. The destinations must now have had no stall for 3 s.
+- The alert region doubled its workers, because busy time includes the wait for a processor.
+
+Forbidding all moves within a machine was rejected: a process can have its own CPU quota, and a busy region gains from idle cores. Such a move needs more evidence instead:
+3 s of starvation, the usual 3 s of silence, or CPU time for 60% of the busy time. The fault delays below for a silent and a starved worker of one machine predate this.
+
 ## Requests of a restore
 
 A broadcast table gets 10 changes per second, each in another checkpoint object, and flushes after 512. Each of 8 tasks read up to 512 blobs, 16 at a time.

@@ -220,6 +220,22 @@ final class RegionPlacementTest {
     assertThat(getDeployment(false).placement().workers()).hasSize(11);
   }
 
+  @Test
+  void scalesWithinOneMachineOnlyWhileItsThreadsGetCpuTime() {
+    tcpHosts = _ -> "127.0.0.1";
+    startJob(6, 1, 60, 2);
+    workers.values().forEach(worker -> worker.nanosPerRecord *= 10);
+    advanceClock(60_000);
+    assertThat(listAttempts()).containsExactly(1, 1);
+
+    SimulatedNode smallNode = nodes.get(getSmallWorker().id());
+    for (int second = 0; second < 30; second++) {
+      smallNode.loopCpuNanos += TimeUnit.SECONDS.toNanos(2);
+      advanceClock(1000);
+    }
+    assertThat(getDeployment(true).placement().workers()).hasSize(2);
+  }
+
   private void startJob(int hostCount, int workersPerHost, int parallelism, int smallParallelism) {
     for (String id : SimulatedCluster.COORDINATOR_IDS) {
       var node = new SimulatedNode(queue, nodes, new CreditLedger(queue), id, id);

@@ -37,6 +37,7 @@ final class SimulatedNode implements Scheduler, Network {
 
   long pausedUntilNanos;
   long slowUntilNanos;
+  long loopCpuNanos;
   boolean alive = true;
 
   SimulatedNode(
@@ -61,6 +62,11 @@ final class SimulatedNode implements Scheduler, Network {
     this.address = new NodeAddress(id, queue.getEventCount() + 1, hostLabel, endpoints);
     nodesById.put(id, this);
     probeLinks();
+  }
+
+  @Override
+  public long getLoopCpuNanos() {
+    return loopCpuNanos;
   }
 
   void killNode() {

@@ -52,12 +52,14 @@ final class MigrationPolicy {
   private final long startMillis;
   private long windowStartMillis;
   private long nextPoolCheckMillis;
+  private int requestedWorkerCount;
 
   MigrationPolicy(LeaderContext context, Deployment deployment) {
     this.context = context;
     this.workers = context.workers;
     this.deployment = deployment;
     this.members = deployment.placement().workers();
+    requestedWorkerCount = members.size();
     scaler = new RegionScaler(workers, deployment);
     startMillis = workers.getMillis();
     if (RegionPlacer.isSmall(deployment)) {
@@ -119,6 +121,14 @@ final class MigrationPolicy {
   boolean needsRebalancing() {
     if (RegionPlacer.isSmall(deployment)) {
       int workerCount = scaler.computeWorkerCount();
+      if (workerCount != requestedWorkerCount) {
+        requestedWorkerCount = workerCount;
+        LOGGER.info(
+            "the load of job={} region={} needs workerCount={}",
+            deployment.job().name(),
+            deployment.job().region().name(),
+            workerCount);
+      }
       context.placer.requestWorkerCount(deployment.job(), workerCount);
       return workerCount != members.size();
     }

@@ -6,11 +6,15 @@ import io.weir.protocol.net.NodeAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Derives the worker count of a small region from the busy time of one attempt's tasks. */
 final class RegionScaler {
   private static final long WINDOW_MILLIS = 2000;
   private static final double SATURATION_RATIO = 0.75;
+
+  /** Busy threads with less CPU time than this mostly wait for a processor. */
+  private static final double MIN_CPU_TIME_PER_BUSY_TIME = 0.6;
 
   /** Longer than the catch-up after a recovery, which a rollback would only prolong. */
   private static final int SATURATED_WINDOW_COUNT = 10;
@@ -20,10 +24,14 @@ final class RegionScaler {
 
   private static final int UNDERUSED_WINDOW_COUNT = 150;
 
+  /** The tasks' work in one window. */
+  private record Load(double busyThreads, long busyNanos) {}
+
   private final Map<List<Integer>, AttemptReport.TaskReport> previousReports = new HashMap<>();
   private final WorkerTable workers;
   private final Deployment deployment;
   private long windowStartMillis;
+  private long previousCpuNanos;
   private int saturatedCount;
   private int underusedCount;
 
@@ -38,9 +46,13 @@ final class RegionScaler {
     List<NodeAddress> members = deployment.placement().workers();
     if (workers.getMillis() - windowStartMillis >= WINDOW_MILLIS) {
       windowStartMillis = workers.getMillis();
+      Load load = measureLoad();
+      boolean scalable =
+          measureCpuNanos(members) >= MIN_CPU_TIME_PER_BUSY_TIME * load.busyNanos()
+              || hasOtherMachine(members.getFirst());
       double busyRatio =
-          measureBusyThreads() / members.stream().mapToInt(workers::getThreadCount).sum();
-      saturatedCount = busyRatio >= SATURATION_RATIO ? saturatedCount + 1 : 0;
+          load.busyThreads() / members.stream().mapToInt(workers::getThreadCount).sum();
+      saturatedCount = scalable && busyRatio >= SATURATION_RATIO ? saturatedCount + 1 : 0;
       underusedCount = busyRatio <= UNDERUSE_RATIO ? underusedCount + 1 : 0;
     }
     int workerCount;
@@ -63,7 +75,24 @@ final class RegionScaler {
             workers.getThreadCount(members.getFirst())));
   }
 
-  private double measureBusyThreads() {
+  private boolean hasOtherMachine(NodeAddress member) {
+    return workers.listAvailable().stream()
+        .anyMatch(worker -> !worker.address.sharesMachineWith(member));
+  }
+
+  private long measureCpuNanos(List<NodeAddress> members) {
+    long startNanos = previousCpuNanos;
+    previousCpuNanos =
+        members.stream()
+            .map(workers::getWorker)
+            .filter(Objects::nonNull)
+            .mapToLong(worker -> worker.heartbeat.priorityCpuNanos())
+            .sum();
+    return previousCpuNanos - startNanos;
+  }
+
+  private Load measureLoad() {
+    long busyNanos = 0;
     double busyThreads = 0;
     for (AttemptReport report : workers.listReports(deployment)) {
       for (AttemptReport.TaskReport task :
@@ -71,12 +100,13 @@ final class RegionScaler {
         AttemptReport.TaskReport previous =
             previousReports.put(List.of(task.vertexIndex(), task.taskIndex()), task);
         if (previous != null && task.elapsedNanos() > previous.elapsedNanos()) {
+          busyNanos += task.busyNanos() - previous.busyNanos();
           busyThreads +=
               (double) (task.busyNanos() - previous.busyNanos())
                   / (task.elapsedNanos() - previous.elapsedNanos());
         }
       }
     }
-    return busyThreads;
+    return new Load(busyThreads, busyNanos);
   }
 }

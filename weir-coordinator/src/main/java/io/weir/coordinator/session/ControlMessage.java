@@ -26,12 +26,14 @@ public sealed interface ControlMessage {
 
   /**
    * Sent by a worker periodically and at every change. {@code reports} is empty in most, and {@code
-   * stallScore} is that of {@link StallMeter}.
+   * stallScore} is that of {@link StallMeter}. {@code priorityCpuNanos} is the CPU time of the
+   * declared regions' threads at the last report.
    */
   record Heartbeat(
       int threadCount,
       Exclusion exclusion,
       int stallScore,
+      long priorityCpuNanos,
       List<AttemptStatus> attempts,
       List<Suspicion> suspicions,
       List<AttemptReport> reports)

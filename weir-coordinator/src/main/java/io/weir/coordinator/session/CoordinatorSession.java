@@ -84,6 +84,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
   private Exclusion exclusion = Exclusion.NONE;
   private long slowEndNanos;
   private int slowCount;
+  private long priorityCpuNanos;
 
   public CoordinatorSession(
       Scheduler scheduler,
@@ -335,6 +336,9 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
     if (exclusion == Exclusion.SLOW && scheduler.getNanoTime() - slowEndNanos > 0) {
       exclusion = Exclusion.NONE;
     }
+    if (reportPhase == 0) {
+      priorityCpuNanos = scheduler.getPriorityScheduler().getLoopCpuNanos();
+    }
     sendHeartbeat(coordinators, reportPhase == 0 ? requireNonNull(host).getReports() : List.of());
     int periodCount = hasUrgentState() ? 1 : HEARTBEATS_PER_REPORT - reportPhase;
     reportPhase = (reportPhase + periodCount) % HEARTBEATS_PER_REPORT;
@@ -359,6 +363,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
                 threadCount,
                 exclusion,
                 stallMeter.getScore(),
+                priorityCpuNanos,
                 List.copyOf(attempts.values()),
                 suspicions.values().stream().map(TimedSuspicion::suspicion).toList(),
                 reports)

@@ -40,4 +40,9 @@ public interface Scheduler {
   default Scheduler getPriorityScheduler() {
     return this;
   }
+
+  /** Returns the CPU time that the event-loop threads have used, or 0 if it is not measured. */
+  default long getLoopCpuNanos() {
+    return 0;
+  }
 }

@@ -1,5 +1,6 @@
 package io.weir.protocol.concurrent;
 
+import java.lang.management.ManagementFactory;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -34,6 +35,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private final ScheduledThreadPoolExecutor timer;
   private long lastOverrunNanos;
   private boolean skippedCheck;
+  private long loopCpuNanos;
 
   public ThreadScheduler(String name, int threadCount) {
     this(name, threadCount, new ThreadScheduler(name + "-priority", threadCount, null));
@@ -120,6 +122,19 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     return priorityScheduler == null ? this : priorityScheduler;
   }
 
+  /** Omits what a thread used between the previous call and its end. */
+  @Override
+  public synchronized long getLoopCpuNanos() {
+    for (LoopThread thread : loopThreads) {
+      long cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
+      if (cpuNanos > thread.countedCpuNanos) {
+        loopCpuNanos += cpuNanos - thread.countedCpuNanos;
+        thread.countedCpuNanos = cpuNanos;
+      }
+    }
+    return loopCpuNanos;
+  }
+
   @Override
   public void close() {
     if (priorityScheduler != null) {
@@ -185,6 +200,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private final class LoopThread extends Thread {
     volatile long actionStartNanos;
     volatile boolean busy;
+    long countedCpuNanos;
     @Nullable Runnable continuation;
 
     LoopThread(Runnable body, String name) {

@@ -81,6 +81,23 @@ public final class Records {
     output.writeBytes(array, start, getLength(array, start));
   }
 
+  public static void copyWithoutStamp(byte[] array, int start, ByteWriter output) {
+    int length = getLength(array, start);
+    int stampLength = hasStamp(array, start) ? Stamp.getLengthBefore(array, start + length) : 0;
+    int copyStart = output.getPosition();
+    output.writeBytes(array, start, length - stampLength);
+    finishRecord(output, copyStart);
+  }
+
+  /** Returns a copy of {@code records} without stamps. */
+  public static byte[] removeStamps(byte[] records) {
+    var output = new ByteWriter(records.length);
+    for (int start = 0; start < records.length; start += getLength(records, start)) {
+      copyWithoutStamp(records, start, output);
+    }
+    return output.toByteArray();
+  }
+
   public static void readMetadata(byte[] array, int start, CurrentRecord record) {
     record.origin = getOrigin(array, start);
     record.offset = getOffset(array, start);

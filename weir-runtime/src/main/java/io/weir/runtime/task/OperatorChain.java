@@ -15,6 +15,7 @@ import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.RecordEncoder;
 import io.weir.runtime.operator.Stages;
+import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.operator.join.IntervalJoinOperator;
 import io.weir.runtime.operator.join.TemporalJoinOperator;
 import io.weir.runtime.operator.keyed.KeyedSetup;
@@ -22,6 +23,7 @@ import io.weir.runtime.operator.keyed.ProcessOperator;
 import io.weir.runtime.operator.keyed.VersionPositions;
 import io.weir.runtime.operator.order.ClockStamper;
 import io.weir.runtime.operator.order.InputStamper;
+import io.weir.runtime.operator.order.LogTimeSorter;
 import io.weir.runtime.operator.order.OrderedOperator;
 import io.weir.runtime.operator.order.Stamper;
 import io.weir.runtime.operator.sink.SinkOperator;
@@ -30,6 +32,7 @@ import io.weir.runtime.operator.source.SourceSetup;
 import io.weir.runtime.operator.window.WindowOperators;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.SourceRules;
+import io.weir.runtime.plan.VersionOrder;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Times;
@@ -140,6 +143,9 @@ final class OperatorChain {
     Operator operator = createOperator(head, headTargets);
     if (stamper != null) {
       stamper.restoreSnapshot();
+    }
+    if (VersionOrder.needsLogTimeOrder(setup.graph(), setup.vertexIndex())) {
+      operator = new LogTimeSorter(context, operator, TimeResets.findUpstream(context, head));
     }
     boolean needsOffsetOrder = setup.graph().needsReordering(head);
     if (setup.graph().needsStampOrder(head)) {
@@ -272,9 +278,7 @@ final class OperatorChain {
   private Consumer<Object> createEdgeInput(int edgeIndex, int operatorCount) {
     Consumer<Object> input = createOutputEdge(edgeIndex, operatorCount).getInput();
     PhysicalGraph.Edge edge = setup.graph().getEdges().get(edgeIndex);
-    boolean carriesVersions =
-        edge.consumer().operation() instanceof Operation.TemporalJoin && edge.input().port() == 1;
-    if (!carriesVersions || !PhysicalGraph.isStatefulProcess(vertex.head())) {
+    if (!VersionOrder.carriesVersions(edge) || !PhysicalGraph.isStatefulProcess(vertex.head())) {
       return input;
     }
     if (versionPositions == null) {

@@ -11,8 +11,11 @@ import io.weir.api.DataStream;
 import io.weir.api.Job;
 import io.weir.api.KeyedStream;
 import io.weir.api.function.TemporalJoinFunction;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,8 +26,48 @@ final class AggregatedVersionsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void joinsTheLastUpdateAndNoneThatCountsALaterRecord(boolean broadcast) {
-    assertVersions(joinCounts(broadcast, counts -> counts));
+  void joinsTheCountOfAllEarlierRecords(boolean broadcast) {
+    assertVersions(joinCounts(broadcast, counts -> counts), 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joinsTheLastUpdateOfACountWithAnotherConsumer(boolean broadcast) {
+    assertVersions(joinCounts(broadcast, AggregatedVersionsTest::addConsumer), 1);
+  }
+
+  /** The records of partition 1 exceed the sorter's memory. */
+  @Test
+  void joinsExactCountsAfterOnePartitionWasReadFarAhead() {
+    Job job = joinCounts(false, counts -> counts);
+    try (var driver = new JobTestDriver(job, Map.of(), Map.of("events", 2))) {
+      for (int partition : new int[] {1, 0}) {
+        for (long time = 1L + partition; time <= 30_000; time += 2) {
+          driver.pipeInputAt("events", partition, time, "key");
+        }
+        driver.updateJob(job, Map.of());
+      }
+      List<Long> times = new Random(1).longs(100, 1, 30_000).sorted().boxed().toList();
+      times.forEach(time -> driver.pipeInputAt("lookups", 0, time, "key"));
+      driver.finishInput();
+      assertThat(driver.readOutput("output", String.class))
+          .isEqualTo(times.stream().map(time -> "count " + time).toList());
+    }
+  }
+
+  @Test
+  void countsHeldRecordsOnceAfterAnUpdateAddsAConsumer() {
+    Job job = joinCounts(false, counts -> counts);
+    try (var driver = new JobTestDriver(job, Map.of(), Map.of("events", 2))) {
+      driver.pipeInputAt("events", 1, 1000, "key");
+      driver.updateJob(joinCounts(false, AggregatedVersionsTest::addConsumer), Map.of());
+      driver.pipeInputAt("events", 1, 3000, "key");
+      driver.updateJob(job, Map.of("weir.allow-dropped-state", "true"));
+      driver.pipeInputAt("events", 0, 2000, "key");
+      driver.pipeInputAt("lookups", 0, 3000, "key");
+      driver.finishInput();
+      assertThat(driver.readOutput("output", String.class)).containsExactly("count 3");
+    }
   }
 
   @ParameterizedTest
@@ -40,7 +83,7 @@ final class AggregatedVersionsTest {
                   "forward", Long.class, (count, context) -> context.emit(count));
         };
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> assertVersions(joinCounts(false, forward)))
+        .isThrownBy(() -> assertVersions(joinCounts(false, forward), 1))
         .withMessageContainingAll("through operator forward", "reduce(");
     assertVersions(
         joinCounts(
@@ -49,10 +92,16 @@ final class AggregatedVersionsTest {
                 forward
                     .apply(counts)
                     .keyBy(String.class, _ -> "key")
-                    .reduce("last", (_, next) -> next)));
+                    .reduce("last", (_, next) -> next)),
+        1);
   }
 
-  private static void assertVersions(Job job) {
+  private static DataStream<Long> addConsumer(DataStream<Long> counts) {
+    counts.keyBy(String.class, _ -> "key").reduce("latest", (_, next) -> next).discard();
+    return counts;
+  }
+
+  private static void assertVersions(Job job, int expectedCountAt2500) {
     try (var driver = new JobTestDriver(job, Map.of(), Map.of("events", 2))) {
       int[][] partitionsAndTimes = {{1, 1000}, {1, 3000}, {0, 2000}, {0, 3000}, {0, 4000}};
       for (int[] event : partitionsAndTimes) {
@@ -64,7 +113,8 @@ final class AggregatedVersionsTest {
       }
       driver.finishInput();
       assertThat(driver.readOutput("output", String.class))
-          .containsExactly("count null", "count 1", "count 1", "count 4", "count 5");
+          .containsExactly(
+              "count null", "count 1", "count " + expectedCountAt2500, "count 4", "count 5");
     }
   }
 

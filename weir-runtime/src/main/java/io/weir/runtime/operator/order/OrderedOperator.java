@@ -81,6 +81,9 @@ public final class OrderedOperator implements Operator {
             : _ -> requireNonNull(inputStamp).get().isNone() ? 0 : Long.MAX_VALUE;
     this.spilled = new SpilledRecords(context.storage(), getChunkBytes());
     this.released = new RecordCursor(context.record());
+    if (inheritsSortedRecords(context, delegate)) {
+      LogTimeSorter.readHeldRecords(context).forEach(this::restoreRecords);
+    }
     for (RestoredState.Section<State> section :
         context.restored().readSections(SECTION, State.class)) {
       section
@@ -113,7 +116,8 @@ public final class OrderedOperator implements Operator {
   public static Operator releaseRestoredRecords(
       OperatorContext context, Operator delegate, boolean forwardsBareRecords) {
     return context.restored().readSections(SECTION, State.class).stream()
-            .anyMatch(section -> !section.value().recordBlobs().isEmpty())
+                .anyMatch(section -> !section.value().recordBlobs().isEmpty())
+            || inheritsSortedRecords(context, delegate)
         ? new OrderedOperator(context, delegate, _ -> Long.MAX_VALUE, null, forwardsBareRecords)
         : delegate;
   }
@@ -245,6 +249,11 @@ public final class OrderedOperator implements Operator {
     spilled.listBlobs().forEach(Blob::releaseBlob);
     stamped.releaseBlobs();
     delegate.close();
+  }
+
+  /** Returns true if an update has removed a {@link LogTimeSorter} that held records. */
+  private static boolean inheritsSortedRecords(OperatorContext context, Operator delegate) {
+    return !(delegate instanceof LogTimeSorter) && LogTimeSorter.hasHeldRecords(context);
   }
 
   /** Between snapshots, releases by offset only to bound memory and to empty the disk. */

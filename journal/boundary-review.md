@@ -43,10 +43,10 @@ declares the old lateness. The bound is taken over all tasks, since a task witho
 
 | option | verdict |
 | --- | --- |
-| the function takes its input in log time order | Exact at every time, but its other consumers would wait for the slowest partition. |
+| the function takes its input in log time order | Exact at every time. Chosen if the function feeds only versions and takes no updates; other consumers would wait for the slowest partition. Its cost was not measured. |
 | the join takes versions in arrival order | Wrong behind a deduplication with another key. |
 | a result takes the latest position that its task has seen | Delays the versions of keys that have one partition, which were exact. |
-| a result takes the latest position that its key has seen | Chosen. The last update wins, and no version contains a later record. |
+| a result takes the latest position that its key has seen | Chosen otherwise. The last update wins, and no version contains a later record. |
 
 ### A copy of the store
 
@@ -100,21 +100,25 @@ Two tests pass on 0.1.0:
 - `SinkContract.neverContinuesOverDeletedProgress`, for all three sinks. An open writer already failed. The fault was that the runtime took the next writer's sequence of 0 as valid, which `continuesWithoutProgressOnlyAfterAReset` detects in 6 of 6 seeds.
 
 `MembershipTest`, `VerifiedStoreTest`, `StoredWatermarksTest`, and the contracts' tests of end offsets, partition counts and claims cover classes and methods that 0.1.0 lacks, and were not ported.
+| Deleted progress looked like a new destination: in another cluster, without `getDestination`, or after the original job had continued. | Only a destination with another name than the savepoint's is new. | A flag for every new destination, which is the usual way to move a sink. |
+| A file that was added to a `readOnce` directory was read only if its task had not finished. | The update is refused. | Reading it, since the windows behind a finished task may have closed. |
+| A custom source of 0.1.0 without `isBounded` could become unbounded. | A finished partition fails it too, unless a flag accepts that. | |
+| A snapshot or a copied bucket replaced the store of a running node. | The leader lists the committed checkpoint every 2 s, beside the commits, and stops them while it or an object that it refers to is missing. | A periodic write by each node costs PUTs in an idle cluster, and takes an outage for a copy. |
+| A deposed leader's pin could be stored after its successor's collector had listed the pins. A savepoint with `--pin` then lacked files, and the pin stayed. | The leader confirms its term after the write, and otherwise deletes the pin. | Checking the files afterwards, which a slow collector can still delete. |
 
-## Not fixed
+## Defined behavior
 
-These were found by reading, and none was reproduced.
+The manual states a rule for each of these cases, except the fenced broker. They were found by reading.
 
 | case | effect | why it stays |
 | --- | --- | --- |
-| A record is misdated by less than 1 s or four times the recent gaps; by less than 5 minutes if it is a heartbeat or among a partition's first 16; or in a run that confirms itself. A first record before a temporal join is misdated but before the submission. | Later records are rejects, or with `ofLogTime` enter later windows. | The log does not distinguish it from a real gap, or only by holding sparse partitions. |
+| A record is misdated by less than 1 s or four times the recent gaps; by less than 5 minutes if it is a heartbeat or among a partition's first 16; or in a run that confirms itself. | Later records are rejects, or with `ofLogTime` enter later windows. | The log does not distinguish it from a real gap. A heartbeat may have no successor, so waiting for one would hold the partition indefinitely. |
+| A first record before a temporal join is misdated, but before the submission. | The same. | Held, a partition's only record would never leave. Emitted with its own time, it would wait in the join while its successors pass. Asking for the end offset makes the result depend on timing. |
 | A fenced broker still accepts records for an added partition that no responding broker knows. | They are late. | No reachable broker has evidence. |
-| A key of a running aggregate has several partitions, and a join looks it up between their log times. | The version can lack records that arrived later. | The first option for versions above. |
-| State of 0.1.0 without its graph: a custom source without `isBounded` becomes unbounded. | Finished partitions stay unread. | It looks like an unchanged bounded source of 0.1.0. |
-| A sink's progress is deleted, and a savepoint is restored again in another cluster or to a sink without `getDestination`. | The output repeats. | It looks like a first restore to a new destination. |
-| A job continues after its savepoint, its progress is deleted, and the savepoint is restored. | The output repeats. | The same; the destination's name has no address. |
-| A file is added to a `readOnce` directory before an update. | It is read only if its task has not finished. | The source promises only the files of the submission. |
-| A block-level snapshot, or a copied bucket behind the same endpoint, replaces the store of a running node. | Its checkpoints go to the copy. | It has the same inodes or none. Only a read by another node before each commit would tell. |
+| A running aggregate with another consumer, or behind another stateful operator, has a key with several partitions, and a join looks it up between their log times. | The version can lack records that arrived later. | It is that of one failure-free run. Log time order would let a silent partition stop the other consumers, or reorder updates. |
+| A savepoint is restored to a renamed destination, the progress there is deleted, and another cluster restores it there again. | The output repeats. | Nothing that this cluster can read differs from a first restore. |
+| A custom source finishes partitions without declaring `isBounded`, and an update makes it unbounded. | Finished partitions stay unread. | Both graphs describe the same source. |
+| A node writes to a copy of the store until the leader's next check. | Those commits have objects only in the copy, and a recovery fails until they are copied back. If the original returns before that check, nothing reports it earlier. | Only a read before each commit would prevent it. |
 
 An edit in the middle of a followed file, which only the next restore detects, skips and repeats no row: the output is that of the bytes that were read.
 

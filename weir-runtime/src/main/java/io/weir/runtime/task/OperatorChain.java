@@ -166,10 +166,14 @@ final class OperatorChain {
   private Operator createOperator(Node node, Emitter.Targets targets) {
     OperatorContext context = setup.context();
     return switch (node.operation()) {
-      case Operation.Read<?> read ->
-          source = createSource(node, (Operation.Read<Object>) read, targets);
-      case Operation.Write<?> write ->
-          sink = new SinkOperator(context, write.sink(), setup.graph().needsReordering(node));
+      case Operation.Read<?> read -> {
+        source = createSource(node, (Operation.Read<Object>) read, targets);
+        yield source;
+      }
+      case Operation.Write<?> write -> {
+        sink = new SinkOperator(context, write.sink(), setup.graph().needsReordering(node));
+        yield sink;
+      }
       case Operation.ProcessKeys<?, ?, ?> process ->
           new ProcessOperator(
               createKeyedSetup(node, targets),

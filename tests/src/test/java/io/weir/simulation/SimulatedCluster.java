@@ -13,7 +13,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.runtime.worker.WorkerRuntime;
-import io.weir.state.StateBackend;
+import io.weir.state.checkpoint.StateBackend;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -7,9 +7,9 @@ public interface CheckpointPart {
   /** Returns the size of the blobs that no object holds yet. */
   long getBlobBytes();
 
-  /** Returns the input of {@link JobStorage#writeParts}. Blocks while it reads spilled blobs. */
+  /** Returns the input of {@code JobStorage.writeParts}. Blocks while it reads spilled blobs. */
   byte[] toBytes() throws IOException;
 
-  /** Records that the part is durable, with its result of {@link JobStorage#writeParts}. */
+  /** Records that the part is durable, with its result of {@code JobStorage.writeParts}. */
   void markStored(long displacementBytes);
 }

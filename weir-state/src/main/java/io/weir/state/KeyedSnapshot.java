@@ -4,7 +4,7 @@ import io.weir.protocol.job.KeyGroupRange;
 import java.util.List;
 
 /**
- * A {@link KeyedStore} at a checkpoint: sorted files, and the changes since they were written.
+ * A keyed store at a checkpoint: sorted files, and the changes since they were written.
  *
  * @param manifest lists the files' runs
  * @param deltas at least one for each checkpoint with changes, oldest first

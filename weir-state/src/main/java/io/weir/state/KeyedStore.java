@@ -1,5 +1,7 @@
 package io.weir.state;
 
+import io.weir.state.keyed.StateTable;
+
 /**
  * One task's keyed state. Calls on it and its tables are serialized, but come from different
  * threads.

@@ -11,6 +11,8 @@ import io.weir.protocol.job.PinnedFiles;
 import io.weir.protocol.job.PinningStore;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.StoreLayout;
+import io.weir.state.checkpoint.JobStorage;
+import io.weir.state.checkpoint.StateBackend;
 import io.weir.store.DirectoryStore;
 import io.weir.store.MemoryStore;
 import java.io.IOException;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.weir.protocol.job.StoreLayout;
+import io.weir.state.checkpoint.JobStorage;
+import io.weir.state.checkpoint.StateBackend;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -13,7 +13,7 @@ import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.runtime.worker.JarJobLoader;
 import io.weir.runtime.worker.WorkerRuntime;
-import io.weir.state.StateBackend;
+import io.weir.state.checkpoint.StateBackend;
 import io.weir.store.ObjectStores;
 import io.weir.store.PrivateFiles;
 import io.weir.store.VerifiedStore;

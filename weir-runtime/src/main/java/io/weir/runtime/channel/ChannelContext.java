@@ -2,7 +2,7 @@ package io.weir.runtime.channel;
 
 import io.weir.api.transport.EdgeLog;
 import io.weir.protocol.net.Link;
-import io.weir.state.JobStorage;
+import io.weir.state.checkpoint.JobStorage;
 import org.jspecify.annotations.Nullable;
 
 /**

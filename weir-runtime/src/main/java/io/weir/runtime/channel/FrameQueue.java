@@ -1,7 +1,7 @@
 package io.weir.runtime.channel;
 
 import io.weir.state.Blob;
-import io.weir.state.JobStorage;
+import io.weir.state.checkpoint.JobStorage;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.weir.runtime.channel;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.state.Blob;
-import io.weir.state.JobStorage;
+import io.weir.state.checkpoint.JobStorage;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

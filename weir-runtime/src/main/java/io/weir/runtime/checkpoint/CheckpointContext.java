@@ -3,7 +3,7 @@ package io.weir.runtime.checkpoint;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.CoordinatorClient;
 import io.weir.protocol.job.Deployment;
-import io.weir.state.JobStorage;
+import io.weir.state.checkpoint.JobStorage;
 import java.util.concurrent.Executor;
 
 /**

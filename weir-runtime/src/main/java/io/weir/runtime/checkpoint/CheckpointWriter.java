@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.protocol.job.Placement;
 import io.weir.state.CheckpointPart;
-import io.weir.state.JobStorage;
 import io.weir.state.TaskSnapshot;
+import io.weir.state.checkpoint.JobStorage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -10,7 +10,7 @@ import io.weir.protocol.job.Repair;
 import io.weir.runtime.channel.TaskSignals;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.snapshot.RestoredState;
-import io.weir.state.JobStorage;
+import io.weir.state.checkpoint.JobStorage;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;

@@ -5,7 +5,7 @@ import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.Deployment;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.checkpoint.CheckpointRoot;
-import io.weir.state.JobStorage;
+import io.weir.state.checkpoint.JobStorage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

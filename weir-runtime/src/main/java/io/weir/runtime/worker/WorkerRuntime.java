@@ -25,7 +25,7 @@ import io.weir.runtime.checkpoint.CheckpointRoot;
 import io.weir.runtime.plan.OperatorDescriptions;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.Planner;
-import io.weir.state.StateBackend;
+import io.weir.state.checkpoint.StateBackend;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -97,7 +97,7 @@ public final class WorkerRuntime implements JobHost {
           @Override
           public void handlePeerSilence(Link link, long silenceMillis) {}
 
-          /** The coordinator replaces an ended process by itself. */
+          // The coordinator replaces an ended process by itself.
           @Override
           public void handleLinkFailure(Link link, boolean processEnded) {
             if (!processEnded) {

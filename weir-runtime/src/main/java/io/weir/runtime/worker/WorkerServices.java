@@ -6,7 +6,7 @@ import io.weir.protocol.job.CoordinatorClient;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.net.Network;
 import io.weir.runtime.plan.PhysicalGraph;
-import io.weir.state.StateBackend;
+import io.weir.state.checkpoint.StateBackend;
 import java.io.IOException;
 import java.util.Map;
 

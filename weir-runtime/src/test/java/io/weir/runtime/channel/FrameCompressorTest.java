@@ -11,7 +11,7 @@ import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Stamp;
 import io.weir.state.Blob;
-import io.weir.state.JobStorage;
+import io.weir.state.checkpoint.JobStorage;
 import java.lang.reflect.InvocationHandler;
 import java.util.Arrays;
 import java.util.Map;

@@ -16,7 +16,7 @@ import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
-import io.weir.state.JobStorage;
+import io.weir.state.checkpoint.JobStorage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -9,7 +9,6 @@ import io.weir.protocol.job.PinnedFiles;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.Blob;
 import io.weir.state.CheckpointPart;
-import io.weir.state.JobStorage;
 import io.weir.state.KeyedSnapshot;
 import io.weir.state.KeyedStore;
 import io.weir.state.TaskSnapshot;

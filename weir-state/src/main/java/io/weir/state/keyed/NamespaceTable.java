@@ -3,7 +3,6 @@ package io.weir.state.keyed;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.state.StateKey;
-import io.weir.state.StateTable;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;
 import java.util.NavigableMap;

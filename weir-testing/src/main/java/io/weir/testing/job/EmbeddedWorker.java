@@ -18,7 +18,7 @@ import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.runtime.worker.WorkerRuntime;
-import io.weir.state.StateBackend;
+import io.weir.state.checkpoint.StateBackend;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

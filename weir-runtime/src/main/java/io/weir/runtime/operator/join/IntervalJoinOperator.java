@@ -17,7 +17,7 @@ import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.StateKey;
-import io.weir.state.StateTable;
+import io.weir.state.keyed.StateTable;
 import java.util.List;
 import java.util.function.Function;
 

@@ -6,7 +6,7 @@ import io.weir.runtime.operator.keyed.DerivedKey;
 import io.weir.runtime.record.Times;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
-import io.weir.state.StateTable;
+import io.weir.state.keyed.StateTable;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;
 import java.util.List;

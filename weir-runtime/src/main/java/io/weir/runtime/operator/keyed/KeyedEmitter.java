@@ -17,7 +17,7 @@ import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.plan.StateCatalog;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
-import io.weir.state.StateTable;
+import io.weir.state.keyed.StateTable;
 import java.util.List;
 
 /** The context of a keyed function: its outputs, its current key and that key's declared state. */

@@ -6,7 +6,7 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
-import io.weir.state.StateTable;
+import io.weir.state.keyed.StateTable;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 

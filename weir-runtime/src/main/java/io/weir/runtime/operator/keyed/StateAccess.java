@@ -14,7 +14,7 @@ import io.weir.codec.Codecs;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Times;
 import io.weir.state.StateKey;
-import io.weir.state.StateTable;
+import io.weir.state.keyed.StateTable;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

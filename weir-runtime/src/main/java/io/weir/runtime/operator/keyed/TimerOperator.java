@@ -33,8 +33,8 @@ public abstract class TimerOperator implements Operator, TimerQueue.Handler {
   }
 
   /**
-   * Calls {@link io.weir.state.StateTable#prefetchEntries} for the next records, the first of which
-   * has {@code timestamp}.
+   * Calls {@link io.weir.state.keyed.StateTable#prefetchEntries} for the next records, the first of
+   * which has {@code timestamp}.
    */
   protected abstract boolean prefetchRecordState(long timestamp, long[] keyHashes, int count);
 

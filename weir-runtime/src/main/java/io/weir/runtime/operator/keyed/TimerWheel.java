@@ -4,7 +4,7 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
-import io.weir.state.StateTable;
+import io.weir.state.keyed.StateTable;
 import io.weir.state.memory.Entry;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -8,7 +8,7 @@ import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Times;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
-import io.weir.state.StateTable;
+import io.weir.state.keyed.StateTable;
 import java.util.Comparator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

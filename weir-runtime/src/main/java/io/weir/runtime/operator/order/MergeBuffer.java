@@ -6,7 +6,7 @@ import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Stamp;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
-import io.weir.state.JobStorage;
+import io.weir.state.checkpoint.JobStorage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;

@@ -8,7 +8,7 @@ import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Stamp;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
-import io.weir.state.JobStorage;
+import io.weir.state.checkpoint.JobStorage;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -6,7 +6,7 @@ import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Times;
 import io.weir.state.Blob;
-import io.weir.state.JobStorage;
+import io.weir.state.checkpoint.JobStorage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.weir.runtime.operator.sink;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.state.Blob;
-import io.weir.state.JobStorage;
+import io.weir.state.checkpoint.JobStorage;
 import java.util.List;
 import java.util.stream.IntStream;
 

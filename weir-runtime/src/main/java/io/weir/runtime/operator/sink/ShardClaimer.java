@@ -11,7 +11,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.sink.ShardOwnership.Permission;
 import io.weir.runtime.operator.sink.ShardOwnership.Predecessor;
-import io.weir.state.JobStorage;
+import io.weir.state.checkpoint.JobStorage;
 import java.io.IOException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

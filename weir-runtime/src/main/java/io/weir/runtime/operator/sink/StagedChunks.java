@@ -1,7 +1,7 @@
 package io.weir.runtime.operator.sink;
 
 import io.weir.runtime.operator.ResidentBlobs;
-import io.weir.state.JobStorage;
+import io.weir.state.checkpoint.JobStorage;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import io.weir.api.io.ByteReader;
 import io.weir.runtime.operator.keyed.KeyedEmitter;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.StateKey;
-import io.weir.state.StateTable;
+import io.weir.state.keyed.StateTable;
 
 /**
  * Fires a window that is one pane of accumulators by polling its entries. The keyed store holds the

@@ -1,7 +1,7 @@
 package io.weir.runtime.operator.window;
 
 import io.weir.runtime.record.Times;
-import io.weir.state.StateTable;
+import io.weir.state.keyed.StateTable;
 
 /** Rounds timestamps down to the start of their pane, which is a valid namespace. */
 public final class PaneAssigner {

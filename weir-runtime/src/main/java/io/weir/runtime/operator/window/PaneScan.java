@@ -6,7 +6,7 @@ import io.weir.api.Window;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.state.StateKey;
-import io.weir.state.StateTable;
+import io.weir.state.keyed.StateTable;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;
 import java.util.List;

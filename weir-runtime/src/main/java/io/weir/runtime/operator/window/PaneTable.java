@@ -9,7 +9,7 @@ import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.state.KeyHash;
 import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
-import io.weir.state.StateTable;
+import io.weir.state.keyed.StateTable;
 import java.util.ArrayList;
 import java.util.List;
 

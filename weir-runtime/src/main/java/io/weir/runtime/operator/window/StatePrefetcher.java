@@ -4,7 +4,7 @@ import io.weir.api.Window;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.keyed.KeyedEmitter;
 import io.weir.runtime.record.Times;
-import io.weir.state.StateTable;
+import io.weir.state.keyed.StateTable;
 
 /**
  * Downloads the state that a window function will read, once for each window. The tasks of an

@@ -6,7 +6,7 @@ import io.weir.api.io.ByteWriter;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Records;
 import io.weir.state.Blob;
-import io.weir.state.JobStorage;
+import io.weir.state.checkpoint.JobStorage;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -77,7 +77,7 @@ final class TestRecords {
             group ->
                 assertThat(group)
                     .isSortedAccordingTo(
-                        Comparator.comparingLong(Input::offset).thenComparing(Input::sequence)));
+                        Comparator.comparingLong(Input::offset).thenComparingInt(Input::sequence)));
   }
 
   static List<Input> decodeRecords(ByteWriter output) {

@@ -4,7 +4,7 @@ import static io.weir.runtime.TestTasks.createStub;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.state.Blob;
-import io.weir.state.JobStorage;
+import io.weir.state.checkpoint.JobStorage;
 import java.lang.reflect.InvocationHandler;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,11 @@
-package io.weir.state;
+package io.weir.state.checkpoint;
 
 import io.weir.protocol.job.KeyGroupRange;
+import io.weir.state.Blob;
+import io.weir.state.CheckpointPart;
+import io.weir.state.KeyedSnapshot;
+import io.weir.state.KeyedStore;
+import io.weir.state.TaskSnapshot;
 import io.weir.state.cache.ReadLimit;
 import io.weir.state.keyed.BulkLoader;
 import java.io.IOException;

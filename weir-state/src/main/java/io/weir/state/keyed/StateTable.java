@@ -1,7 +1,8 @@
-package io.weir.state;
+package io.weir.state.keyed;
 
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
+import io.weir.state.StateKey;
 import io.weir.state.memory.EntryCursor;
 import org.jspecify.annotations.Nullable;
 

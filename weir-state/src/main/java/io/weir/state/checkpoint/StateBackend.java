@@ -1,10 +1,8 @@
-package io.weir.state;
+package io.weir.state.checkpoint;
 
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.state.cache.DiskCache;
-import io.weir.state.checkpoint.CheckpointStorage;
-import io.weir.state.checkpoint.SpillReserve;
 import io.weir.state.file.FileCaches;
 import io.weir.state.memory.NativeMemory;
 import java.io.IOException;

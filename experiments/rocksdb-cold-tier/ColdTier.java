@@ -3,7 +3,7 @@ import io.weir.api.io.ByteWriter;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.state.KeyHash;
-import io.weir.state.KeyedStore;
+import io.weir.state.keyed.KeyedStore;
 import io.weir.state.checkpoint.StateBackend;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.StateTable;

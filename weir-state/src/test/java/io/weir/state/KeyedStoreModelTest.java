@@ -8,6 +8,7 @@ import io.weir.api.io.Bytes;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.state.checkpoint.JobStorage;
 import io.weir.state.checkpoint.StateBackend;
+import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
 import io.weir.store.MemoryStore;
 import java.io.IOException;

@@ -3,6 +3,7 @@ package io.weir.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.protocol.job.KeyGroupRange;
+import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.Manifest;
 import java.io.IOException;
 import java.util.List;

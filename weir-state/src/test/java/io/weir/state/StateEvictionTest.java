@@ -6,6 +6,7 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.store.ObjectInfo;
 import io.weir.protocol.job.KeyGroupRange;
+import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.Manifest;
 import io.weir.state.keyed.StateTable;
 import java.io.IOException;

@@ -10,6 +10,7 @@ import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.JobStorage;
 import io.weir.state.checkpoint.StateBackend;
 import io.weir.state.keyed.BulkLoader;
+import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.Manifest;
 import io.weir.state.keyed.StateTable;
 import io.weir.state.memory.Entry;

@@ -16,7 +16,7 @@ import io.weir.runtime.operator.source.BacklogLimits;
 import io.weir.runtime.operator.source.SourceOperator;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Origins;
-import io.weir.state.KeyedStore;
+import io.weir.state.keyed.KeyedStore;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

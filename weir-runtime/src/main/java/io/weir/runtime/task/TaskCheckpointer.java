@@ -13,7 +13,7 @@ import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
 import io.weir.state.KeyedSnapshot;
-import io.weir.state.KeyedStore;
+import io.weir.state.keyed.KeyedStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

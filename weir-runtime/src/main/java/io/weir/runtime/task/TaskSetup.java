@@ -9,7 +9,7 @@ import io.weir.runtime.channel.ChannelId;
 import io.weir.runtime.edge.EdgeSetup;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.plan.PhysicalGraph;
-import io.weir.state.KeyedStore;
+import io.weir.state.keyed.KeyedStore;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

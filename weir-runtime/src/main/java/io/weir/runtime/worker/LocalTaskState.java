@@ -1,8 +1,8 @@
 package io.weir.runtime.worker;
 
 import io.weir.state.KeyedSnapshot;
-import io.weir.state.KeyedStore;
 import io.weir.state.TaskSnapshot;
+import io.weir.state.keyed.KeyedStore;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;

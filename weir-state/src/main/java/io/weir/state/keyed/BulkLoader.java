@@ -2,7 +2,6 @@ package io.weir.state.keyed;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.protocol.job.KeyGroupRange;
-import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
 import io.weir.state.file.Run;
 import io.weir.state.memory.Entry;

@@ -3,7 +3,6 @@ package io.weir.state.keyed;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import io.weir.state.Blob;
-import io.weir.state.KeyedStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package io.weir.state.keyed;
 
-import io.weir.state.KeyedStore;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.OptionalLong;

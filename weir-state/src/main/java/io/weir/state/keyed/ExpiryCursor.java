@@ -3,7 +3,6 @@ package io.weir.state.keyed;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
-import io.weir.state.KeyedStore;
 import io.weir.state.file.Run;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;

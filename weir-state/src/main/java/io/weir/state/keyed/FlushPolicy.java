@@ -1,6 +1,5 @@
 package io.weir.state.keyed;
 
-import io.weir.state.KeyedStore;
 import io.weir.state.memory.NativeMemory;
 import java.util.Comparator;
 import java.util.HashSet;

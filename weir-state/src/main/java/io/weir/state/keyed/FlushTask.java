@@ -3,7 +3,6 @@ package io.weir.state.keyed;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.protocol.job.KeyGroupRange;
-import io.weir.state.KeyedStore;
 import io.weir.state.file.Run;
 import io.weir.state.file.StoredKey;
 import io.weir.state.memory.MemoryTable;

@@ -2,7 +2,6 @@ package io.weir.state.keyed;
 
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.state.KeyedSnapshot;
-import io.weir.state.KeyedStore;
 import io.weir.state.memory.NativeMemory;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,5 @@
 package io.weir.state.keyed;
 
-import io.weir.state.KeyedStore;
 import io.weir.state.file.PendingReads;
 import io.weir.state.file.Run;
 import io.weir.state.memory.Entry;

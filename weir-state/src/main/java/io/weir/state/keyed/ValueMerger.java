@@ -1,7 +1,6 @@
 package io.weir.state.keyed;
 
 import io.weir.api.io.ByteWriter;
-import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
 import io.weir.state.memory.Entry;
 

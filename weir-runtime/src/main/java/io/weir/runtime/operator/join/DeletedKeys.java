@@ -1,8 +1,8 @@
 package io.weir.runtime.operator.join;
 
 import io.weir.api.io.ByteReader;
-import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
+import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

@@ -15,8 +15,8 @@ import io.weir.codec.Codecs;
 import io.weir.runtime.operator.Emitter;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.plan.StateCatalog;
-import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
+import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
 import java.util.List;
 

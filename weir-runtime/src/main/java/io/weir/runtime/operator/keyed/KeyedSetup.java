@@ -7,7 +7,7 @@ import io.weir.runtime.operator.Emitter;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.RecordEncoder;
 import io.weir.runtime.operator.TimeResets;
-import io.weir.state.KeyedStore;
+import io.weir.state.keyed.KeyedStore;
 import java.util.List;
 
 /**

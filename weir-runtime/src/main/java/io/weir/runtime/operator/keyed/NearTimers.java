@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
-import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
+import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package io.weir.runtime.operator.keyed;
 
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
-import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
+import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
 import io.weir.state.memory.Entry;
 import java.util.Arrays;

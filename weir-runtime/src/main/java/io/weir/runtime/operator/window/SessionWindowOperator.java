@@ -13,8 +13,8 @@ import io.weir.runtime.operator.keyed.KeyedEmitter;
 import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.runtime.operator.keyed.TimerOperator;
 import io.weir.runtime.record.Times;
-import io.weir.state.KeyedStore;
 import io.weir.state.StateKey;
+import io.weir.state.keyed.KeyedStore;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 

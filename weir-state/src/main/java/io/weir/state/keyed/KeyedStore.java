@@ -1,6 +1,6 @@
-package io.weir.state;
+package io.weir.state.keyed;
 
-import io.weir.state.keyed.StateTable;
+import io.weir.state.KeyedSnapshot;
 
 /**
  * One task's keyed state. Calls on it and its tables are serialized, but come from different

@@ -4,11 +4,13 @@ import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -49,5 +51,17 @@ class ModuleDependencyTest {
         .dependOnClassesThat(
             resideInAPackage("io.weir..").and(not(resideInAnyPackage(allowedPackages))))
         .check(CLASSES);
+  }
+
+  /**
+   * Omits the API, whose package names are public, and the class that the CLI launches nodes with.
+   */
+  @Test
+  void hasNoPackageCycle() {
+    slices()
+        .matching("io.weir.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(CLASSES.that(not(resideInAnyPackage("io.weir.api..", "io.weir.cli"))));
   }
 }

@@ -152,6 +152,9 @@ final class SimulatedSource<T> implements Source<T> {
     /** Stays false in a region that has no consumer of the source. */
     boolean hasReader;
 
+    /** That of the job whose attempts {@link #readOffsets} describes. */
+    long jobSequence;
+
     Copy(CommitHistory history) {
       this.history = history;
       history.addWriteListener(
@@ -173,6 +176,11 @@ final class SimulatedSource<T> implements Source<T> {
     @Override
     public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
       hasReader = true;
+      if (context.jobSequence() > jobSequence) {
+        // A job from a savepoint reuses the attempt numbers that follow the savepoint's.
+        jobSequence = context.jobSequence();
+        readOffsets.keySet().removeIf(attempt -> attempt >= context.attempt());
+      }
       return new Reader(this, context, wakeUp);
     }
 
@@ -212,6 +220,7 @@ final class SimulatedSource<T> implements Source<T> {
   private final class Reader implements SourceReader<T> {
     private final Copy copy;
     private final String sourceId;
+    private final long jobSequence;
     private final int attempt;
     private final Runnable wakeUp;
     private final Map<Integer, Integer> offsets = new TreeMap<>();
@@ -220,6 +229,7 @@ final class SimulatedSource<T> implements Source<T> {
     Reader(Copy copy, ConnectorContext context, Runnable wakeUp) {
       this.copy = copy;
       this.sourceId = context.operatorId();
+      this.jobSequence = context.jobSequence();
       this.attempt = context.attempt();
       this.wakeUp = wakeUp;
     }
@@ -243,7 +253,7 @@ final class SimulatedSource<T> implements Source<T> {
         copy.additionMillis = queue.getMillis();
       }
       offsets.put(partition, (int) Math.max(0, startOffset));
-      copy.getReadOffsets(attempt)[partition] = offsets.get(partition);
+      recordReadOffset(partition, offsets.get(partition));
     }
 
     @Override
@@ -310,8 +320,14 @@ final class SimulatedSource<T> implements Source<T> {
 
     /** A record counts as read only here, since a shared source discards those beyond a limit. */
     private T decodeEntry(Entry<T> entry) {
-      copy.getReadOffsets(attempt)[entry.partition()] = entry.offset() + 1;
+      recordReadOffset(entry.partition(), entry.offset() + 1);
       return entry.value();
+    }
+
+    private void recordReadOffset(int partition, int nextOffset) {
+      if (jobSequence == copy.jobSequence) {
+        copy.getReadOffsets(attempt)[partition] = nextOffset;
+      }
     }
 
     private List<Copy> listCurrentCopies() {

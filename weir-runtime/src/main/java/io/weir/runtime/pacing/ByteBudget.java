@@ -4,8 +4,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Chooses how many bytes of output windows may fire between two snapshots. A close then is a
- * sequence of even checkpoints, whose firing, writing and publishing overlap. Without a limit, a
- * slow checkpoint lets more output accumulate, which makes the next one slower still.
+ * sequence of checkpoints, whose firing, writing and publishing overlap. Without a limit, a slow
+ * checkpoint lets more output accumulate, which makes the next one slower still.
  */
 public final class ByteBudget {
   /** One upload to an object store carries about 100 MB/s. */
@@ -19,11 +19,14 @@ public final class ByteBudget {
   /** Keeps the slowest stage busy, and lets a measurement exceed the previous rate. */
   private static final double RATE_FACTOR = 1.5;
 
+  /** Applies at the start of a close if no other output waits, so that publication starts early. */
+  private static final long MIN_WINDOWED_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   /**
-   * Applies if no other output waits. It amortizes a checkpoint's round trips and the deltas of the
-   * open windows, and lets the tasks fill their chunks.
+   * Amortizes a checkpoint's round trips and the deltas of the open windows, and lets the tasks
+   * fill their chunks.
    */
-  private static final long WINDOWED_DURATION_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_WINDOWED_DURATION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final int uploadCount;
   private double writeBytesPerNano;
@@ -32,6 +35,7 @@ public final class ByteBudget {
   /** The usual time from a checkpoint's start until it is durable. */
   private long durationNanos;
 
+  private long windowedDurationNanos = MIN_WINDOWED_DURATION_NANOS;
   private boolean hasDirectOutput = true;
 
   /** The constants apply to each of the {@code uploadCount} objects of a checkpoint. */
@@ -48,6 +52,10 @@ public final class ByteBudget {
   public void recordCheckpoint(Workload workload, Transfer write, long newDurationNanos) {
     hasDirectOutput = workload.hasDirectOutput();
     durationNanos += (newDurationNanos - durationNanos) / (workload.hasFired() ? 128 : 4);
+    windowedDurationNanos =
+        workload.hasFired()
+            ? Math.min(MAX_WINDOWED_DURATION_NANOS, (long) (RATE_FACTOR * windowedDurationNanos))
+            : MIN_WINDOWED_DURATION_NANOS;
     writeBytesPerNano = updateRate(writeBytesPerNano, write);
     publishBytesPerNano = updateRate(publishBytesPerNano, workload.published());
   }
@@ -58,7 +66,7 @@ public final class ByteBudget {
         Math.max(
             uploadCount * MIN_BYTES_PER_NANO, Math.min(writeBytesPerNano, publishBytesPerNano));
     long nanos =
-        Math.max(minIntervalNanos, hasDirectOutput ? durationNanos : WINDOWED_DURATION_NANOS);
+        Math.max(minIntervalNanos, hasDirectOutput ? durationNanos : windowedDurationNanos);
     return (long) (RATE_FACTOR * bytesPerNano * nanos);
   }
 

@@ -22,6 +22,9 @@ public final class EdgeRule {
   /** The log time before a close in which a large delta becomes durable. */
   private static final long CLOSE_LEAD_MILLIS = 1500;
 
+  /** The same for the delta that has accumulated during that write. */
+  private static final long SECOND_CLOSE_LEAD_MILLIS = 300;
+
   private static final long MIN_LARGE_DELTA_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** What consumes the edge. */
@@ -50,6 +53,9 @@ public final class EdgeRule {
   private long closeFlushNanos;
 
   private long markerTimeoutNanos;
+
+  /** The close in whose lead time a long interval has ended. */
+  private long preparedCloseTime = Times.UNKNOWN;
 
   public EdgeRule(
       EdgeDemand demand,
@@ -80,6 +86,10 @@ public final class EdgeRule {
   /** A marker overtakes progress without credit, so one flush follows the last marker. */
   public void recordMarker(long minIntervalNanos, long nowNanos) {
     markerTimeoutNanos = Math.min(MAX_MARKER_TIMEOUT_NANOS, INTERVALS_PER_FLUSH * minIntervalNanos);
+    if (nowNanos - markerNanos >= MIN_LARGE_DELTA_NANOS
+        && time >= Times.subtractMillis(nextCloseTime, CLOSE_LEAD_MILLIS)) {
+      preparedCloseTime = nextCloseTime;
+    }
     closeFlushNanos = nowNanos;
     markerRecordCount = recordCount;
     markerTime = time;
@@ -111,11 +121,14 @@ public final class EdgeRule {
 
   /** Returns true if the changes since the last marker would otherwise delay a close's output. */
   public boolean needsCheckpointBeforeClose(long nowNanos) {
-    long leadTime = Times.subtractMillis(nextCloseTime, CLOSE_LEAD_MILLIS);
+    boolean prepared = preparedCloseTime == nextCloseTime;
+    long leadTime =
+        Times.subtractMillis(
+            nextCloseTime, prepared ? SECOND_CLOSE_LEAD_MILLIS : CLOSE_LEAD_MILLIS);
     return recordCount != markerRecordCount
         && markerTime < leadTime
         && leadTime <= time
-        && nowNanos - markerNanos >= MIN_LARGE_DELTA_NANOS;
+        && (prepared || nowNanos - markerNanos >= MIN_LARGE_DELTA_NANOS);
   }
 
   /** Returns the time until the next flush, or {@link RequestRule#NEVER}. */

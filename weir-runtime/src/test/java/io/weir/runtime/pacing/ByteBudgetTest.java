@@ -15,9 +15,9 @@ final class ByteBudgetTest {
 
   @ParameterizedTest
   @CsvSource({
-    "false, 1000, 200, 300",
-    "false, 200, 1000, 300",
-    "false, 1000, 10, 150",
+    "false, 1000, 200, 60",
+    "false, 200, 1000, 60",
+    "false, 1000, 10, 30",
     "true, 1000, 200, 12"
   })
   void followsTheSlowerOfWritingAndPublishing(
@@ -39,6 +39,17 @@ final class ByteBudgetTest {
       budget.recordCheckpoint(workload, createTransfer(1), MILLISECONDS.toNanos(100));
     }
     assertThat(budget.getBudgetBytes(INTERVAL_NANOS)).isEqualTo(expectedBytes);
+  }
+
+  @Test
+  void growsWithEachCheckpointOfAClose() {
+    long initialBytes = 120_000_000;
+    for (double expectedFactor : new double[] {1, 1.5, 2.25, 3.375, 5, 5, 1}) {
+      var workload = new Workload(SourceLoad.NONE, false, expectedFactor > 1, Transfer.NONE);
+      budget.recordCheckpoint(workload, Transfer.NONE, INTERVAL_NANOS);
+      assertThat(budget.getBudgetBytes(INTERVAL_NANOS))
+          .isCloseTo((long) (expectedFactor * initialBytes), withinPercentage(1));
+    }
   }
 
   private static Transfer createTransfer(long megabytesPerSecond) {

@@ -59,7 +59,7 @@ final class EdgeRuleTest {
   }
 
   @Test
-  void requestsOneCheckpointBeforeAClose() {
+  void requestsTwoCheckpointsBeforeAClose() {
     EdgeRule rule = createRule(false, 32, 25);
     long nowNanos = MILLISECONDS.toNanos(5000);
     rule.recordProgress(1, 63_499);
@@ -67,8 +67,13 @@ final class EdgeRuleTest {
     rule.recordProgress(2, 63_500);
     assertThat(rule.needsCheckpointBeforeClose(nowNanos)).isTrue();
     rule.recordMarker(1, nowNanos);
-    rule.recordProgress(3, 64_900);
+    rule.recordProgress(3, 64_699);
     assertThat(rule.needsCheckpointBeforeClose(2 * nowNanos)).isFalse();
+    rule.recordProgress(4, 64_700);
+    assertThat(rule.needsCheckpointBeforeClose(nowNanos)).isTrue();
+    rule.recordMarker(1, 2 * nowNanos);
+    rule.recordProgress(5, 64_900);
+    assertThat(rule.needsCheckpointBeforeClose(3 * nowNanos)).isFalse();
   }
 
   @Test

@@ -36,6 +36,8 @@ final class SimulatedStore implements ObjectStore {
   /** The files that a compaction has written and the collector has deleted. */
   int collectedCompactionCount;
 
+  int stripeBytes = ObjectStore.super.getStripeBytes();
+
   /** Receives the name of each object before {@link #putObject} writes it. */
   Consumer<String> writeListener = _ -> {};
 
@@ -126,6 +128,11 @@ final class SimulatedStore implements ObjectStore {
       collectedCompactionCount += name.matches(".*/files/.*-c[0-9]+") ? 1 : 0;
       applyWrite(() -> deleteObject(name));
     }
+  }
+
+  @Override
+  public int getStripeBytes() {
+    return stripeBytes;
   }
 
   @Override

@@ -67,6 +67,12 @@ final class Simulation {
     }
   }
 
+  /** Runs with a store that divides almost every checkpoint into stripes. */
+  void runWithStripes() {
+    cluster.store.stripeBytes = 16 << seed % 6;
+    runSimulation();
+  }
+
   int getCollectedCompactionCount() {
     return cluster.store.collectedCompactionCount;
   }

@@ -16,6 +16,11 @@ final class SimulationTest {
     new Simulation(seed, directory).runSimulation();
   }
 
+  @SeededTest(seedCount = 20)
+  void keepsPromisesWithStripedCheckpoints(long seed) {
+    new Simulation(seed, directory).runWithStripes();
+  }
+
   @SeededTest(seedCount = 12)
   void publishesEachRecordOnceToUnkeyedSinks(long seed) {
     CheckedJob.Factory factory =

@@ -4,9 +4,6 @@ import java.io.IOException;
 
 /** One worker's share of a checkpoint object that another worker may write. */
 public interface CheckpointPart {
-  /** Returns the size of the blobs that no object holds yet. */
-  long getBlobBytes();
-
   /** Returns the input of {@code JobStorage.writeParts}. Blocks while it reads spilled blobs. */
   byte[] toBytes() throws IOException;
 

@@ -1,6 +1,7 @@
 package io.weir.state;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,14 @@ public record TaskSnapshot(
     byte[] metadata,
     List<Blob> blobs,
     @Nullable KeyedSnapshot keyedState) {
+  /** Returns {@code blobs} and those of {@code keyedState}. */
+  public Stream<Blob> streamAllBlobs() {
+    return keyedState == null
+        ? blobs.stream()
+        : Stream.of(blobs, List.of(keyedState.manifest()), keyedState.deltas())
+            .flatMap(List::stream);
+  }
+
   public void retainBlobs() {
     blobs.forEach(Blob::retainBlob);
   }

@@ -2,12 +2,19 @@ package io.weir.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchIOException;
 
+import io.weir.api.store.ObjectStore;
+import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.protocol.job.StoreLayout;
+import io.weir.state.checkpoint.CheckpointOverflow;
 import io.weir.state.checkpoint.JobStorage;
 import io.weir.state.checkpoint.StateBackend;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,14 +22,19 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Objects that several workers share, and repeated writes. */
 final class CheckpointWriteTest {
   private static final String JOB_ID = "job";
 
   @TempDir Path directory;
+  private final AtomicInteger stripeWriteCount = new AtomicInteger();
   private boolean failing;
   private Runnable requestListener = () -> {};
   private final MemoryStore store =
@@ -50,7 +62,7 @@ final class CheckpointWriteTest {
 
     CheckpointPart later =
         second.createPart(2, 0, createSnapshots(1, shared, createBlob(second, "new")));
-    assertThat(later.getBlobBytes()).isEqualTo("new".length());
+    assertThat(later.toBytes()).asString().contains("new").doesNotContain("shared");
     first.writeParts(
         2,
         0,
@@ -75,6 +87,44 @@ final class CheckpointWriteTest {
     assertThat(store.readObject(StoreLayout.getCheckpointObject(JOB_ID, 2, 0))).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0", "30, 0", "31, 4", "160, 16", "480, 16", "1000, 25"})
+  void writesEachStripeOnceDespiteFailures(int blobCount, int expectedStripeCount)
+      throws IOException {
+    List<String> expected = IntStream.range(0, blobCount).mapToObj("%010d"::formatted).toList();
+    var stripedStore =
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ObjectStore.class},
+                this::invokeStripedStore);
+    try (var scheduler = new ThreadScheduler("stripes", 1)) {
+      JobStorage storage =
+          new StateBackend(stripedStore, directory, 1 << 20, scheduler).openJob(JOB_ID);
+      List<TaskSnapshot> snapshots =
+          createSnapshots(
+              0, expected.stream().map(text -> createBlob(storage, text)).toArray(Blob[]::new));
+      CheckpointOverflow overflow =
+          storage.planOverflow(
+              1,
+              snapshots,
+              new CheckpointOverflow.Limits(index -> index + 1, Long.MAX_VALUE, 1 << 20));
+      while (catchIOException(overflow::writeStripes) != null) {
+        assertThat(stripeWriteCount).hasValueLessThan(2 * expectedStripeCount);
+      }
+      assertThat(stripeWriteCount.get() - stripeWriteCount.get() / 3)
+          .isEqualTo(expectedStripeCount);
+      storage.writeCheckpoint(1, 0, snapshots);
+      storage.collectGarbage(1, 1);
+      assertThat(store.listObjects("", "")).hasSize(expectedStripeCount + 1);
+      assertThat(readBlobs(1)).isEqualTo(expected);
+
+      storage.writeCheckpoint(2, 0, createSnapshots(0));
+      storage.collectGarbage(2, 1);
+      assertThat(store.listObjects("", "")).hasSize(1);
+    }
+  }
+
   @Test
   void refersToABlobThatAnotherThreadIsReading() throws IOException {
     JobStorage storage = openStorage();
@@ -85,6 +135,25 @@ final class CheckpointWriteTest {
             assertThat(CompletableFuture.supplyAsync(() -> storage.createPart(2, 0, restored)))
                 .succeedsWithin(Duration.ofMinutes(1));
     assertThat(restored.getFirst().blobs().getFirst().readBytes()).asString().isEqualTo("delta");
+  }
+
+  /** Delegates to {@code store}, with stripes of 100 bytes. Every third write of a stripe fails. */
+  private Object invokeStripedStore(Object proxy, Method method, Object[] arguments)
+      throws Throwable {
+    if (method.getName().equals("putObject")
+        && StoreLayout.parseLastNumber((String) arguments[0]) > 0
+        && stripeWriteCount.incrementAndGet() % 3 == 0) {
+      throw new IOException("injected");
+    }
+    try {
+      return switch (method.getName()) {
+        case "getStripeBytes" -> 100;
+        case "unwrapStore" -> proxy;
+        default -> method.invoke(store, arguments);
+      };
+    } catch (InvocationTargetException exception) {
+      throw exception.getCause();
+    }
   }
 
   private JobStorage openStorage() throws IOException {

@@ -37,6 +37,14 @@ public interface ObjectStore extends Closeable {
     return this;
   }
 
+  /**
+   * Returns the size above which several smaller objects, written concurrently, are durable sooner
+   * than one. A large checkpoint is divided accordingly.
+   */
+  default int getStripeBytes() {
+    return 1 << 30;
+  }
+
   byte[] readObject(String name) throws IOException;
 
   /** Fills the remaining space of {@code target} with the object's bytes from {@code offset}. */

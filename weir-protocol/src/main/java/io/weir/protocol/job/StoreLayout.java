@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Object names in the store. A checkpoint is durable once its objects with indexes below {@link
- * Placement#countObjects} exist. An object with a higher index is the overflow of one worker.
+ * Placement#countObjects} exist. An object with a higher index is a stripe of the blobs of one
+ * worker.
  */
 public final class StoreLayout {
   /** Follows the job's prefix in the name of a state file. */

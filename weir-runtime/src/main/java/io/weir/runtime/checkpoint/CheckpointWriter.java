@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.protocol.job.Placement;
 import io.weir.state.CheckpointPart;
 import io.weir.state.TaskSnapshot;
+import io.weir.state.checkpoint.CheckpointOverflow;
 import io.weir.state.checkpoint.JobStorage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -33,7 +34,7 @@ final class CheckpointWriter {
   /** Applies until the first answer, and suits a full group on the smallest worker. */
   private static final long INITIAL_MAX_PART_BYTES = 128 * 1024;
 
-  /** {@code sizeBytes} includes the overflow object. */
+  /** {@code sizeBytes} includes the overflow. */
   @SuppressWarnings("ArrayRecordComponent")
   private record EncodedPart(CheckpointPart part, byte[] bytes, long sizeBytes) {}
 
@@ -80,9 +81,12 @@ final class CheckpointWriter {
   void writeSnapshots(long checkpointId, List<TaskSnapshot> snapshots, LongConsumer listener) {
     Runnable cleanup = () -> snapshots.forEach(TaskSnapshot::releaseBlobs);
     if (groupSize == 1) {
+      CheckpointOverflow overflow = planOverflow(checkpointId, snapshots, Long.MAX_VALUE);
       startWrite(
           checkpointId,
-          () -> storage.writeCheckpoint(checkpointId, objectIndex, snapshots),
+          () ->
+              overflow.writeStripes()
+                  + storage.writeCheckpoint(checkpointId, objectIndex, snapshots),
           listener::accept,
           cleanup);
       return;
@@ -92,10 +96,10 @@ final class CheckpointWriter {
       deferredWrite = new DeferredWrite(checkpointId, snapshots, listener);
       return;
     }
-    long limitBytes = maxPartBytes;
+    CheckpointOverflow overflow = planOverflow(checkpointId, snapshots, maxPartBytes);
     startWrite(
         checkpointId,
-        () -> encodePart(checkpointId, snapshots, limitBytes),
+        () -> encodePart(checkpointId, snapshots, overflow),
         encoded -> sendPart(checkpointId, encoded, listener),
         cleanup);
   }
@@ -131,19 +135,26 @@ final class CheckpointWriter {
     }
   }
 
-  /**
-   * The blobs of a part above {@code limitBytes} go to an overflow object first, so that the
-   * group's object refers only to what is durable.
-   */
-  private EncodedPart encodePart(long checkpointId, List<TaskSnapshot> snapshots, long limitBytes)
+  private CheckpointOverflow planOverflow(
+      long checkpointId, List<TaskSnapshot> snapshots, long maxInlineBytes) {
+    return storage.planOverflow(
+        checkpointId,
+        snapshots,
+        new CheckpointOverflow.Limits(
+            stripeIndex ->
+                placement.countObjects()
+                    + stripeIndex * placement.workers().size()
+                    + context.workerIndex(),
+            maxInlineBytes,
+            context.bufferMemoryBytes()));
+  }
+
+  /** Writes {@code overflow} first, so that the group's object refers only to what is durable. */
+  private EncodedPart encodePart(
+      long checkpointId, List<TaskSnapshot> snapshots, CheckpointOverflow overflow)
       throws IOException {
+    long overflowBytes = overflow.writeStripes();
     CheckpointPart part = storage.createPart(checkpointId, objectIndex, snapshots);
-    long overflowBytes = 0;
-    if (part.getBlobBytes() > limitBytes) {
-      int overflowIndex = placement.countObjects() + context.workerIndex();
-      overflowBytes = storage.writeCheckpoint(checkpointId, overflowIndex, snapshots);
-      part = storage.createPart(checkpointId, objectIndex, snapshots);
-    }
     byte[] bytes = part.toBytes();
     return new EncodedPart(part, bytes, overflowBytes + bytes.length);
   }

@@ -85,6 +85,13 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
     index = INDEX_CODEC.toBytes(new Index(snapshots.stream().map(this::describeTask).toList()));
   }
 
+  /** Returns an object without tasks. It holds all {@code blobs}, even those already stored. */
+  static CheckpointObject createStripe(long checkpointId, int objectIndex, List<StoredBlob> blobs) {
+    var stripe = new CheckpointObject(checkpointId, objectIndex, List.of());
+    blobs.forEach(blob -> stripe.newBlobs.computeIfAbsent(blob, stripe::allocateLocation));
+    return stripe;
+  }
+
   static Index readIndex(ObjectStore store, String name) throws IOException {
     var bytes = new byte[HEADER_BYTES];
     store.readRange(name, 0, ByteBuffer.wrap(bytes));
@@ -133,11 +140,6 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
   @Override
   public long getSizeBytes() {
     return indexOffset + index.length;
-  }
-
-  @Override
-  public long getBlobBytes() {
-    return indexOffset - HEADER_BYTES;
   }
 
   @Override
@@ -204,16 +206,16 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
     BlobLocation stored = ((StoredBlob) blob).getLocation();
     return stored != null
         ? stored
-        : newBlobs.computeIfAbsent(
-            (StoredBlob) blob,
-            _ -> {
-              indexOffset += blob.getLength();
-              return new BlobLocation(
-                  checkpointId,
-                  objectIndex,
-                  indexOffset - blob.getLength(),
-                  blob.getLength(),
-                  Checksums.computeChecksum(blob.readBytes(), 0, blob.getLength()));
-            });
+        : newBlobs.computeIfAbsent((StoredBlob) blob, this::allocateLocation);
+  }
+
+  private BlobLocation allocateLocation(StoredBlob blob) {
+    indexOffset += blob.getLength();
+    return new BlobLocation(
+        checkpointId,
+        objectIndex,
+        indexOffset - blob.getLength(),
+        blob.getLength(),
+        Checksums.computeChecksum(blob.readBytes(), 0, blob.getLength()));
   }
 }

@@ -105,6 +105,13 @@ public final class CheckpointStorage implements JobStorage {
   }
 
   @Override
+  public CheckpointOverflow planOverflow(
+      long checkpointId, List<TaskSnapshot> snapshots, CheckpointOverflow.Limits limits) {
+    return new CheckpointOverflow(
+        store, resources.scheduler(), jobId, checkpointId, snapshots, limits);
+  }
+
+  @Override
   public CheckpointPart createPart(
       long checkpointId, int objectIndex, List<TaskSnapshot> snapshots) {
     return new CheckpointObject(checkpointId, objectIndex, snapshots);

@@ -44,6 +44,13 @@ public interface JobStorage {
   long writeCheckpoint(long checkpointId, int objectIndex, List<TaskSnapshot> snapshots)
       throws IOException;
 
+  /**
+   * Prepares the write that must precede {@link #writeCheckpoint} to keep its object small.
+   * Performs no I/O.
+   */
+  CheckpointOverflow planOverflow(
+      long checkpointId, List<TaskSnapshot> snapshots, CheckpointOverflow.Limits limits);
+
   /** Prepares this worker's share of an object for {@link #writeParts}. */
   CheckpointPart createPart(long checkpointId, int objectIndex, List<TaskSnapshot> snapshots);
 

@@ -1,11 +1,11 @@
 package io.weir.state.keyed;
 
 import io.weir.state.Blob;
+import io.weir.state.cache.BlockingTasks;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 
@@ -46,22 +46,8 @@ final class BlobPrefetcher {
       reads.add(read);
       resources.scheduler().executeBlocking(read);
     }
-    byte[] bytes = completeRead(reads.remove());
+    byte[] bytes = BlockingTasks.completeTask(reads.remove());
     requestedBytes -= bytes.length;
     return bytes;
-  }
-
-  private static byte[] completeRead(FutureTask<byte[]> read) {
-    read.run();
-    try {
-      return read.get();
-    } catch (ExecutionException exception) {
-      throw exception.getCause() instanceof RuntimeException cause
-          ? cause
-          : new IllegalStateException(exception);
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-      throw new IllegalStateException("interrupted while restoring state", exception);
-    }
   }
 }

@@ -25,7 +25,7 @@ final class Hedger implements AutoCloseable {
   private static final int MAX_HEDGE_COUNT = 3;
 
   /** Up to this size, a repetition costs a request but little bandwidth, so it starts earlier. */
-  private static final long SMALL_REQUEST_BYTES = 256 * 1024;
+  static final long SMALL_REQUEST_BYTES = 256 * 1024;
 
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("s3-put-", 0).factory());

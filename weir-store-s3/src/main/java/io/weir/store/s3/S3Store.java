@@ -40,6 +40,9 @@ final class S3Store implements ScanningStore {
   private static final long MAX_BUFFERED_BYTES =
       Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 32);
 
+  /** The transfer of this size takes about as long as a request's fixed delay. */
+  private static final int STRIPE_BYTES = 1_000_000;
+
   private interface Request<T> {
     T sendRequest() throws IOException;
   }
@@ -49,6 +52,9 @@ final class S3Store implements ScanningStore {
   private final S3Client client;
   private final ParallelUploader uploader;
   private final Hedger hedger;
+
+  /** Against the latencies of small requests, every large one would seem slow. */
+  private final Hedger largeRequestHedger = new Hedger(1);
 
   S3Store(S3Location location) {
     this.location = location;
@@ -81,8 +87,14 @@ final class S3Store implements ScanningStore {
     RequestBody body =
         RequestBody.fromContentProvider(
             () -> new ByteArrayInputStream(bytes), bytes.length, CONTENT_TYPE);
+    Hedger selected = sizeBytes <= Hedger.SMALL_REQUEST_BYTES ? hedger : largeRequestHedger;
     translateErrors(
-        name, () -> hedger.sendRequest(sizeBytes, () -> client.putObject(request, body)));
+        name, () -> selected.sendRequest(sizeBytes, () -> client.putObject(request, body)));
+  }
+
+  @Override
+  public int getStripeBytes() {
+    return STRIPE_BYTES;
   }
 
   /** Copies on the server if both stores use the same one. */
@@ -217,6 +229,7 @@ final class S3Store implements ScanningStore {
   @Override
   public void close() {
     hedger.close();
+    largeRequestHedger.close();
     client.close();
   }
 

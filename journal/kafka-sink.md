@@ -114,3 +114,8 @@ A commit has no further request, and its progress record grows by one offset for
 An opening takes two `ListOffsets` round trips and reads the transaction's bytes, for each of at most two transactions. It skips one whose chunks the checkpoint has released.
 
 An outcome that retention has removed follows the progress record unless another partition contradicts that. Stopping instead would stop every job whose outage outlasts the retention.
+
+`PartialCommitTest` writes such markers itself; 20 of its 23 cases fail when the recovery ignores the outcomes. Reading those of a small transaction took 3.0 ms at the median and at most 8.2 ms,
+in 102 reads from one broker on loopback at a load average of 45. A large transaction was not timed.
+
+An audit with seed 74, modified to inject 25 broker kills and 11 worker kills, had no violation. Kafka committed four transactions partially in it: three with a committed progress record, and one with an aborted one.

@@ -375,7 +375,7 @@ final class KafkaSourceTest {
 
   /** Returns null, or text of random length that is compressible or not. */
   private static String createText(Random random, int maxLengthBits) {
-    var bytes = new byte[random.nextInt(1 << maxLengthBits) >> random.nextInt(4) * 3];
+    var bytes = new byte[random.nextInt(1 << maxLengthBits) >> (random.nextInt(4) * 3)];
     if (random.nextBoolean()) {
       random.nextBytes(bytes);
     }

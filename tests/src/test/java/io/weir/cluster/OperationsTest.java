@@ -47,9 +47,7 @@ final class OperationsTest {
     cluster.waitForCommit("counter");
     Path evolvedJar = CounterJob.writeJar(CounterJob.Evolved.class, directory);
     refuseIncompatibleUpgrades(evolvedJar);
-    Path earlySavepoint =
-        Path.of(
-            runWeir("savepoint create counter --json").parseLastLine().path("location").asText());
+    Path earlySavepoint = createPortableSavepoint();
     runWeir("node replace --id " + cluster.findLeader().path("id").asText());
     cluster.waitForCommit("counter");
     assertThat(getAttempt())
@@ -81,6 +79,17 @@ final class OperationsTest {
         .anyMatch(firstCount -> firstCount > 1);
     assertThat(cluster.getJobStatus("counter").path("committed_checkpoint").asLong())
         .isGreaterThan(stoppedCheckpoint);
+  }
+
+  /** A savepoint with a warning is bound to its graph or to its sinks' destinations. */
+  private Path createPortableSavepoint() throws IOException {
+    return Polling.waitUntilPresent(
+        TestCluster.TIMEOUT,
+        "every savepoint has channel state or unpublished output",
+        () ->
+            Optional.of(runWeir("savepoint create counter --json").parseLastLine())
+                .filter(savepoint -> savepoint.required("warnings").isEmpty())
+                .map(savepoint -> Path.of(savepoint.path("location").asText())));
   }
 
   private void refuseIncompatibleUpgrades(Path evolvedJar) throws IOException {

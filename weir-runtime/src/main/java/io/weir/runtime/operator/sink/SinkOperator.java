@@ -44,6 +44,13 @@ public final class SinkOperator implements Operator {
 
   private @Nullable ShardState snapshotState;
   private long committedSequence;
+
+  /** The last chunk of the latest publication. */
+  private long publicationSequence;
+
+  /** The last chunk of the latest preparation, which one publication must include whole. */
+  private long preparedSequence;
+
   private long backlogBytes;
   private int builderBytes;
   private long inputTime = Times.UNKNOWN;
@@ -144,10 +151,8 @@ public final class SinkOperator implements Operator {
     boolean earlierChunksCommitted =
         sequenceByCheckpoint.isEmpty()
             || sequenceByCheckpoint.lastEntry().getValue() == committedSequence;
-    if (earlierChunksCommitted
-        && lastSequence > committedSequence
-        && staged.getByteCount() < getMaxPublicationBytes()) {
-      publisher.prepareChunks(staged.retainRange(lastSequence, Long.MAX_VALUE), committedSequence);
+    if (earlierChunksCommitted && lastSequence > committedSequence) {
+      prepareChunks(lastSequence);
     }
     sequenceByCheckpoint.put(snapshot.getCheckpointId(), lastSequence);
   }
@@ -230,6 +235,17 @@ public final class SinkOperator implements Operator {
     return chunk;
   }
 
+  /**
+   * Lets the writer continue with the first new chunks once it has published the committed ones.
+   */
+  private void prepareChunks(long lastSequence) {
+    if (!publishing || publicationSequence >= committedSequence) {
+      ChunkRange range = staged.retainRange(lastSequence, backlogBytes + getMaxPublicationBytes());
+      preparedSequence = range.lastSequence();
+      publisher.prepareChunks(range, committedSequence);
+    }
+  }
+
   private void continuePublication() {
     backlogBytes = staged.countBytesThrough(committedSequence);
     if (!publishing && staged.getReleasedSequence() < committedSequence) {
@@ -244,7 +260,13 @@ public final class SinkOperator implements Operator {
   private void startPublication() {
     publishing = true;
     publicationStartNanos = context.scheduler().getNanoTime();
-    publisher.publishChunks(staged.retainRange(committedSequence, getMaxPublicationBytes()));
+    ChunkRange range = staged.retainRange(committedSequence, getMaxPublicationBytes());
+    if (range.lastSequence() < preparedSequence) {
+      range.releaseBlobs();
+      range = staged.retainRange(Math.min(committedSequence, preparedSequence), Long.MAX_VALUE);
+    }
+    publicationSequence = range.lastSequence();
+    publisher.publishChunks(range);
   }
 
   private void handlePublication(ShardOwnership current, long publishedSequence) {

@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
  * sink's chunks, so that the shard visits none of them.
  */
 final class SinkEdge extends OutputEdge {
-  /** Smaller chunks would cost the destination more requests than they save the shard. */
-  private static final int MIN_CHUNK_INPUT_BYTES = 32 * 1024;
+  /** The destination needs more requests for smaller chunks, or the shard merges them again. */
+  private static final int EFFICIENT_CHUNK_INPUT_BYTES = 32 * 1024;
+
+  /** Fewer bytes barely compress. */
+  private static final int MIN_CHUNK_INPUT_BYTES = 4 * 1024;
 
   private static final int MAX_CHUNK_INPUT_BYTES = 512 * 1024;
 
@@ -35,9 +38,9 @@ final class SinkEdge extends OutputEdge {
   private enum Mode {
     /** For a shard that reorders. The sink's hash serves as the key. */
     RECORDS_WITH_HEADERS,
-    /** Too few for chunks. In a buffer, they would only wait for the marker. */
+    /** The shard packs them. */
     BARE_RECORDS,
-    /** During a burst, each shard has a buffer, which leaves as a chunk if it is large. */
+    /** Each shard has a buffer, which leaves as a chunk if it is large. */
     CHUNKS_OR_BARE_RECORDS,
     /** To one shard of an unkeyed sink. */
     CHUNKS
@@ -55,11 +58,7 @@ final class SinkEdge extends OutputEdge {
   private final byte[] key = new byte[Integer.BYTES];
   private final ByteWriter encoded = new ByteWriter();
 
-  /** The output between two snapshots that makes a burst. */
-  private final long minBurstBytes;
-
-  private Mode mode;
-  private long intervalBytes;
+  private final Mode mode;
   private int builderBytes;
   private int builderRecordCount;
 
@@ -75,10 +74,7 @@ final class SinkEdge extends OutputEdge {
     if (sink.isKeyed()) {
       maxInputBytes =
           Math.min(MAX_CHUNK_INPUT_BYTES, setup.context().memoryBytes() / channels.length);
-      mode =
-          carriesStamps || setup.graph().needsReordering(setup.getEdge().consumer())
-              ? Mode.RECORDS_WITH_HEADERS
-              : Mode.BARE_RECORDS;
+      mode = selectKeyedMode(setup);
       fixedShard = edge.routing() == JobPlan.Routing.FIRST_SHARD ? 0 : -1;
     } else {
       maxInputBytes = Math.min(MAX_UNKEYED_INPUT_BYTES, setup.channelMemoryBytes() / 4);
@@ -90,12 +86,7 @@ final class SinkEdge extends OutputEdge {
               setup.context().getTaskIndex(),
               workerIndexes.get(edge.targetVertex()));
     }
-    // A source's partitions limit its parallelism, so it leaves the packing to the shards.
-    boolean packsBursts =
-        mode == Mode.BARE_RECORDS
-            && setup.context().vertex().kind() == JobPlan.VertexKind.KEYED
-            && maxInputBytes >= MIN_CHUNK_INPUT_BYTES;
-    minBurstBytes = packsBursts ? (long) MIN_CHUNK_INPUT_BYTES * channels.length : Long.MAX_VALUE;
+    boolean packsBursts = mode == Mode.CHUNKS_OR_BARE_RECORDS;
     buffers = new ByteWriter[packsBursts ? channels.length : 0];
     Arrays.setAll(buffers, _ -> new ByteWriter());
     builder =
@@ -123,10 +114,6 @@ final class SinkEdge extends OutputEdge {
     encoded.setPosition(0);
     int hash = encoder.encodeRecord(value, encoded);
     int shard = fixedShard < 0 ? Math.floorMod(hash, channels.length) : fixedShard;
-    intervalBytes += encoded.getPosition();
-    if (mode == Mode.BARE_RECORDS && intervalBytes >= minBurstBytes) {
-      mode = Mode.CHUNKS_OR_BARE_RECORDS;
-    }
     switch (mode) {
       case RECORDS_WITH_HEADERS -> writeWithHeader(fixedShard < 0 ? hash : 0, channels[shard]);
       case BARE_RECORDS -> {
@@ -166,16 +153,12 @@ final class SinkEdge extends OutputEdge {
     for (int shard = 0; shard < buffers.length; shard++) {
       sendBuffer(shard);
     }
-    if (mode == Mode.CHUNKS_OR_BARE_RECORDS && intervalBytes < minBurstBytes) {
-      mode = Mode.BARE_RECORDS;
-    }
-    intervalBytes = 0;
   }
 
   @Override
   public boolean packRecords() {
     for (int shard = 0; shard < buffers.length; shard++) {
-      if (buffers[shard].getPosition() >= MIN_CHUNK_INPUT_BYTES) {
+      if (buffers[shard].getPosition() >= getMinInputBytes(shard)) {
         try {
           sendBuffer(shard);
         } catch (RuntimeException failure) {
@@ -185,6 +168,26 @@ final class SinkEdge extends OutputEdge {
       }
     }
     return false;
+  }
+
+  private Mode selectKeyedMode(EdgeSetup setup) {
+    if (carriesStamps || setup.graph().needsReordering(setup.getEdge().consumer())) {
+      return Mode.RECORDS_WITH_HEADERS;
+    }
+    // A source's partitions limit its parallelism, so it leaves the packing to the shards.
+    return setup.context().vertex().kind() == JobPlan.VertexKind.KEYED
+            && maxInputBytes >= MIN_CHUNK_INPUT_BYTES
+        ? Mode.CHUNKS_OR_BARE_RECORDS
+        : Mode.BARE_RECORDS;
+  }
+
+  /**
+   * Returns the size from which a buffer leaves as a chunk. It is lower if the records would wait
+   * for credit, as they do at a shard with thousands of channels.
+   */
+  private int getMinInputBytes(int shard) {
+    return Math.clamp(
+        channels[shard].getWindowBytes() / 2, MIN_CHUNK_INPUT_BYTES, EFFICIENT_CHUNK_INPUT_BYTES);
   }
 
   private void writeWithHeader(int hash, OutputChannel channel) {
@@ -210,7 +213,7 @@ final class SinkEdge extends OutputEdge {
     OutputChannel channel = channels[shard];
     byte[] array = buffers[shard].getArray();
     int end = buffers[shard].getPosition();
-    if (end < MIN_CHUNK_INPUT_BYTES) {
+    if (end < getMinInputBytes(shard)) {
       channel.getBatch().writeBytes(array, 0, end);
       finishRecord(channel);
     } else {

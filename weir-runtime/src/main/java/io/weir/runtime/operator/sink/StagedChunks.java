@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  *
  * <p>Every checkpoint lists every blob, and each blob keeps the checkpoint object that first held
  * it in the store. So while publication lags, small chunks are merged into packs: the blob count
- * then follows the bytes of the output, not the number of checkpoints.
+ * then follows the bytes of the output, not the number of checkpoints. The many chunks of a burst
+ * are merged too, since each spilled blob is read with a request of its own.
  */
 final class StagedChunks {
   /** A byte is written again once for each factor of this in the chunk count of its pack. */
@@ -92,9 +93,7 @@ final class StagedChunks {
         new Entry(new ChunkPack(++lastSequence, 1, storage.createBlob(chunk)), snapshotIndex));
     boolean lagging = snapshotIndex - entries.getFirst().snapshotIndex() >= MERGE_FACTOR;
     if (tailBytes >= getPackBytes()) {
-      if (lagging && tailCount > MERGE_FACTOR / 4) {
-        mergeTail(tailCount);
-      }
+      mergeIfMany(lagging ? tailCount : countNewEntries());
       sealTail();
     } else if (lagging) {
       mergeSmallPacks();
@@ -103,6 +102,7 @@ final class StagedChunks {
 
   /** Returns all packs, for one snapshot. */
   List<ChunkPack> takeSnapshot() {
+    mergeIfMany(countNewEntries());
     snapshotIndex++;
     resident.spillExcess();
     return entries.stream().map(Entry::pack).toList();
@@ -175,6 +175,18 @@ final class StagedChunks {
       if (count >= level * MERGE_FACTOR) {
         mergeTail(count);
       }
+    }
+  }
+
+  /** Returns the number of last entries that no snapshot has. */
+  private int countNewEntries() {
+    return (int)
+        streamLast(tailCount).takeWhile(entry -> entry.snapshotIndex() == snapshotIndex).count();
+  }
+
+  private void mergeIfMany(int count) {
+    if (count > MERGE_FACTOR / 4) {
+      mergeTail(count);
     }
   }
 

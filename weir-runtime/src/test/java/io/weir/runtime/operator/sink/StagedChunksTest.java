@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -114,6 +116,17 @@ final class StagedChunksTest {
         .hasSizeGreaterThan(expected.size())
         .allMatch(blob -> blob.referenceCount == 0);
     assertThat(staged.getByteCount()).isZero();
+  }
+
+  @Test
+  void mergesTheChunksOfABurstBeforeTheirFirstSnapshot() {
+    List<byte[]> expected = IntStream.range(0, 1000).mapToObj(byte[]::new).toList();
+    expected.forEach(staged::addChunk);
+    List<ChunkPack> packs = staged.takeSnapshot();
+    assertThat(packs).hasSize(8);
+    assertThat(staged.takeSnapshot()).isEqualTo(packs);
+    assertThat(staged.retainRange(1000, Long.MAX_VALUE).readChunksAfter(0).toArray())
+        .isEqualTo(expected.toArray());
   }
 
   private void restartAttempt() {

@@ -17,7 +17,7 @@ build_slots() {
   local slot
   for ((slot = $1; slot < ${option[history-slots]}; slot += ${option[builder-count]} * $(count_hosts workers))); do
     if grep -qxE "$slot|savepoint" <<<"$(list_filer_directory "buckets/$history_store/history"{,/parts})"; then continue; fi
-    JAVA_TOOL_OPTIONS="-Djava.io.tmpdir=$directory/preload" start_process "preload-$slot" "$weir" savepoint build "$grid_jar" \
+    JAVA_TOOL_OPTIONS="-Xmx1g -Djava.io.tmpdir=$directory/preload" start_process "preload-$slot" "$weir" savepoint build "$grid_jar" \
       --to "$(format_store_uri "$host" /history)" --part "$slot" --param "bootstrap-servers=$bootstrap_servers" --param "season-windows=$season_windows" \
       ${option[build]} --param history-file=<(write_slot "$slot")
     wait $!

@@ -77,7 +77,7 @@ final class LoadOptions {
   Workload loadWorkload() throws ReflectiveOperationException, MalformedURLException {
     List<URL> urls = new ArrayList<>();
     if (workloadClasspath != null) {
-      for (String entry : workloadClasspath.split(File.pathSeparator)) {
+      for (String entry : workloadClasspath.split(File.pathSeparator, -1)) {
         urls.add(Path.of(entry).toUri().toURL());
       }
     }

@@ -19,18 +19,26 @@ import io.weir.runtime.plan.StateCatalog;
 import io.weir.state.checkpoint.JobStorage;
 import io.weir.state.checkpoint.StateBackend;
 import io.weir.state.keyed.BulkLoader;
-import io.weir.state.keyed.Manifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Runs a job's {@link Bootstrap}, and writes the result as a savepoint or as a part of one. */
 public final class SavepointBuilder implements Bootstrap.Operators {
   static final long CHECKPOINT_ID = 1;
+
+  /** A parallel stream would add a thread for each blocked upload, and fail at 256 of them. */
+  private static final int UPLOAD_THREAD_COUNT = 16;
 
   /**
    * How to build.
@@ -183,15 +191,14 @@ public final class SavepointBuilder implements Bootstrap.Operators {
 
   private void flushIfFull() {
     if (backend.getUsedMemoryBytes() > settings.memoryBytes()) {
-      listLoaders().parallelStream().forEach(SavepointBuilder::flushLoader);
-    }
-  }
-
-  private static void flushLoader(BulkLoader loader) {
-    try {
-      loader.flushTables();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      var _ =
+          runConcurrently(
+              listLoaders(),
+              loader ->
+                  () -> {
+                    loader.flushTables();
+                    return loader;
+                  });
     }
   }
 
@@ -207,17 +214,33 @@ public final class SavepointBuilder implements Bootstrap.Operators {
                 writer ->
                     new SavepointPart.OperatorState(
                         writer.vertex,
-                        writer.loaders.parallelStream()
-                            .map(SavepointBuilder::finishLoader)
-                            .toList()))
+                        runConcurrently(writer.loaders, loader -> loader::finishManifest)))
             .toList());
   }
 
-  private static Manifest finishLoader(BulkLoader loader) {
-    try {
-      return loader.finishManifest();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+  /** Returns or throws once all tasks have ended, so that the loaders can be closed. */
+  private static <T> List<T> runConcurrently(
+      List<BulkLoader> loaders, Function<BulkLoader, Callable<T>> taskFactory) {
+    try (var executor = Executors.newFixedThreadPool(UPLOAD_THREAD_COUNT)) {
+      List<Future<T>> futures = loaders.stream().map(taskFactory).map(executor::submit).toList();
+      try {
+        var results = new ArrayList<T>();
+        for (Future<T> future : futures) {
+          results.add(future.get());
+        }
+        return results;
+      } finally {
+        futures.forEach(future -> future.cancel(false));
+      }
+    } catch (ExecutionException exception) {
+      throw switch (exception.getCause()) {
+        case IOException cause -> new UncheckedIOException(cause);
+        case RuntimeException cause -> cause;
+        case null, default -> new IllegalStateException(exception.getCause());
+      };
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted while writing state files", exception);
     }
   }
 }

@@ -26,10 +26,12 @@ final class CheckpointHistory {
     }
   }
 
+  private final String regionName;
   private final int maxLength;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
 
-  CheckpointHistory(int maxLength) {
+  CheckpointHistory(String regionName, int maxLength) {
+    this.regionName = regionName;
     this.maxLength = maxLength;
   }
 
@@ -47,7 +49,7 @@ final class CheckpointHistory {
       if (entry.commitMicros < 0 && entry.checkpointId <= checkpointId) {
         entry.commitMicros = TimeUnit.NANOSECONDS.toMicros(nowNanos - entry.durableNanos);
         if (LOGGER.isDebugEnabled()) {
-          LOGGER.debug("{}", createReport(entry));
+          LOGGER.debug("region={} {}", regionName, createReport(entry));
         }
       }
     }

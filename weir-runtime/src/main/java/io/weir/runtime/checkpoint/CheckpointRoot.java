@@ -58,7 +58,7 @@ public final class CheckpointRoot {
   private final IntervalRule intervalRule;
   private final ByteBudget budget;
   private final GarbageCollector collector;
-  private final CheckpointHistory history = new CheckpointHistory(HISTORY_LENGTH);
+  private final CheckpointHistory history;
   private long nextCheckpointId;
   private BacklogLimits limits = BacklogLimits.NONE;
   private volatile long durableId;
@@ -78,6 +78,7 @@ public final class CheckpointRoot {
   CheckpointRoot(CheckpointContext context, Consumer<TreeMessage> tree) {
     this.context = context;
     this.tree = tree;
+    history = new CheckpointHistory(context.deployment().job().region().name(), HISTORY_LENGTH);
     intervalRule = new IntervalRule(context.deployment().plan());
     budget = new ByteBudget(context.deployment().placement().countObjects());
     collector = new GarbageCollector(context);

@@ -21,6 +21,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +82,28 @@ final class BootstrapTest {
           .hasSize(StatefulJob.KEY_COUNT)
           .containsOnly("unknown 0 2 [0, 1, 2] {}");
     }
+  }
+
+  /** Like the S3 store, this one waits for a CompletableFuture in each write. */
+  @Test
+  void boundsTheThreadsThatWaitForASlowStore() throws IOException {
+    Set<Thread> threads = ConcurrentHashMap.newKeySet();
+    var store =
+        new MemoryStore(
+            () -> {
+              threads.add(Thread.currentThread());
+              new CompletableFuture<Boolean>()
+                  .completeOnTimeout(true, 20, TimeUnit.MILLISECONDS)
+                  .join();
+            });
+    SavepointBuilder.buildPart(
+        new StatefulJob(),
+        Map.of(),
+        store,
+        new SavepointBuilder.Settings(200, directory, 1 << 30),
+        0);
+    // The upload threads and the caller.
+    assertThat(threads).hasSizeBetween(2, 17);
   }
 
   @Test

@@ -39,6 +39,9 @@ With the test suite's clusters sharing one machine, two rules rolled back a job 
 
 Forbidding all moves within a machine was rejected: a process can have its own CPU quota, and a busy region gains from idle cores. Such a move needs more evidence instead:
 3 s of starvation, the usual 3 s of silence, or CPU time for 60% of the busy time. The fault delays below for a silent and a starved worker of one machine predate this.
+In one run beside the other cluster tests, a worker that ran a tenth of the time was now left after 7.9 s.
+
+With eight test classes at once on 32 cores, the last commit was up to 3.9 s old and a savepoint found no cut within its timeout, so the suite now runs five.
 
 ## Requests of a restore
 

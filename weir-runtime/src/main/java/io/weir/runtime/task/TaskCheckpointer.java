@@ -17,6 +17,7 @@ import io.weir.state.keyed.KeyedStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,13 @@ final class TaskCheckpointer {
    * producer's frontier, the checkpoint would publish nothing.
    */
   private static final int ORDERED_SINK_TIMEOUT_FACTOR = 4;
+
+  /**
+   * Any other sink waits up to this long for its last marker. An earlier snapshot would not end the
+   * checkpoint sooner, and the output in flight would be stored twice and published a checkpoint
+   * later.
+   */
+  private static final long MAX_SINK_ALIGNMENT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A snapshot whose inputs are still recording. */
   private record OpenSnapshot(
@@ -98,19 +106,7 @@ final class TaskCheckpointer {
     aligningCheckpointId = checkpointId;
     setup.context().signals().setDraining(received.requiresEmptyChannels());
     if (!received.requiresEmptyChannels() && (!gate.getChannels().isEmpty() || hasLogOutput)) {
-      setup
-          .context()
-          .scheduler()
-          .scheduleAction(
-              timeoutFactor * received.alignmentNanos(),
-              () -> {
-                if (aligningCheckpointId == checkpointId) {
-                  setup
-                      .context()
-                      .taskExecutor()
-                      .execute(() -> timedOut |= aligningCheckpointId == checkpointId);
-                }
-              });
+      scheduleTimeout(checkpointId, timeoutFactor * received.alignmentNanos(), 0);
     }
   }
 
@@ -158,6 +154,34 @@ final class TaskCheckpointer {
     }
     outputChannels.forEach(OutputChannel::releaseFrames);
     gate.getChannels().forEach(InputChannel::releaseFrames);
+  }
+
+  private void scheduleTimeout(long checkpointId, long timeoutNanos, long elapsedNanos) {
+    Runnable handler = () -> handleTimeout(checkpointId, timeoutNanos, elapsedNanos + timeoutNanos);
+    setup
+        .context()
+        .scheduler()
+        .scheduleAction(
+            timeoutNanos,
+            () -> {
+              if (aligningCheckpointId == checkpointId) {
+                setup.context().taskExecutor().execute(handler);
+              }
+            });
+  }
+
+  private void handleTimeout(long checkpointId, long timeoutNanos, long elapsedNanos) {
+    if (aligningCheckpointId != checkpointId) {
+      return;
+    }
+    if (chain.sink != null
+        && timeoutFactor == 1
+        && !gate.hasAllMarkers()
+        && elapsedNanos < MAX_SINK_ALIGNMENT_NANOS) {
+      scheduleTimeout(checkpointId, timeoutNanos, elapsedNanos);
+    } else {
+      timedOut = true;
+    }
   }
 
   private OpenSnapshot takeSnapshot(Marker current) {

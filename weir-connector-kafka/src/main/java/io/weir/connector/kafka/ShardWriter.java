@@ -260,6 +260,7 @@ final class ShardWriter implements PipelinedWriter {
     if (limitSequence > 0) {
       transactions.awaitWrites();
       while (hasChunkWithinLimit() && pacing.admitsWrite()) {
+        pacing.continueWrites();
         writeNextChunks();
         transactions.awaitWrites();
       }

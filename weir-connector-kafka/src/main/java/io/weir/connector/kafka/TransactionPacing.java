@@ -43,6 +43,13 @@ final class TransactionPacing {
     return !wasThrottled() && getElapsedMillis() < targetMillis;
   }
 
+  /** Lets the next write of a transaction be larger, if the earlier ones were quick. */
+  void continueWrites() {
+    if (getElapsedMillis() < targetMillis / GROWTH_FACTOR) {
+      writeBytes = Math.min(MAX_WRITE_BYTES, writeBytes * GROWTH_FACTOR);
+    }
+  }
+
   /** Adapts the size of writes once those of a transaction are acknowledged. */
   void finishWrites() {
     writeBytes =

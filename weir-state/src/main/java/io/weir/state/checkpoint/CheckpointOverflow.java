@@ -29,7 +29,7 @@ public final class CheckpointOverflow {
   private static final int TARGET_STRIPE_COUNT = 16;
 
   private static final int MAX_GROWTH_FACTOR = 4;
-  private static final int MAX_THREAD_COUNT = 24;
+  private static final int MAX_THREAD_COUNT = 20;
 
   /** A store may copy a stripe twice, and the copies may take half of {@code memoryBytes}. */
   private static final int MEMORY_PER_STRIPE_BYTE = 4;

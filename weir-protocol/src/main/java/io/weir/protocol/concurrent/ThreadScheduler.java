@@ -16,12 +16,17 @@ import org.jspecify.annotations.Nullable;
  * Runs actions on a few event-loop threads that park when idle. While an action overruns, as in a
  * blocking user function, an extra thread replaces the one it occupies.
  *
+ * <p>While the threads are mostly idle, actions pass through a {@link SerialQueue}.
+ *
  * <p>An exception from an action goes to the default uncaught exception handler.
  */
 public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private static final long MAX_CHECK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long SHRINK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_TIMEOUT_SECONDS = 10;
+
+  /** How long actions bypass the serial queue after an overrun check has found a busy thread. */
+  private static final long PARALLEL_NANOS = 10 * OVERRUN_NANOS;
 
   private final int threadCount;
 
@@ -33,6 +38,9 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private final ThreadPoolExecutor loopPool;
   private final ThreadPoolExecutor blockingPool;
   private final ScheduledThreadPoolExecutor timer;
+  private final SerialQueue serialQueue;
+  private volatile boolean lightlyLoaded;
+  private long lastBusyNanos = System.nanoTime();
   private long lastOverrunNanos;
   private boolean skippedCheck;
   private long loopCpuNanos;
@@ -66,6 +74,10 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
             ((LoopThread) Thread.currentThread()).finishAction();
           }
         };
+    serialQueue =
+        new SerialQueue(
+            burst -> loopPool.execute(() -> ((LoopThread) Thread.currentThread()).runBurst(burst)),
+            System::nanoTime);
     blockingPool =
         new ThreadPoolExecutor(
             0,
@@ -92,18 +104,23 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public void executeAction(Runnable action) {
-    loopPool.execute(action);
+    if (lightlyLoaded) {
+      serialQueue.addAction(action);
+    } else {
+      loopPool.execute(action);
+    }
   }
 
   @Override
   public void continueAction(Runnable action) {
     if (Thread.currentThread() instanceof LoopThread thread
+        && !thread.inBurst
         && thread.continuation == null
         && loopPool.getQueue().isEmpty()
         && !loopPool.isShutdown()) {
       thread.continuation = action;
     } else {
-      loopPool.execute(action);
+      executeAction(action);
     }
   }
 
@@ -179,8 +196,12 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
       resizeLoopPool(requiredCount, nowNanos);
     }
     if (anyBusy) {
+      lastBusyNanos = nowNanos;
+      serialQueue.releaseActions();
       scheduleOverrunCheck();
     }
+    lightlyLoaded =
+        threadCount > 1 && priorityScheduler != null && nowNanos - lastBusyNanos > PARALLEL_NANOS;
   }
 
   private void resizeLoopPool(int requiredCount, long nowNanos) {
@@ -203,6 +224,9 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     long countedCpuNanos;
     @Nullable Runnable continuation;
 
+    /** A continuation would wait for the burst's other actions, which may block. */
+    boolean inBurst;
+
     LoopThread(Runnable body, String name) {
       super(body, name);
       setDaemon(true);
@@ -212,6 +236,12 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
       actionStartNanos = System.nanoTime();
       busy = true;
       scheduleOverrunCheck();
+    }
+
+    void runBurst(Runnable burst) {
+      inBurst = true;
+      burst.run();
+      inBurst = false;
     }
 
     void finishAction() {

@@ -20,6 +20,12 @@ public final class MemoryGuard {
   private static final String STATUS_FILE = "/proc/self/status";
   private static final String RESIDENT_FIELD = "VmRSS:";
 
+  /** Resident memory is assumed to grow by at most 500 MB/s. */
+  private static final long MIN_NANOS_PER_BYTE = 2;
+
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final long thresholdBytes;
   private final NativeMemory stateMemory;
   private final LongSupplier residentBytesReader;
@@ -36,8 +42,9 @@ public final class MemoryGuard {
   public static void startGuard(MemoryPlan plan, NativeMemory stateMemory, Scheduler scheduler) {
     if (Files.exists(Path.of(STATUS_FILE))) {
       // Hundreds of lean workers may share a machine.
+      long minIntervalNanos = plan.isLean() ? MAX_INTERVAL_NANOS : MIN_INTERVAL_NANOS;
       new MemoryGuard(plan, stateMemory, MemoryGuard::readResidentBytes)
-          .scheduleChecks(scheduler, TimeUnit.MILLISECONDS.toNanos(plan.isLean() ? 2000 : 100));
+          .scheduleChecks(scheduler, minIntervalNanos, minIntervalNanos);
     }
   }
 
@@ -51,7 +58,8 @@ public final class MemoryGuard {
     }
   }
 
-  void checkMemory() {
+  /** Returns the least time in which the process could reach the threshold. */
+  long checkMemory() {
     long residentBytes = residentBytesReader.getAsLong();
     long stateBytes = stateMemory.getUsedBytes();
     // Trimming costs page faults, so it waits until enough can have been freed since the last time.
@@ -68,16 +76,17 @@ public final class MemoryGuard {
             ? thresholdBytes - (residentBytes - stateBytes)
             : Math.max(
                 stateMemory.getBudgetBytes(), thresholdBytes - (residentBytes - stateBytes)));
+    return Math.max(0, thresholdBytes - residentBytes) * MIN_NANOS_PER_BYTE;
   }
 
-  private void scheduleChecks(Scheduler scheduler, long intervalNanos) {
+  private void scheduleChecks(Scheduler scheduler, long intervalNanos, long minIntervalNanos) {
     scheduler.scheduleAction(
         intervalNanos,
         () ->
             scheduler.executeBlocking(
                 () -> {
-                  checkMemory();
-                  scheduleChecks(scheduler, intervalNanos);
+                  long nextNanos = Math.clamp(checkMemory(), minIntervalNanos, MAX_INTERVAL_NANOS);
+                  scheduleChecks(scheduler, nextNanos, minIntervalNanos);
                 }));
   }
 }

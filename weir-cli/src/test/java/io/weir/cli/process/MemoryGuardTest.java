@@ -23,6 +23,16 @@ final class MemoryGuardTest {
   }
 
   @Test
+  void checksSoonerAsTheProcessApproachesTheThreshold() {
+    var guard =
+        new MemoryGuard(MemoryPlan.parseSize("512m"), new NativeMemory(MIB), () -> residentBytes);
+    residentBytes = 448 * MIB - 250_000_000;
+    assertThat(guard.checkMemory()).isEqualTo(500_000_000);
+    residentBytes = 460 * MIB;
+    assertThat(guard.checkMemory()).isZero();
+  }
+
+  @Test
   void readsTheResidentMemoryOfThisProcess() {
     assertThat(MemoryGuard.readResidentBytes()).isBetween(16 * MIB, 64 * 1024 * MIB);
   }

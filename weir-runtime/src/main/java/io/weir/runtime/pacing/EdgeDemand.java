@@ -67,7 +67,8 @@ public record EdgeDemand(boolean needsMarker, Set<CloseSchedule> closeSchedules)
     return closeTime;
   }
 
-  private static Windows.@Nullable Aligned findAlignedWindows(Operation operation) {
+  /** Returns null unless {@code operation} has tumbling or sliding windows. */
+  public static Windows.@Nullable Aligned findAlignedWindows(Operation operation) {
     return switch (operation) {
       case Operation.AggregateWindows<?, ?, ?> aggregate
           when aggregate.windows() instanceof Windows.Aligned aligned ->

@@ -11,6 +11,9 @@ public final class EdgeRule {
   private static final long MIN_FLUSH_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long FLUSH_NANOS_PER_CHANNEL = TimeUnit.MICROSECONDS.toNanos(500);
 
+  /** Limits all producers of an edge together, if its consumers only report their time. */
+  private static final long REPORT_NANOS_PER_CHANNEL = TimeUnit.MICROSECONDS.toNanos(100);
+
   /** Before the end of its input, a sink only reports its time. */
   private static final long MIN_SINK_FLUSH_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -30,6 +33,8 @@ public final class EdgeRule {
   /** What consumes the edge. */
   public enum Consumer {
     SINK,
+    /** Tumbling or sliding windows, which need the time only at a close. */
+    ALIGNED_WINDOWS,
     /** An operator whose records wait for this edge, such as a join for its versions. */
     WAITING_OPERATOR,
     OTHER_OPERATOR
@@ -60,15 +65,20 @@ public final class EdgeRule {
   public EdgeRule(
       EdgeDemand demand,
       Consumer consumer,
+      int producerCount,
       int channelCount,
       long minIntervalNanos,
       long nowNanos) {
 
     this.demand = demand;
     this.consumer = consumer;
-    flushIntervalNanos =
+    long intervalNanos =
         (consumer == Consumer.SINK ? MIN_SINK_FLUSH_NANOS : MIN_FLUSH_NANOS)
             + channelCount * FLUSH_NANOS_PER_CHANNEL;
+    flushIntervalNanos =
+        consumer == Consumer.SINK || consumer == Consumer.ALIGNED_WINDOWS
+            ? Math.max(intervalNanos, REPORT_NANOS_PER_CHANNEL * producerCount * channelCount)
+            : intervalNanos;
     nextCloseTime = demand.findCloseAfter(time);
     unflushedCloseTime = nextCloseTime;
     recordMarker(minIntervalNanos, nowNanos);

@@ -235,18 +235,31 @@ final class TaskPacer {
 
   private void addEdge(int edgeIndex, OutputEdge edge) {
     var demand = EdgeDemand.analyzeEdge(setup.graph(), edgeIndex);
-    EdgeRule.Consumer consumer =
-        setup.graph().getEdges().get(edgeIndex).consumer().operation() instanceof Operation.Write
-            ? EdgeRule.Consumer.SINK
-            : edge.flushesEagerly()
-                ? EdgeRule.Consumer.WAITING_OPERATOR
-                : EdgeRule.Consumer.OTHER_OPERATOR;
+    EdgeRule.Consumer consumer = classifyConsumer(edgeIndex, edge);
     long intervalNanos = TimeUnit.MILLISECONDS.toNanos(setup.getPlan().checkpointIntervalMillis());
     edges.add(
         new PacedEdge(
             edge,
             demand,
             new EdgeRule(
-                demand, consumer, edge.channels.length, intervalNanos, scheduler.getNanoTime())));
+                demand,
+                consumer,
+                setup.context().vertex().parallelism(),
+                edge.channels.length,
+                intervalNanos,
+                scheduler.getNanoTime())));
+  }
+
+  private EdgeRule.Consumer classifyConsumer(int edgeIndex, OutputEdge edge) {
+    Operation operation = setup.graph().getEdges().get(edgeIndex).consumer().operation();
+    if (operation instanceof Operation.Write) {
+      return EdgeRule.Consumer.SINK;
+    }
+    if (edge.flushesEagerly()) {
+      return EdgeRule.Consumer.WAITING_OPERATOR;
+    }
+    return EdgeDemand.findAlignedWindows(operation) == null
+        ? EdgeRule.Consumer.OTHER_OPERATOR
+        : EdgeRule.Consumer.ALIGNED_WINDOWS;
   }
 }

@@ -27,6 +27,21 @@ final class EdgeRuleTest {
     assertThat(rule.getFlushDelayNanos(0)).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "ALIGNED_WINDOWS, 16, 32, 116",
+    "ALIGNED_WINDOWS, 16, 2800, 4480",
+    "SINK, 2800, 32, 8960",
+    "WAITING_OPERATOR, 2800, 32, 116"
+  })
+  void delaysAFlushByAllChannelsOfTheEdgeIfNoRecordWaitsForIt(
+      EdgeRule.Consumer consumer, int producerCount, int channelCount, long expectedMillis) {
+    var demand = new EdgeDemand(false, Set.of());
+    var rule = new EdgeRule(demand, consumer, producerCount, channelCount, 1, 0);
+    rule.recordProgress(0, 10_000);
+    assertThat(rule.getFlushDelayNanos(0)).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
+  }
+
   @Test
   void flushesACloseAtOnceAfterAPeriodicFlush() {
     EdgeRule rule = createRule(false, 2800, 300);
@@ -94,7 +109,7 @@ final class EdgeRuleTest {
 
   private static EdgeRule createRule(boolean needsMarker, int channelCount, long intervalMillis) {
     var demand = new EdgeDemand(needsMarker, Set.of(new EdgeDemand.CloseSchedule(60_000, 65_000)));
-    var rule = new EdgeRule(demand, EdgeRule.Consumer.OTHER_OPERATOR, channelCount, 1, 0);
+    var rule = new EdgeRule(demand, EdgeRule.Consumer.OTHER_OPERATOR, 16, channelCount, 1, 0);
     rule.recordProgress(0, 10_000);
     rule.recordMarker(MILLISECONDS.toNanos(intervalMillis), 0);
     rule.recordFlush(true, 0);

@@ -10,13 +10,18 @@ import io.weir.api.io.Bytes;
  */
 final class CreditAccount {
   private final ChannelContext context;
+  private final FrameDeferral deferral;
   private long receivedCredit;
   private long consumedCredit;
   private long grantedLimit;
   private int grantedWindowBytes;
 
+  /** The {@code receivedCredit} above which the sender may be waiting for the latest grant. */
+  private long previousGrantEnd;
+
   CreditAccount(ChannelContext context) {
     this.context = context;
+    deferral = new FrameDeferral(context, FrameDeferral.MAX_DELAY_NANOS);
   }
 
   void chargeCredit(int creditBytes) {
@@ -30,6 +35,9 @@ final class CreditAccount {
               + " on "
               + context.id());
     }
+    if (receivedCredit > previousGrantEnd && deferral.hasPendingFrame()) {
+      sendGrant();
+    }
   }
 
   /**
@@ -39,12 +47,19 @@ final class CreditAccount {
   void returnCredit(int creditBytes, int windowBytes) {
     consumedCredit += creditBytes;
     if (grantedLimit - consumedCredit <= grantedWindowBytes - grantedWindowBytes / 4) {
+      previousGrantEnd = grantedLimit - Math.max(1, grantedWindowBytes / 2);
       grantedWindowBytes = windowBytes;
       grantedLimit = Math.max(grantedLimit, consumedCredit + windowBytes);
-      byte[] frame =
-          Frames.createFrame(context.id(), Frames.GRANT, Frames.BODY + Long.BYTES + Integer.BYTES);
-      Bytes.putLong(frame, Frames.BODY, grantedLimit);
-      Bytes.putInt(frame, Frames.BODY + Long.BYTES, windowBytes);
+      sendGrant();
+    }
+  }
+
+  private void sendGrant() {
+    byte[] frame =
+        Frames.createFrame(context.id(), Frames.GRANT, Frames.BODY + Long.BYTES + Integer.BYTES);
+    Bytes.putLong(frame, Frames.BODY, grantedLimit);
+    Bytes.putInt(frame, Frames.BODY + Long.BYTES, grantedWindowBytes);
+    if (!deferral.tryDeferFrame(frame, receivedCredit <= previousGrantEnd)) {
       // On shared memory, this pair of calls wakes the peer without this worker's network thread.
       context.link().bufferMessage(frame);
       context.link().flushMessages();

@@ -42,6 +42,9 @@ public final class Frames {
   /** The credit that a frame costs beyond its length, for the objects that hold it. */
   static final int OVERHEAD_BYTES = 64;
 
+  /** A bit of the type, which is set only on the way to a relay. See {@link FrameDeferral}. */
+  private static final byte DEFERRED_FLAG = 0x40;
+
   private static final int TYPE = 1;
   private static final int EDGE = 2;
   private static final int ATTEMPT = 4;
@@ -59,7 +62,20 @@ public final class Frames {
   }
 
   public static byte getType(byte[] frame) {
-    return frame[TYPE];
+    return (byte) (frame[TYPE] & ~DEFERRED_FLAG);
+  }
+
+  /** Removes the flag from a frame that a relay has received, and returns true if it was set. */
+  public static boolean clearDeferredFlag(byte[] frame) {
+    boolean deferred = (frame[TYPE] & DEFERRED_FLAG) != 0;
+    frame[TYPE] = getType(frame);
+    return deferred;
+  }
+
+  static byte[] copyAsDeferred(byte[] frame) {
+    byte[] copy = frame.clone();
+    copy[TYPE] |= DEFERRED_FLAG;
+    return copy;
   }
 
   public static int getEdgeIndex(byte[] frame) {

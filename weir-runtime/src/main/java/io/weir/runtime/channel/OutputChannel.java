@@ -27,6 +27,7 @@ public final class OutputChannel {
   private final int maxBatchBytes;
   private final FrameQueue unsent;
   private final @Nullable LogAppender appender;
+  private final FrameDeferral deferral;
   private ByteWriter batch = createBatch();
   private int batchLimit;
   private long sentCredit;
@@ -44,6 +45,7 @@ public final class OutputChannel {
     this.maxBatchBytes = Math.max(MIN_BATCH_BYTES, maxBatchBytes);
     this.batchLimit = this.maxBatchBytes;
     this.unsent = new FrameQueue(context.storage());
+    this.deferral = new FrameDeferral(context, FrameDeferral.MAX_DELAY_NANOS / 8);
     this.appender =
         context.log() == null ? null : new LogAppender(context, context.log(), this.maxBatchBytes);
   }
@@ -74,7 +76,7 @@ public final class OutputChannel {
                 >= Math.min(
                     Frames.getCost(batch.getPosition() + (frontierChanged ? frontier.length : 0)),
                     Math.max(1, windowBytes / 2));
-    boolean hasNewProgress = frontierChanged || time > sentTime;
+    boolean hasNewProgress = frontierChanged || time > sentTime || deferral.hasPendingFrame();
     if (hasRecords()
         ? hasCredit || mode != FlushMode.WITHIN_CREDIT
         : hasNewProgress && ((hasCredit && !blocked) || mode == FlushMode.FORCE_ALL)) {
@@ -213,6 +215,11 @@ public final class OutputChannel {
   private void sendFrame(byte[] frame) {
     byte[] message = context.usesNetwork() ? FrameCompressor.compressFrame(frame) : frame;
     sentBytes += appender == null ? message.length : 0;
+    // Half of the window covers any next frame, so a channel never blocks behind a deferred one.
+    if (deferral.tryDeferFrame(
+        message, frame.length >= batchLimit && creditLimit - sentCredit >= windowBytes / 2)) {
+      return;
+    }
     // The link counts compressed bytes, so by itself it could hold back the whole window.
     unflushedSavedBytes += frame.length - message.length;
     if (frame.length >= batchLimit && unflushedSavedBytes < windowBytes / 4) {

@@ -13,6 +13,11 @@ public interface TaskHost {
   /** Returns the link on which this worker's end of {@code channel} sends. */
   Link getLink(ChannelId channel);
 
+  /** Returns true if that link leads to a relay instead of the channel's other end. */
+  default boolean usesRelay(ChannelId channel) {
+    return false;
+  }
+
   /** Returns the edge's log if its transport has one. */
   @Nullable EdgeLog getEdgeLog(int edgeIndex);
 

@@ -60,10 +60,20 @@ public record TaskSetup(
         id,
         host.getLink(id),
         usesNetwork(id),
+        defersFrames(id),
+        context.scheduler()::getNanoTime,
         host.getEdgeLog(edgeIndex),
         context.storage(),
         context.signals(),
         context.wakeUp());
+  }
+
+  /** A sink's input comes in bursts, which no earlier frame predicts. */
+  private boolean defersFrames(ChannelId channel) {
+    int targetVertex = getPlan().edges().get(channel.edgeIndex()).targetVertex();
+    return host.usesRelay(channel)
+        && host.getEdgeLog(channel.edgeIndex()) == null
+        && getPlan().vertices().get(targetVertex).kind() != JobPlan.VertexKind.SINK;
   }
 
   private boolean usesNetwork(ChannelId channel) {

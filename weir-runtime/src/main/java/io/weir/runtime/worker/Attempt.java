@@ -221,6 +221,11 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   }
 
   @Override
+  public boolean usesRelay(ChannelId channel) {
+    return links.usesRelay(channel);
+  }
+
+  @Override
   public @Nullable EdgeLog getEdgeLog(int edgeIndex) {
     return links.getEdgeLog(edgeIndex);
   }

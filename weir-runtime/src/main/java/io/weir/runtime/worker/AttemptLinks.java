@@ -5,6 +5,7 @@ import io.weir.api.transport.LogEdge;
 import io.weir.api.transport.LogTransportProvider;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.RelayTable;
 import io.weir.protocol.net.Link;
 import io.weir.protocol.net.Network;
@@ -71,6 +72,16 @@ final class AttemptLinks implements CheckpointNode.Peers {
       return getLink(relays.selectNextWorker(edge, sourceIndex, targetIndex, localIndex));
     }
     return getLink(localIndex == sourceIndex ? targetIndex : sourceIndex, edge.transport());
+  }
+
+  /** Returns true if a third worker forwards the frames of {@code channel}. */
+  boolean usesRelay(ChannelId channel) {
+    JobPlan.Edge edge = deployment.plan().edges().get(channel.edgeIndex());
+    Placement placement = deployment.placement();
+    int sourceIndex = placement.getWorkerIndex(edge.sourceVertex(), channel.sourceTask());
+    int targetIndex = placement.getWorkerIndex(edge.targetVertex(), channel.targetTask());
+    return allowsRelay(edge)
+        && relays.selectNextWorker(edge, sourceIndex, targetIndex, sourceIndex) != targetIndex;
   }
 
   /** Counts the channels of {@code edge} that this worker relays to {@code targetIndex}. */

@@ -2,6 +2,7 @@ package io.weir.runtime.worker;
 
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.net.Link;
 import io.weir.runtime.channel.BundlingLink;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.channel.Marker;
@@ -37,6 +38,14 @@ final class FrameRelay {
   /** Forwards {@code frame} to a worker. {@code bundled} is true if it arrived in a bundle. */
   synchronized void forwardFrame(int workerIndex, byte[] frame, boolean bundled) {
     byte type = Frames.getType(frame);
+    if (Frames.clearDeferredFlag(frame)) {
+      Link link =
+          type == Frames.GRANT
+              ? links.getLink(workerIndex)
+              : getRoute(Frames.getEdgeIndex(frame), workerIndex).link;
+      link.bufferMessage(frame);
+      return;
+    }
     if (type == Frames.GRANT) {
       links.getLink(workerIndex).sendMessage(frame);
       return;

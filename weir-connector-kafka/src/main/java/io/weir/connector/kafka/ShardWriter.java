@@ -258,20 +258,28 @@ final class ShardWriter implements PipelinedWriter {
       beginTransaction(lastSequence);
     }
     if (limitSequence > 0) {
-      transactions.awaitWrites();
-      while (hasChunkWithinLimit() && pacing.admitsWrite()) {
+      while (hasChunkWithinLimit() && awaitNextWrite()) {
         pacing.continueWrites();
         writeNextChunks();
-        transactions.awaitWrites();
       }
       if (transactions.needsWrite()) {
         limitSequence = writtenSequence + 1;
         writeNextChunks();
-        transactions.awaitWrites();
       }
+      transactions.awaitWrites();
       limitSequence = 0;
       pacing.finishWrites();
     }
+  }
+
+  /** Returns false if the open transaction should end instead. */
+  private boolean awaitNextWrite() throws IOException {
+    if (pacing.permitsContinuation()) {
+      transactions.awaitEarlierWrites();
+    } else {
+      transactions.awaitWrites();
+    }
+    return pacing.admitsWrite(committedSequence.get() >= writtenSequence);
   }
 
   private void beginTransaction(long lastSequence) throws IOException {

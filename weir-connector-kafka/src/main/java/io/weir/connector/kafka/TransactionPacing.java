@@ -9,9 +9,12 @@ import org.apache.kafka.common.utils.Time;
  */
 final class TransactionPacing {
   private static final int MIN_WRITE_BYTES = 64 * 1024;
-  private static final int MAX_WRITE_BYTES = 2 * 1024 * 1024;
+  private static final int MAX_WRITE_BYTES = 1024 * 1024;
   private static final int GROWTH_FACTOR = 4;
   private static final int MAX_TARGET_MILLIS = 1000;
+
+  /** Consumers read no record of a transaction before its commit. */
+  private static final int MAX_COMMITTABLE_MILLIS = 120;
 
   private final BrokerClient client;
   private final long targetMillis;
@@ -34,13 +37,16 @@ final class TransactionPacing {
     startThrottleCount = client.getThrottleCount();
   }
 
-  /** Returns true if the next write may oblige the transaction to take one more chunk. */
+  /** Returns true if writes may overlap, and oblige the transaction to take one more chunk. */
   boolean permitsContinuation() {
     return writeBytes == MAX_WRITE_BYTES;
   }
 
-  boolean admitsWrite() {
-    return !wasThrottled() && getElapsedMillis() < targetMillis;
+  /** {@code committable} is true if the checkpoint of the written chunks has committed. */
+  boolean admitsWrite(boolean committable) {
+    return !wasThrottled()
+        && getElapsedMillis()
+            < (committable ? Math.min(MAX_COMMITTABLE_MILLIS, targetMillis) : targetMillis);
   }
 
   /** Lets the next write of a transaction be larger, if the earlier ones were quick. */

@@ -40,9 +40,10 @@ final class Transactions {
 
   /**
    * A follower fetches all its partitions in one request, so a burst in one delays the writes to
-   * all others. See journal/deployment.md.
+   * all others. This is Kafka's default {@code replica.fetch.max.bytes}. See
+   * journal/window-close.md.
    */
-  private static final long MAX_UNREPLICATED_BYTES = 256 * 1024;
+  private static final long MAX_UNREPLICATED_BYTES = 1024 * 1024;
 
   private static final long POLL_MILLIS = 50;
 
@@ -75,7 +76,14 @@ final class Transactions {
   private Set<TopicPartition> committingPartitions = Set.of();
 
   private final Set<TopicPartition> continuedPartitions = new HashSet<>();
+
+  /** By partition, the bytes since the last batch that waits for the replicas. */
+  private final Map<TopicPartition, Long> unreplicatedByteCounts = new HashMap<>();
+
   private int pendingWriteCount;
+
+  /** The number of requests of the latest {@link #startWrite}. */
+  private int latestWriteCount;
 
   /**
    * Fences every earlier writer of the shard, and ends its transactions. {@code leaders} has every
@@ -155,7 +163,7 @@ final class Transactions {
     batches.forEach(
         (partition, list) -> {
           var queue = requests.computeIfAbsent(getLeader(partition), _ -> new ArrayList<>());
-          long unreplicatedBytes = 0;
+          long unreplicatedBytes = unreplicatedByteCounts.getOrDefault(partition, 0L);
           for (int index = 0; index < list.size(); index++) {
             unreplicatedBytes += list.get(index).remaining();
             if (index == queue.size()) {
@@ -169,7 +177,9 @@ final class Transactions {
                     || (index == list.size() - 1 && !continued.contains(partition));
             unreplicatedBytes = request.replicated ? 0 : unreplicatedBytes;
           }
+          unreplicatedByteCounts.put(partition, unreplicatedBytes);
         });
+    latestWriteCount = requests.values().stream().mapToInt(List::size).sum();
     requests.forEach((leader, queue) -> queue.forEach(each -> startProduce(leader, each)));
     client.pollResponses(0);
   }
@@ -187,6 +197,14 @@ final class Transactions {
    */
   void awaitWrites() throws IOException {
     pollUntil(() -> pendingWriteCount == 0);
+  }
+
+  /**
+   * Waits until the requests of at most one write are pending. They overlap the next one's
+   * encoding.
+   */
+  void awaitEarlierWrites() throws IOException {
+    pollUntil(() -> pendingWriteCount <= latestWriteCount);
   }
 
   /**

@@ -253,13 +253,8 @@ public final class SinkOperator implements Operator {
     }
   }
 
-  /**
-   * The last publications of a burst are smaller, since consumers read none before it is complete.
-   */
   private long getMaxPublicationBytes() {
-    return Math.min(
-        context.memoryBytes(),
-        Math.clamp(staged.getByteCount() / 2, MAX_PUBLICATION_BYTES / 4, MAX_PUBLICATION_BYTES));
+    return Math.min(MAX_PUBLICATION_BYTES, context.memoryBytes());
   }
 
   private void startPublication() {

@@ -29,7 +29,8 @@ final class SinkEdge extends OutputEdge {
   /** Fewer bytes barely compress. */
   private static final int MIN_CHUNK_INPUT_BYTES = 4 * 1024;
 
-  private static final int MAX_CHUNK_INPUT_BYTES = 512 * 1024;
+  /** Fits one request within Kafka's default limit of 1 MB, which a broker serves one at a time. */
+  private static final int MAX_CHUNK_INPUT_BYTES = 832 * 1024;
 
   /** Keeps most uncompressed chunks below half of the largest credit window, so in one frame. */
   private static final int MAX_UNKEYED_INPUT_BYTES = 192 * 1024;

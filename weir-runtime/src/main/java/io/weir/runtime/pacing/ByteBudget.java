@@ -20,7 +20,7 @@ public final class ByteBudget {
   private static final double RATE_FACTOR = 1.5;
 
   /** Applies at the start of a close if no other output waits, so that publication starts early. */
-  private static final long MIN_WINDOWED_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long MIN_WINDOWED_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /**
    * Amortizes a checkpoint's round trips and the deltas of the open windows, and lets the tasks

@@ -15,9 +15,9 @@ final class ByteBudgetTest {
 
   @ParameterizedTest
   @CsvSource({
-    "false, 1000, 200, 60",
-    "false, 200, 1000, 60",
-    "false, 1000, 10, 30",
+    "false, 1000, 200, 90",
+    "false, 200, 1000, 90",
+    "false, 1000, 10, 45",
     "true, 1000, 200, 12"
   })
   void followsTheSlowerOfWritingAndPublishing(
@@ -43,8 +43,8 @@ final class ByteBudgetTest {
 
   @Test
   void growsWithEachCheckpointOfAClose() {
-    long initialBytes = 120_000_000;
-    for (double expectedFactor : new double[] {1, 1.5, 2.25, 3.375, 5, 5, 1}) {
+    long initialBytes = 180_000_000;
+    for (double expectedFactor : new double[] {1, 1.5, 2.25, 3.33, 3.33, 1}) {
       var workload = new Workload(SourceLoad.NONE, false, expectedFactor > 1, Transfer.NONE);
       budget.recordCheckpoint(workload, Transfer.NONE, INTERVAL_NANOS);
       assertThat(budget.getBudgetBytes(INTERVAL_NANOS))

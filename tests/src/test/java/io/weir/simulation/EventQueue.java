@@ -73,4 +73,13 @@ final class EventQueue {
     }
     return false;
   }
+
+  /** Runs {@code write} at once, seconds later or never. */
+  void applyFailedWrite(Runnable write) {
+    switch (random.nextInt(3)) {
+      case 0 -> write.run();
+      case 1 -> scheduleAfterMillis(random.nextInt(5000), write);
+      default -> {}
+    }
+  }
 }

@@ -80,6 +80,20 @@ final class FaultSchedule {
     }
   }
 
+  /** Schedules periods in which some or all calls of the checkpoint logs fail. */
+  void scheduleCheckpointLogErrors() {
+    for (int count = random.nextInt(4); count > 0; count--) {
+      int durationMillis = random.nextInt(random.nextBoolean() ? 500 : 4000);
+      queue.scheduleAfterMillis(
+          random.nextInt(RandomJob.DURATION_MILLIS),
+          () -> {
+            history.add(
+                "CHECKPOINT_LOG_ERRORS(" + queue.getMillis() + "+" + durationMillis + " ms)");
+            cluster.checkpointLogs.startErrors(durationMillis, 1 << random.nextInt(6));
+          });
+    }
+  }
+
   /** Rescales the job, and resumes it if it is stopped. */
   void rescaleJob() {
     int parallelism = 1 + random.nextInt(5);
@@ -109,7 +123,9 @@ final class FaultSchedule {
             RuntimeParameters.ALLOW_DROPPED_STATE,
             "true",
             RuntimeParameters.ALLOW_PARTIAL_RESULTS,
-            "true"),
+            "true",
+            RuntimeParameters.CHECKPOINT_LOG,
+            spec.parameters().getOrDefault(RuntimeParameters.CHECKPOINT_LOG, "none")),
         spec.transportOverrides(),
         random.nextBoolean() ? spec.parallelism() : 1 + random.nextInt(5));
   }

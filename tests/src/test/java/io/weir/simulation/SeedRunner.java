@@ -16,8 +16,10 @@ final class SeedRunner {
     long endSeed = firstSeed + Long.parseLong(arguments[1]);
     long maxFailureCount = Long.parseLong(arguments[2]);
     Path directory = Files.createTempDirectory("weir-simulation");
+    String selection = System.getenv().getOrDefault("SIMULATION_JOB", "");
     List<CheckedJob.Factory> jobs =
-        switch (System.getenv().getOrDefault("SIMULATION_JOB", "")) {
+        switch (selection) {
+          case "checkpoint-log" -> List.of();
           case "random" -> List.of(RandomJob::new);
           case "regions" -> List.of(RegionJob::new, RegionJob::createWithDelayedCounts);
           default -> List.of(RandomJob::new, RegionJob::new, RegionJob::createWithDelayedCounts);
@@ -34,6 +36,10 @@ final class SeedRunner {
             try {
               for (CheckedJob.Factory job : jobs) {
                 eventCount.addAndGet(new Simulation(seed, directory, job).runSimulation());
+              }
+              if (selection.isEmpty() || selection.equals("checkpoint-log")) {
+                eventCount.addAndGet(
+                    new Simulation(seed, directory, RegionJob::new).runWithCheckpointLog());
               }
               passCount.incrementAndGet();
             } catch (AssertionError failure) {

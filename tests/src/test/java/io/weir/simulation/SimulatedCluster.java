@@ -1,5 +1,6 @@
 package io.weir.simulation;
 
+import io.weir.api.transport.LogTransportProvider;
 import io.weir.coordinator.leader.Coordinator;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.session.CoordinatorSession;
@@ -34,6 +35,7 @@ final class SimulatedCluster {
   final List<String> workerIds;
   final Map<String, SimulatedNode> nodes = new TreeMap<>();
   final SimulatedStore store;
+  final SimulatedCheckpointLogs checkpointLogs;
   final SimulatedRaft raft;
   final CheckedJob job;
 
@@ -66,6 +68,7 @@ final class SimulatedCluster {
     commits = new CommitHistory(queue);
     credits = new CreditLedger(queue);
     store = new SimulatedStore(queue, commits);
+    checkpointLogs = new SimulatedCheckpointLogs(queue, commits);
     raft = new SimulatedRaft(queue, COORDINATOR_IDS, this::checkEntry);
     job = jobFactory.createJob(queue, commits, this::injectSinkError);
     workerIds =
@@ -153,13 +156,19 @@ final class SimulatedCluster {
 
   private void startNode(String id) {
     var node = new SimulatedNode(queue, nodes, credits, id, "host-" + random.nextInt(2));
+    List<LogTransportProvider> logProviders =
+        List.of(new SimulatedLogTransport(node, logBatches, checkpointLogs));
     if (COORDINATOR_IDS.contains(id)) {
       var state = new ReplicatedState();
       coordinators.put(
           id,
           new Coordinator(
               new Coordinator.Services(
-                  node, node, raft.openReplica(node, state), state, new JobStore(store))));
+                  node,
+                  node,
+                  raft.openReplica(node, state),
+                  state,
+                  new JobStore(store, logProviders))));
       return;
     }
     var session =
@@ -188,7 +197,7 @@ final class SimulatedCluster {
               backend,
               job::selectRegion,
               (32 * 1024) << random.nextInt(8),
-              List.of(new SimulatedLogTransport(node, logBatches))));
+              logProviders));
       session.startSession(workers.get(id));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

@@ -1,21 +1,26 @@
 package io.weir.simulation;
 
+import io.weir.api.transport.CheckpointLog;
 import io.weir.api.transport.EdgeLog;
 import io.weir.api.transport.LogEdge;
 import io.weir.api.transport.LogTransportProvider;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** One worker's access to a shared log, whose operations complete late and out of order. */
 final class SimulatedLogTransport implements LogTransportProvider, EdgeLog {
-  private static final String NAME = "log";
+  static final String NAME = "log";
 
   private final SimulatedNode node;
   private final List<byte[]> batches;
+  private final SimulatedCheckpointLogs checkpointLogs;
 
-  SimulatedLogTransport(SimulatedNode node, List<byte[]> batches) {
+  SimulatedLogTransport(
+      SimulatedNode node, List<byte[]> batches, SimulatedCheckpointLogs checkpointLogs) {
+    this.checkpointLogs = checkpointLogs;
     this.node = node;
     this.batches = batches;
   }
@@ -42,6 +47,11 @@ final class SimulatedLogTransport implements LogTransportProvider, EdgeLog {
   @Override
   public EdgeLog openLog(LogEdge edge) {
     return this;
+  }
+
+  @Override
+  public CheckpointLog openCheckpointLog(String regionId, Map<String, String> jobParameters) {
+    return checkpointLogs.openLog(regionId);
   }
 
   @Override

@@ -181,11 +181,7 @@ final class SimulatedStore implements ObjectStore {
     try {
       injectError();
     } catch (IOException exception) {
-      switch (queue.random.nextInt(3)) {
-        case 0 -> write.run();
-        case 1 -> queue.scheduleAfterMillis(queue.random.nextInt(5000), write);
-        default -> {}
-      }
+      queue.applyFailedWrite(write);
       throw exception;
     }
     write.run();

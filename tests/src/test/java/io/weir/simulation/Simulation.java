@@ -4,10 +4,12 @@ import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.store.MemoryStore;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -25,6 +27,7 @@ final class Simulation {
   private final EventQueue queue;
   private final SimulatedCluster cluster;
   private final FaultSchedule faults;
+  private final Map<String, String> parameters = new TreeMap<>();
 
   Simulation(long seed, Path parentDirectory) {
     this(seed, parentDirectory, RandomJob::new);
@@ -73,6 +76,12 @@ final class Simulation {
     runSimulation();
   }
 
+  /** Runs with declared regions that append their checkpoints to logs. */
+  long runWithCheckpointLog() {
+    parameters.put(RuntimeParameters.CHECKPOINT_LOG, SimulatedLogTransport.NAME);
+    return runSimulation();
+  }
+
   int getCollectedCompactionCount() {
     return cluster.store.collectedCompactionCount;
   }
@@ -80,18 +89,25 @@ final class Simulation {
   private void submitJob() {
     queue.runUntil(600, () -> false);
     List<String> transports = SimulatedLogTransport.chooseOverrides(seed);
-    var parameters = new TreeMap<String, String>();
+
     if (seed % 3 == 0) {
       parameters.put("weir.relay-min-workers", "1");
     }
-    if (seed % 5 < 3) {
+    if (seed % 5 < (usesCheckpointLog() ? 1 : 3)) {
       parameters.put("weir.write-group-min-workers", "1");
     }
     var spec = new JobSpec("", 0, "job", "", parameters, transports, queue.random.nextInt(4));
     requireOperation(leader -> leader.submitJob(spec));
   }
 
+  private boolean usesCheckpointLog() {
+    return parameters.containsKey(RuntimeParameters.CHECKPOINT_LOG);
+  }
+
   private void runWithAllFaults() {
+    if (usesCheckpointLog()) {
+      faults.scheduleCheckpointLogErrors();
+    }
     faults.scheduleFaults(
         List.of(FaultSchedule.Kind.values()), List.copyOf(cluster.nodes.keySet()));
     finishJob();

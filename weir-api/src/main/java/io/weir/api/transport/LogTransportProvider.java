@@ -1,6 +1,7 @@
 package io.weir.api.transport;
 
 import java.io.IOException;
+import java.util.Map;
 
 /**
  * A transport whose batches rest in an external durable log. Found with {@link
@@ -16,4 +17,9 @@ public interface LogTransportProvider {
 
   /** Opens one worker's access to the edge's log, without blocking. */
   EdgeLog openLog(LogEdge edge);
+
+  /** Opens the checkpoint log of the region {@code regionId}, without blocking. */
+  default CheckpointLog openCheckpointLog(String regionId, Map<String, String> jobParameters) {
+    throw new IllegalArgumentException("transport=" + getName() + " has no checkpoint log");
+  }
 }

@@ -1,5 +1,6 @@
 package io.weir.connector.kafka;
 
+import io.weir.api.transport.CheckpointLog;
 import io.weir.api.transport.EdgeLog;
 import io.weir.api.transport.LogEdge;
 import io.weir.api.transport.LogTransportProvider;
@@ -34,6 +35,11 @@ public final class KafkaTransport implements LogTransportProvider {
   public EdgeLog openLog(LogEdge edge) {
     return new KafkaEdgeLog(
         KafkaSettings.fromTransportParameters(edge.parameters()), getTopicName(edge));
+  }
+
+  @Override
+  public CheckpointLog openCheckpointLog(String regionId, Map<String, String> jobParameters) {
+    return new KafkaCheckpointLog(KafkaSettings.fromTransportParameters(jobParameters), regionId);
   }
 
   static String getTopicName(LogEdge edge) {

@@ -2,6 +2,7 @@ package io.weir.coordinator.leader;
 
 import io.weir.coordinator.state.JobStore;
 import io.weir.protocol.job.CheckpointIds;
+import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
 import java.io.IOException;
 import java.util.Optional;
@@ -21,6 +22,7 @@ final class CommitVerifier {
   private final LeaderContext context;
   private final Deployment deployment;
   private long nextCheckMillis = Long.MIN_VALUE;
+  private long checkCount;
   private @Nullable String mismatch;
 
   CommitVerifier(LeaderContext context, Deployment deployment) {
@@ -39,6 +41,10 @@ final class CommitVerifier {
         || CheckpointIds.getAttempt(committedId) != deployment.attempt()
         || CheckpointIds.isAssembled(committedId)) {
       return;
+    }
+    if (++checkCount == 2) {
+      // By now the workers have created the log.
+      new LogRecovery(context, deployment).warmUpClient();
     }
     nextCheckMillis = Long.MAX_VALUE;
     boolean includeReferences = mismatch != null;
@@ -62,13 +68,14 @@ final class CommitVerifier {
   private Optional<String> findMissingObject(long committedId, boolean includeReferences)
       throws IOException {
     JobStore store = context.services.store();
-    long durableId = store.findDurableCheckpoint(deployment, committedId);
+    long minId = CheckpointLogs.getMinStoredId(deployment, committedId);
+    long durableId = store.findDurableCheckpoint(deployment, minId);
     if (durableId == 0) {
       // A listing is not atomic, so it can miss both a collected checkpoint and its successor.
-      durableId = store.findDurableCheckpoint(deployment, committedId);
+      durableId = store.findDurableCheckpoint(deployment, minId);
     }
     if (durableId == 0) {
-      return Optional.of("the committed checkpoint=" + committedId + " is incomplete");
+      return Optional.of("the committed checkpoint=" + minId + " is incomplete");
     }
     try {
       if (includeReferences) {

@@ -8,7 +8,9 @@ import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Repair;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,13 @@ final class HaltController {
   /** Returns true if the request waits for an attempt that processes no records. */
   boolean awaitsAuxiliaryAttempt() {
     return isPublishing() || isInPhase(Phase.TESTING);
+  }
+
+  boolean isResettingSink() {
+    return pending != null
+        && isInPhase(Phase.RESTARTING)
+        && pending.request instanceof HaltRequest.ApplyRepair request
+        && request.repair().action() == Repair.Action.RESET_SINK;
   }
 
   private boolean isPublishing() {
@@ -92,7 +101,8 @@ final class HaltController {
       if (!(progress.request instanceof HaltRequest.Pin pin)) {
         return true;
       }
-      pinCheckpoint(describeCheckpoint(job.checkpoint(), job), pin.pinId());
+      pinCheckpoint(
+          job.record().deployment(), describeCheckpoint(job.checkpoint(), job), pin.pinId());
     } else if (progress.isExpired()) {
       refuseRequest(
           "%s within %d s, and continues unchanged"
@@ -201,7 +211,7 @@ final class HaltController {
             ? Successor.keepJob(job.record(), () -> enterPhase(Phase.TESTING))
                 .withMode(Deployment.Mode.TRIAL)
             : Successor.keepJob(job.record(), () -> enterPhase(Phase.REPAIRING));
-    return successor.withRepair(request.repair());
+    return successor.withRepairs(List.of(request.repair()));
   }
 
   /** A stopped job keeps unpublished output in its state, and a cancelled one cannot. */
@@ -244,7 +254,8 @@ final class HaltController {
     return null;
   }
 
-  private void pinCheckpoint(Deployment.@Nullable Base checkpoint, long pinId) {
+  private void pinCheckpoint(
+      Deployment deployment, Deployment.@Nullable Base checkpoint, long pinId) {
     if (checkpoint == null) {
       refuseRequest("has committed no checkpoint, so it has no state to save");
       return;
@@ -252,8 +263,12 @@ final class HaltController {
     pinnedCheckpointId = checkpoint.checkpointId();
     enterPhase(Phase.PINNING);
     var _ =
-        context
-            .runInStore(() -> context.services.store().putPin(spec.id(), checkpoint, pinId))
+        new LogRecovery(context, deployment)
+            .storeCheckpoint(checkpoint)
+            .thenCompose(
+                _ ->
+                    context.runInStore(
+                        () -> context.services.store().putPin(spec.id(), checkpoint, pinId)))
             .thenCompose(_ -> confirmPin(pinId))
             .whenCompleteAsync(
                 (_, error) -> {
@@ -296,7 +311,7 @@ final class HaltController {
    *
    * @param reason follows the job's name in the message
    */
-  private void refuseRequest(String reason) {
+  void refuseRequest(String reason) {
     if (pending != null && !isInPhase(Phase.PINNING)) {
       endRequest().completeExceptionally(new RefusalException("job " + spec.name() + " " + reason));
     }

@@ -70,7 +70,7 @@ final class JobSupervisor {
     this.jobId = record.getJobId();
     halts = new HaltController(context, record.deployment().job(), this::sendDirective);
     progress = new CommitProgress(context.workers.getMillis());
-    activateRecord(record);
+    activateRecord(record, false);
     if (record.state() == JobRecord.State.RUNNING && getState().fenced()) {
       recordFailure(new JobError("a change of leader interrupted a transition", "", "", "", false));
     }
@@ -204,7 +204,9 @@ final class JobSupervisor {
                   group.saveRecords(
                       List.of(
                           buildRecord(
-                              state, record.deployment().withBase(findLastCheckpoint()), null)),
+                              state,
+                              record.deployment().withBase(findLastCheckpoint()),
+                              List.of())),
                       () -> halts.handleEnd(state)));
     }
   }
@@ -221,7 +223,7 @@ final class JobSupervisor {
     return buildRecord(
         successor.state(),
         next,
-        successor.repair() == null ? null : successor.repair().withId(attempt));
+        successor.repairs().stream().map(repair -> repair.withId(attempt)).toList());
   }
 
   /** Puts a stored record into effect. */
@@ -233,7 +235,7 @@ final class JobSupervisor {
         next.deployment().attempt(),
         next.deployment().placement().workers().size());
     List<NodeAddress> formerWorkers = record.deployment().placement().workers();
-    activateRecord(next);
+    activateRecord(next, true);
     if (next.state() == JobRecord.State.RUNNING) {
       deployer.notifyFormerMembers(formerWorkers);
     }
@@ -375,7 +377,29 @@ final class JobSupervisor {
                   } else {
                     saveOutcome(outcome);
                   }
-                }));
+                },
+                cause -> handleLogFailure(steps, job, cause)));
+  }
+
+  /** Leaves the attempt fenced until a later transition, unless an operator accepts the loss. */
+  private void handleLogFailure(TransitionSteps steps, JobObservation job, Throwable cause) {
+    var log = new LogRecovery(context, record.deployment());
+    if (LogRecovery.isLoss(cause) && halts.isResettingSink()) {
+      steps.findStoredBase(
+          0,
+          base -> {
+            Successor successor = halts.planSuccessor(job, base).withRepairs(log.listSinkResets());
+            requireNonNull(group.findRequest())
+                .addOutcome(new JointRequest.Outcome(this, successor, base, false));
+          });
+      return;
+    }
+    JobError error = log.describeFailure(cause);
+    inTransition = false;
+    recordFailure(error);
+    restartMillis = context.workers.getMillis() + LogRecovery.RETRY_MILLIS;
+    halts.refuseRequest("cannot change, since " + error.message());
+    group.advanceRequest();
   }
 
   private void saveOutcome(JointRequest.Outcome outcome) {
@@ -393,12 +417,13 @@ final class JobSupervisor {
   }
 
   private JobRecord buildRecord(
-      JobRecord.State state, Deployment deployment, @Nullable Repair repair) {
+      JobRecord.State state, Deployment deployment, List<Repair> repairs) {
     return readHistory()
-        .createNextRecord(state, deployment, repair, context.services.scheduler().getEpochMillis());
+        .createNextRecord(
+            state, deployment, repairs, context.services.scheduler().getEpochMillis());
   }
 
-  private void activateRecord(JobRecord next) {
+  private void activateRecord(JobRecord next, boolean wasActive) {
     record = next;
     migration = new MigrationPolicy(context, next.deployment());
     deployer = new Deployer(context, next.deployment());
@@ -415,6 +440,9 @@ final class JobSupervisor {
               DELETION_DELAY_NANOS,
               () -> {
                 var _ = context.runInStore(() -> context.services.store().deleteState(jobId));
+                if (wasActive) {
+                  new LogRecovery(context, next.deployment()).deleteLog();
+                }
               });
     }
   }

@@ -15,7 +15,8 @@ final class RecordAdoption {
    * An adopted record.
    *
    * @param durableCheckpointId the attempt's newest complete checkpoint in the store, or 0. No
-   *     commit that the log has lost is newer, and no recovery starts before it.
+   *     commit that the log has lost is newer, unless it is in a checkpoint log, and no recovery
+   *     starts before it.
    */
   record Adopted(JobRecord record, long durableCheckpointId) {}
 

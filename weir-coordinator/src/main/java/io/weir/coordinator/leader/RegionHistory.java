@@ -69,19 +69,18 @@ record RegionHistory(
     return CheckpointIds.getAttempt(committedCheckpointId) == record.deployment().attempt();
   }
 
-  /** Returns the next record, with the errors and repairs so far and the new {@code repair}. */
+  /** Returns the next record, with the errors and repairs so far and the {@code added} ones. */
   JobRecord createNextRecord(
-      JobRecord.State state, Deployment deployment, @Nullable Repair repair, long epochMillis) {
+      JobRecord.State state, Deployment deployment, List<Repair> added, long epochMillis) {
     Deployment.Base base = deployment.base();
     RepairLog repairs =
         new RepairLog(record).applyCheckpoint(base == null ? 0 : base.checkpointId());
     if (failure != null) {
       repairs.applyError(failure.error());
     }
-    List<Repair> pending =
-        Stream.concat(repairs.listPending().stream(), Stream.ofNullable(repair)).toList();
-    if (repair != null && deployment.mode() != Deployment.Mode.TRIAL) {
-      repairs.addRepair(repair, epochMillis);
+    List<Repair> pending = Stream.concat(repairs.listPending().stream(), added.stream()).toList();
+    if (deployment.mode() != Deployment.Mode.TRIAL) {
+      added.forEach(repair -> repairs.addRepair(repair, epochMillis));
     }
     return new JobRecord(
         record.version(),

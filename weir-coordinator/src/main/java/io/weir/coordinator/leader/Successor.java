@@ -3,12 +3,12 @@ package io.weir.coordinator.leader;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Repair;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * What follows a fenced attempt.
  *
- * @param repair a new repair, or null
+ * @param repairs the new ones
  * @param outcome true if it is the result of a request, which all regions adopt together
  * @param listener runs once the next record is in effect
  */
@@ -16,13 +16,13 @@ record Successor(
     JobRecord.State state,
     JobChange change,
     Deployment.Mode mode,
-    @Nullable Repair repair,
+    List<Repair> repairs,
     boolean outcome,
     Runnable listener) {
   /** Returns an attempt that processes records. */
   static Successor runJob(JobChange change, Runnable listener) {
     return new Successor(
-        JobRecord.State.RUNNING, change, Deployment.Mode.PROCESS, null, false, listener);
+        JobRecord.State.RUNNING, change, Deployment.Mode.PROCESS, List.of(), false, listener);
   }
 
   /** Returns a successor with the state, spec and plan of {@code record}. */
@@ -32,18 +32,18 @@ record Successor(
   }
 
   Successor withState(JobRecord.State replacement) {
-    return new Successor(replacement, change, mode, repair, outcome, listener);
+    return new Successor(replacement, change, mode, repairs, outcome, listener);
   }
 
   Successor withMode(Deployment.Mode replacement) {
-    return new Successor(state, change, replacement, repair, outcome, listener);
+    return new Successor(state, change, replacement, repairs, outcome, listener);
   }
 
-  Successor withRepair(Repair replacement) {
+  Successor withRepairs(List<Repair> replacement) {
     return new Successor(state, change, mode, replacement, outcome, listener);
   }
 
   Successor asOutcome() {
-    return new Successor(state, change, mode, repair, true, listener);
+    return new Successor(state, change, mode, repairs, true, listener);
   }
 }

@@ -2,6 +2,7 @@ package io.weir.coordinator.leader;
 
 import io.weir.coordinator.session.ControlMessage;
 import io.weir.coordinator.state.LogEntry;
+import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Placement;
 import java.util.Optional;
@@ -31,7 +32,27 @@ final class TransitionSteps {
         _ -> listener.run());
   }
 
-  void findBase(long committedCheckpointId, Consumer<Deployment.@Nullable Base> listener) {
+  /** A failure of the region's checkpoint log concerns no other job, so the period continues. */
+  void findBase(
+      long committedCheckpointId,
+      Consumer<Deployment.@Nullable Base> listener,
+      Consumer<Throwable> logFailureListener) {
+    if (!CheckpointLogs.isUsed(old)) {
+      findStoredBase(committedCheckpointId, listener);
+      return;
+    }
+    context.continueAfter(
+        new LogRecovery(context, old)
+            .findBase(committedCheckpointId)
+            .<Runnable>handle(
+                (found, failure) ->
+                    failure == null
+                        ? () -> listener.accept(found.orElse(null))
+                        : () -> logFailureListener.accept(failure)),
+        Runnable::run);
+  }
+
+  void findStoredBase(long committedCheckpointId, Consumer<Deployment.@Nullable Base> listener) {
     context.continueAfter(
         context.callStore(
             () ->

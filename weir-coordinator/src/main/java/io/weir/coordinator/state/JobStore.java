@@ -3,8 +3,12 @@ package io.weir.coordinator.state;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
+import io.weir.api.transport.CheckpointLog;
+import io.weir.api.transport.LogTransportProvider;
 import io.weir.protocol.job.CheckpointIds;
+import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PinnedFiles;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.protocol.job.StoredFormat;
@@ -14,6 +18,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.ServiceLoader;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +37,20 @@ public final class JobStore {
   record StoredJob(List<JobRecord> regions) {}
 
   private final ObjectStore store;
+  private final List<LogTransportProvider> logProviders = new ArrayList<>();
 
+  /** Uses the checkpoint logs on the class path. */
   public JobStore(ObjectStore store) {
+    this(store, ServiceLoader.load(LogTransportProvider.class));
+  }
+
+  public JobStore(ObjectStore store, Iterable<LogTransportProvider> logProviders) {
     this.store = store;
+    logProviders.forEach(this.logProviders::add);
+  }
+
+  public CheckpointLog openLog(JobSpec job) {
+    return CheckpointLogs.openLog(logProviders, job);
   }
 
   /**
@@ -98,7 +114,8 @@ public final class JobStore {
       throws IOException {
     long durableId = findDurableCheckpoint(deployment, committedCheckpointId);
     Deployment.Base base = durableId == 0 ? deployment.base() : deployment.createBase(durableId);
-    if ((base == null ? 0 : base.checkpointId()) < committedCheckpointId) {
+    // After the loss of a checkpoint log, the base precedes the last commit of an earlier attempt.
+    if (durableId == 0 && committedCheckpointId >= CheckpointIds.getFirstId(deployment.attempt())) {
       throw new IOException(
           "the store lacks the committed checkpoint="
               + committedCheckpointId

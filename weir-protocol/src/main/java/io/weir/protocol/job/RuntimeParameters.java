@@ -28,6 +28,14 @@ public final class RuntimeParameters {
   /** Lets one change of a job's code take effect at other offsets in each of its regions. */
   public static final String ALLOW_UNEQUAL_OFFSETS = "weir.allow-unequal-offsets";
 
+  /**
+   * The log to which declared regions append their checkpoints. It replaces a PUT on the output's
+   * path with a replicated append, and saves most PUTs. It is off since the last second of state
+   * then depends on a second system, which the coordinators must reach. Turn it on if the store's
+   * PUT is slower than an append. See journal/checkpoint-log.md.
+   */
+  public static final String CHECKPOINT_LOG = "weir.checkpoint-log";
+
   /** Lets a new job read its savepoint's state files instead of copying them. */
   public static final String LINK_SAVEPOINT = "weir.link-savepoint";
 
@@ -49,6 +57,7 @@ public final class RuntimeParameters {
           ALLOW_PARTIAL_RESULTS,
           ALLOW_REPEATED_OUTPUT,
           ALLOW_UNEQUAL_OFFSETS,
+          CHECKPOINT_LOG,
           InputRules.CONFIRM_TIME_JUMPS,
           InputRules.DETECT_TOMBSTONES,
           LINK_SAVEPOINT,

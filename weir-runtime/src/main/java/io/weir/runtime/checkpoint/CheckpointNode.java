@@ -133,6 +133,9 @@ public final class CheckpointNode {
   /** Releases the snapshots of a checkpoint that not all local tasks have finished. */
   public void abandonCheckpoint() {
     writer.abandonWrites();
+    if (root != null) {
+      root.closeLog();
+    }
     snapshots.forEach(TaskSnapshot::releaseBlobs);
   }
 

@@ -81,7 +81,7 @@ public final class CheckpointRoot {
     history = new CheckpointHistory(context.deployment().job().region().name(), HISTORY_LENGTH);
     intervalRule = new IntervalRule(context.deployment().plan());
     budget = new ByteBudget(context.deployment().placement().countObjects());
-    collector = new GarbageCollector(context);
+    collector = new GarbageCollector(context, () -> durableId);
     nextCheckpointId = CheckpointIds.getFirstId(context.deployment().attempt());
     state =
         context.deployment().mode() == Deployment.Mode.PUBLISH ? State.FINISHED : State.REQUESTED;
@@ -176,6 +176,10 @@ public final class CheckpointRoot {
   /** Thread-safe. */
   public List<AttemptReport.CheckpointReport> getHistory() {
     return history.getReports();
+  }
+
+  void closeLog() {
+    collector.closeLog();
   }
 
   void handleResult(TreeMessage message) {

@@ -2,9 +2,11 @@ package io.weir.runtime.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Placement;
 import io.weir.state.CheckpointPart;
 import io.weir.state.TaskSnapshot;
+import io.weir.state.checkpoint.CheckpointLogWriter;
 import io.weir.state.checkpoint.CheckpointOverflow;
 import io.weir.state.checkpoint.JobStorage;
 import java.io.IOException;
@@ -50,6 +52,7 @@ final class CheckpointWriter {
   private final int objectIndex;
   private final int firstIndex;
   private final int groupSize;
+  private final @Nullable CheckpointLogWriter logWriter;
 
   /** The part size up to which this worker can hold the parts of its whole group. */
   private final long acceptedPartBytes;
@@ -72,6 +75,10 @@ final class CheckpointWriter {
     groupSize = Collections.frequency(placement.objectIndexes(), objectIndex);
     acceptedPartBytes = Math.min(MAX_PART_BYTES, context.bufferMemoryBytes() / 2 / groupSize);
     maxPartBytes = Math.min(INITIAL_MAX_PART_BYTES, acceptedPartBytes);
+    logWriter =
+        CheckpointLogs.isUsed(context.deployment())
+            ? storage.openLogWriter(context.deployment().job(), objectIndex)
+            : null;
   }
 
   /**
@@ -84,9 +91,7 @@ final class CheckpointWriter {
       CheckpointOverflow overflow = planOverflow(checkpointId, snapshots, Long.MAX_VALUE);
       startWrite(
           checkpointId,
-          () ->
-              overflow.writeStripes()
-                  + storage.writeCheckpoint(checkpointId, objectIndex, snapshots),
+          () -> overflow.writeStripes() + writeObject(checkpointId, snapshots),
           listener::accept,
           cleanup);
       return;
@@ -107,6 +112,9 @@ final class CheckpointWriter {
   /** Ends the retries of a failing write. */
   void abandonWrites() {
     abandoned = true;
+    if (logWriter != null) {
+      context.scheduler().executeBlocking(logWriter::closeLog);
+    }
     if (deferredWrite != null) {
       deferredWrite.snapshots().forEach(TaskSnapshot::releaseBlobs);
       deferredWrite = null;
@@ -133,6 +141,12 @@ final class CheckpointWriter {
       deferredWrite = null;
       writeSnapshots(deferred.checkpointId(), deferred.snapshots(), deferred.listener());
     }
+  }
+
+  private long writeObject(long checkpointId, List<TaskSnapshot> snapshots) throws IOException {
+    return logWriter == null
+        ? storage.writeCheckpoint(checkpointId, objectIndex, snapshots)
+        : logWriter.writeCheckpoint(checkpointId, snapshots);
   }
 
   private CheckpointOverflow planOverflow(

@@ -1,8 +1,12 @@
 package io.weir.runtime.checkpoint;
 
+import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Placement;
+import io.weir.state.checkpoint.CheckpointLogTrimmer;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,10 +19,24 @@ final class GarbageCollector {
   private static final long PAUSE_NANOS_PER_WORKER = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final CheckpointContext context;
+  private final LongSupplier durableId;
+  private final @Nullable CheckpointLogTrimmer logTrimmer;
+  private long collectedId;
   private boolean idle = true;
 
-  GarbageCollector(CheckpointContext context) {
+  GarbageCollector(CheckpointContext context, LongSupplier durableId) {
     this.context = context;
+    this.durableId = durableId;
+    logTrimmer =
+        CheckpointLogs.isUsed(context.deployment())
+            ? context.storage().openLogTrimmer(context.deployment().job())
+            : null;
+  }
+
+  void closeLog() {
+    if (logTrimmer != null) {
+      context.scheduler().executeBlocking(logTrimmer::closeLog);
+    }
   }
 
   void handleCommit(long checkpointId) {
@@ -33,7 +51,7 @@ final class GarbageCollector {
         .executeBlocking(
             () -> {
               try {
-                context.storage().collectGarbage(checkpointId, placement.countObjects());
+                collectGarbage(checkpointId, placement.countObjects());
               } catch (IOException | RuntimeException exception) {
                 LOGGER.warn(
                     "job={} failed to collect garbage at checkpoint={}: {}",
@@ -44,5 +62,18 @@ final class GarbageCollector {
               context.scheduleAction(
                   MIN_PAUSE_NANOS + workerCount * PAUSE_NANOS_PER_WORKER, () -> idle = true);
             });
+  }
+
+  private void collectGarbage(long committedId, int objectCount) throws IOException {
+    if (logTrimmer == null) {
+      context.storage().collectGarbage(committedId, objectCount);
+      return;
+    }
+    long storedId = CheckpointLogs.getMinStoredId(context.deployment(), committedId);
+    if (storedId > collectedId) {
+      context.storage().collectGarbage(storedId, objectCount);
+      collectedId = storedId;
+      logTrimmer.trimLog(storedId, durableId);
+    }
   }
 }

@@ -108,7 +108,9 @@ final class JobRuntime {
     Attempt previous = current;
     JobStorage storage =
         previous == null
-            ? services.stateBackend().openJob(deployment.job().id())
+            ? services
+                .stateBackend()
+                .openJob(deployment.job().id(), services.logTransports().values())
             : previous.storage;
     return new Attempt(
         services.withResources(scheduler, services.buffers()),

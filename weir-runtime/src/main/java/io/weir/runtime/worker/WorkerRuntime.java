@@ -7,6 +7,7 @@ import io.weir.api.transport.LogTransportProvider;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.CheckpointIds;
+import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.CoordinatorClient;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobHost;
@@ -119,6 +120,9 @@ public final class WorkerRuntime implements JobHost {
                 // Refuses an invalid value before a deployment reads it.
                 RelayTable.readMinWorkerCount(job.parameters());
                 WriteGroups.readMinWorkerCount(job.parameters());
+                if (CheckpointLogs.isSelected(job)) {
+                  CheckpointLogs.openLog(services.logTransports().values(), job).close();
+                }
                 var parameters = new Parameters(job.parameters());
                 JobSpec observed = job.withParameters(parameters.asMap());
                 PhysicalGraph graph = services.buildGraph(observed);

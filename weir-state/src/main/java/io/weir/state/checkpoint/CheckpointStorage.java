@@ -3,7 +3,10 @@ package io.weir.state.checkpoint;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
+import io.weir.api.transport.LogTransportProvider;
 import io.weir.protocol.concurrent.Scheduler;
+import io.weir.protocol.job.CheckpointLogs;
+import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.protocol.job.PinnedFiles;
 import io.weir.protocol.job.StoreLayout;
@@ -25,6 +28,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -42,6 +46,7 @@ public final class CheckpointStorage implements JobStorage {
   private final ThrottledStore taskStore;
   private final StateResources resources;
   private final SpillFiles spillFiles;
+  private final Collection<LogTransportProvider> logProviders;
 
   /**
    * By checkpoint id. A retry writes the same bytes, since the failed write may still take effect.
@@ -56,7 +61,9 @@ public final class CheckpointStorage implements JobStorage {
       FileCaches caches,
       NativeMemory memory,
       SpillReserve spillReserve,
-      Scheduler scheduler) {
+      Scheduler scheduler,
+      Collection<LogTransportProvider> logProviders) {
+    this.logProviders = logProviders;
     this.jobId = jobId;
     this.store = store;
     this.taskStore = new ThrottledStore(store);
@@ -109,6 +116,21 @@ public final class CheckpointStorage implements JobStorage {
       long checkpointId, List<TaskSnapshot> snapshots, CheckpointOverflow.Limits limits) {
     return new CheckpointOverflow(
         store, resources.scheduler(), jobId, checkpointId, snapshots, limits);
+  }
+
+  @Override
+  public CheckpointLogWriter openLogWriter(JobSpec job, int objectIndex) {
+    return new CheckpointLogWriter(
+        store,
+        CheckpointLogs.openLog(logProviders, job),
+        resources.scheduler(),
+        jobId,
+        objectIndex);
+  }
+
+  @Override
+  public CheckpointLogTrimmer openLogTrimmer(JobSpec job) {
+    return new CheckpointLogTrimmer(store, CheckpointLogs.openLog(logProviders, job), jobId);
   }
 
   @Override

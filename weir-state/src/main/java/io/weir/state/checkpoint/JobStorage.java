@@ -1,5 +1,6 @@
 package io.weir.state.checkpoint;
 
+import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.state.Blob;
 import io.weir.state.CheckpointPart;
@@ -50,6 +51,12 @@ public interface JobStorage {
    */
   CheckpointOverflow planOverflow(
       long checkpointId, List<TaskSnapshot> snapshots, CheckpointOverflow.Limits limits);
+
+  /** Opens one attempt's writer for the checkpoint log of {@code job}. Performs no I/O. */
+  CheckpointLogWriter openLogWriter(JobSpec job, int objectIndex);
+
+  /** Like {@link #openLogWriter}, for the attempt's collector. */
+  CheckpointLogTrimmer openLogTrimmer(JobSpec job);
 
   /** Prepares this worker's share of an object for {@link #writeParts}. */
   CheckpointPart createPart(long checkpointId, int objectIndex, List<TaskSnapshot> snapshots);

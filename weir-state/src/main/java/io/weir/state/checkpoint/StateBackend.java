@@ -1,6 +1,7 @@
 package io.weir.state.checkpoint;
 
 import io.weir.api.store.ObjectStore;
+import io.weir.api.transport.LogTransportProvider;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.state.cache.DiskCache;
 import io.weir.state.file.FileCaches;
@@ -9,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +62,13 @@ public final class StateBackend {
   }
 
   public JobStorage openJob(String jobId) {
-    return new CheckpointStorage(jobId, store, caches, memory, spillReserve, scheduler);
+    return openJob(jobId, List.of());
+  }
+
+  /** Opens a job that may select the checkpoint log of one of {@code logProviders}. */
+  public JobStorage openJob(String jobId, Collection<LogTransportProvider> logProviders) {
+    return new CheckpointStorage(
+        jobId, store, caches, memory, spillReserve, scheduler, logProviders);
   }
 
   public NativeMemory getMemory() {

@@ -1,0 +1,152 @@
+package io.weir.simulation;
+
+import io.weir.api.transport.CheckpointLog;
+import io.weir.protocol.job.StoreLayout;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+
+/** The regions' checkpoint logs. A failed append takes effect at once, seconds later or never. */
+final class SimulatedCheckpointLogs {
+  /** The ways in which a log loses confirmed records. */
+  enum Loss {
+    DELETION,
+    RECREATION,
+    REMOVAL_OF_ALL_RECORDS,
+    TRUNCATION_OF_THE_TAIL
+  }
+
+  private final class Topic {
+    final String logId = Integer.toString(++topicCount);
+    final List<Map.Entry<String, byte[]>> records = new ArrayList<>();
+    int startOffset;
+  }
+
+  private final EventQueue queue;
+  private final CommitHistory commits;
+  private final Map<String, Topic> topics = new TreeMap<>();
+  private int topicCount;
+  private long errorsUntilMillis;
+  private int errorOdds = 1;
+  int appendCount;
+
+  SimulatedCheckpointLogs(EventQueue queue, CommitHistory commits) {
+    this.queue = queue;
+    this.commits = commits;
+  }
+
+  /** Fails one call in {@code odds} for {@code durationMillis}. */
+  void startErrors(int durationMillis, int odds) {
+    errorsUntilMillis = queue.getMillis() + durationMillis;
+    errorOdds = odds;
+  }
+
+  void loseRecords(Loss loss) {
+    switch (loss) {
+      case DELETION -> topics.clear();
+      case RECREATION -> topics.replaceAll((_, _) -> new Topic());
+      case REMOVAL_OF_ALL_RECORDS ->
+          topics.values().forEach(topic -> topic.startOffset = topic.records.size());
+      case TRUNCATION_OF_THE_TAIL ->
+          topics
+              .values()
+              .forEach(
+                  topic ->
+                      topic.records.subList(topic.startOffset + 1, topic.records.size()).clear());
+    }
+  }
+
+  int countTopics() {
+    return topics.size();
+  }
+
+  CheckpointLog openLog(String regionId) {
+    return new Client(regionId);
+  }
+
+  private final class Client implements CheckpointLog {
+    private final String regionId;
+
+    Client(String regionId) {
+      this.regionId = regionId;
+    }
+
+    @Override
+    public Range ensureLog() throws IOException {
+      topics.computeIfAbsent(regionId, _ -> new Topic());
+      return fetchRange().orElseThrow();
+    }
+
+    @Override
+    public Optional<Range> fetchRange() throws IOException {
+      injectError();
+      return Optional.ofNullable(topics.get(regionId))
+          .map(topic -> new Range(topic.logId, topic.startOffset, topic.records.size()));
+    }
+
+    @Override
+    public void appendObject(String name, byte[] content, long timeoutMillis) throws IOException {
+      Topic topic = getTopic();
+      Runnable append =
+          () -> {
+            appendCount++;
+            topic.records.add(Map.entry(name, content));
+            commits.getOwner(name).recordWrite(StoreLayout.parseCheckpointId(name));
+          };
+      try {
+        injectError();
+      } catch (IOException exception) {
+        queue.applyFailedWrite(append);
+        throw exception;
+      }
+      append.run();
+    }
+
+    @Override
+    public void readObjects(Range range, BiConsumer<String, byte[]> visitor) throws IOException {
+      injectError();
+      getTopic()
+          .records
+          .subList((int) range.startOffset(), (int) range.endOffset())
+          .forEach(record -> visitor.accept(record.getKey(), record.getValue()));
+    }
+
+    @Override
+    public void deleteBefore(long offset) throws IOException {
+      injectError();
+      getTopic().startOffset = (int) offset;
+    }
+
+    @Override
+    public void deleteLog() throws IOException {
+      injectError();
+      topics.remove(regionId);
+    }
+
+    @Override
+    public void close() {}
+
+    @Override
+    public String toString() {
+      return "log " + regionId;
+    }
+
+    private Topic getTopic() throws IOException {
+      Topic topic = topics.get(regionId);
+      if (topic == null) {
+        throw new IOException(this + " does not exist");
+      }
+      return topic;
+    }
+
+    private void injectError() throws IOException {
+      if (queue.getMillis() < errorsUntilMillis && queue.random.nextInt(errorOdds) == 0) {
+        throw new IOException("injected");
+      }
+    }
+  }
+}

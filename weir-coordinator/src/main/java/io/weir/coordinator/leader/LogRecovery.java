@@ -1,0 +1,173 @@
+package io.weir.coordinator.leader;
+
+import io.weir.api.store.ObjectContent;
+import io.weir.api.transport.CheckpointLog;
+import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.LogTail;
+import io.weir.protocol.job.CheckpointIds;
+import io.weir.protocol.job.CheckpointLogs;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobError;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.Repair;
+import io.weir.protocol.job.SecretMask;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's use of an attempt's checkpoint log. It copies a checkpoint to the store before a
+ * transition or a pin, so all other code reads only the store.
+ */
+final class LogRecovery {
+  static final long RETRY_MILLIS = 500;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+
+  private interface ObjectReader {
+    Map<String, byte[]> readFrom(CheckpointLog log) throws IOException;
+  }
+
+  private interface LogAction {
+    void applyTo(CheckpointLog log) throws IOException;
+  }
+
+  private final LeaderContext context;
+  private final JobStore store;
+  private final Deployment deployment;
+
+  LogRecovery(LeaderContext context, Deployment deployment) {
+    this.context = context;
+    this.deployment = deployment;
+    store = context.services.store();
+  }
+
+  /**
+   * Like {@link JobStore#findBase}, including the log.
+   *
+   * @param committedId the last commit in the replicated log
+   */
+  CompletableFuture<Optional<Deployment.Base>> findBase(long committedId) {
+    return storeObjects(log -> LogTail.readNewest(store.getObjectStore(), log, deployment))
+        .thenCompose(_ -> context.callStore(() -> findStoredBase(committedId)));
+  }
+
+  /** Completes once the store has the durable {@code checkpoint}. */
+  CompletableFuture<?> storeCheckpoint(Deployment.Base checkpoint) {
+    return CheckpointLogs.isUsed(deployment)
+        ? storeObjects(
+            log -> LogTail.readCheckpoint(store.getObjectStore(), log, deployment, checkpoint))
+        : CompletableFuture.completedFuture(null);
+  }
+
+  /** Loads the classes that a recovery needs, and warns early if the leader cannot read the log. */
+  void warmUpClient() {
+    startAction(
+        "read",
+        log -> {
+          CheckpointLog.Range range = log.fetchRange().orElse(null);
+          if (range != null) {
+            log.readObjects(range, (_, _) -> {});
+          }
+        });
+  }
+
+  void deleteLog() {
+    startAction("delete", CheckpointLog::deleteLog);
+  }
+
+  static boolean isLoss(Throwable failure) {
+    return unwrapFailure(failure) instanceof LogTail.LostException;
+  }
+
+  /** Returns the repairs with which the region can continue from an earlier checkpoint. */
+  List<Repair> listSinkResets() {
+    return deployment.plan().vertices().stream()
+        .filter(vertex -> vertex.kind() == JobPlan.VertexKind.SINK)
+        .map(vertex -> new Repair(0, Repair.Action.RESET_SINK, vertex.id(), null, null, null))
+        .toList();
+  }
+
+  JobError describeFailure(Throwable failure) {
+    String cause = unwrapFailure(failure).getMessage();
+    String message =
+        isLoss(failure)
+            ? ("the checkpoint log is lost: %s. Restore it, or run `%s`, which continues from the"
+                    + " store's last checkpoint and repeats the later output of all sinks of region %s")
+                .formatted(
+                    cause,
+                    listSinkResets().getFirst().formatCommand(deployment.job().name()),
+                    deployment.job().region().name())
+            : "cannot copy the tail of the checkpoint log to the store: " + cause;
+    return new JobError(maskSecrets(message), "", "", "", isLoss(failure));
+  }
+
+  private CompletableFuture<?> storeObjects(ObjectReader reader) {
+    return context
+        .callStore(() -> readObjects(reader))
+        .thenCompose(
+            objects ->
+                CompletableFuture.allOf(
+                    objects.entrySet().stream()
+                        .map(object -> putObject(object.getKey(), object.getValue()))
+                        .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private Optional<Deployment.Base> findStoredBase(long committedId) throws IOException {
+    long durableId = store.findDurableCheckpoint(deployment, committedId);
+    if (durableId == 0 && committedId >= CheckpointIds.getFirstId(deployment.attempt())) {
+      throw new LogTail.LostException(
+          "it was truncated, since neither it nor the store has the committed checkpoint="
+              + committedId);
+    }
+    return Optional.ofNullable(
+        durableId == 0 ? deployment.base() : deployment.createBase(durableId));
+  }
+
+  private Map<String, byte[]> readObjects(ObjectReader reader) throws IOException {
+    try (CheckpointLog log = store.openLog(deployment.job())) {
+      return reader.readFrom(log);
+    }
+  }
+
+  private CompletableFuture<?> putObject(String name, byte[] content) {
+    return context.runInStore(
+        () -> store.getObjectStore().putObject(name, ObjectContent.wrapBytes(content)));
+  }
+
+  private void startAction(String verb, LogAction action) {
+    if (!CheckpointLogs.isSelected(deployment.job())) {
+      return;
+    }
+    context
+        .services
+        .scheduler()
+        .executeBlocking(
+            () -> {
+              try (CheckpointLog log = store.openLog(deployment.job())) {
+                action.applyTo(log);
+              } catch (IOException | RuntimeException exception) {
+                LOGGER.warn(
+                    "cannot {} the checkpoint log of job={}: {}",
+                    verb,
+                    deployment.job().id(),
+                    maskSecrets(exception.toString()));
+              }
+            });
+  }
+
+  private String maskSecrets(String text) {
+    return new SecretMask(deployment.job().parameters()).maskText(text);
+  }
+
+  private static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
+  }
+}

@@ -1,0 +1,65 @@
+package io.weir.protocol.job;
+
+import io.weir.api.Parameters;
+import io.weir.api.transport.CheckpointLog;
+import io.weir.api.transport.LogTransportProvider;
+import java.util.Collection;
+
+/** Which attempts append their checkpoints to a log, and which of those also reach the store. */
+public final class CheckpointLogs {
+  /** The distance between the ids of consolidated checkpoints. */
+  public static final int CONSOLIDATION_INTERVAL = 32;
+
+  private static final String NO_LOG = "none";
+
+  private CheckpointLogs() {}
+
+  public static boolean isSelected(JobSpec job) {
+    return job.region().isDeclared() && !getProviderName(job).equalsIgnoreCase(NO_LOG);
+  }
+
+  /** A region with write groups is too large for one log. */
+  public static boolean isUsed(Deployment deployment) {
+    return isSelected(deployment.job())
+        && deployment.placement().countObjects() == deployment.placement().workers().size();
+  }
+
+  /** Performs no I/O. Throws an IllegalArgumentException if the job's parameters are invalid. */
+  public static CheckpointLog openLog(Collection<LogTransportProvider> providers, JobSpec job) {
+    String name = getProviderName(job);
+    for (LogTransportProvider provider : providers) {
+      if (provider.getName().equalsIgnoreCase(name)) {
+        return provider.openCheckpointLog(job.id(), job.parameters());
+      }
+    }
+    throw new IllegalArgumentException(
+        "parameter %s=%s is neither %s nor one of %s"
+            .formatted(
+                RuntimeParameters.CHECKPOINT_LOG,
+                name,
+                NO_LOG,
+                providers.stream().map(LogTransportProvider::getName).toList()));
+  }
+
+  /**
+   * Returns the newest checkpoint up to {@code checkpointId} that every worker writes to the store.
+   * Those writes end before the next consolidated checkpoint is durable.
+   */
+  public static long getConsolidatedId(long checkpointId) {
+    long firstId = CheckpointIds.getFirstId(CheckpointIds.getAttempt(checkpointId));
+    return checkpointId - (checkpointId - firstId) % CONSOLIDATION_INTERVAL;
+  }
+
+  /** Returns a lower bound of the store's newest checkpoint, once {@code durableId} is durable. */
+  public static long getMinStoredId(Deployment deployment, long durableId) {
+    return isUsed(deployment)
+        ? Math.max(
+            CheckpointIds.getFirstId(deployment.attempt()),
+            getConsolidatedId(durableId) - CONSOLIDATION_INTERVAL)
+        : durableId;
+  }
+
+  private static String getProviderName(JobSpec job) {
+    return new Parameters(job.parameters()).getString(RuntimeParameters.CHECKPOINT_LOG, NO_LOG);
+  }
+}

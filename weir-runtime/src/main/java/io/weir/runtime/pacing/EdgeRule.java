@@ -22,11 +22,14 @@ public final class EdgeRule {
 
   private static final long MAX_MARKER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1400);
 
-  /** The log time before a close in which a large delta becomes durable. */
-  private static final long CLOSE_LEAD_MILLIS = 1500;
+  /**
+   * The log times before a close at which checkpoints start. Each has the delta that accumulated
+   * during the lead of the previous one, so each is shorter.
+   */
+  private static final long[] CLOSE_LEADS_MILLIS = {6000, 1500, 300};
 
-  /** The same for the delta that has accumulated during that write. */
-  private static final long SECOND_CLOSE_LEAD_MILLIS = 300;
+  /** A lead applies only if the task has sent this many records for each of its milliseconds. */
+  private static final long MIN_RECORDS_PER_LEAD_MILLI = 10;
 
   private static final long MIN_LARGE_DELTA_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -58,9 +61,6 @@ public final class EdgeRule {
   private long closeFlushNanos;
 
   private long markerTimeoutNanos;
-
-  /** The close in whose lead time a long interval has ended. */
-  private long preparedCloseTime = Times.UNKNOWN;
 
   public EdgeRule(
       EdgeDemand demand,
@@ -96,10 +96,6 @@ public final class EdgeRule {
   /** A marker overtakes progress without credit, so one flush follows the last marker. */
   public void recordMarker(long minIntervalNanos, long nowNanos) {
     markerTimeoutNanos = Math.min(MAX_MARKER_TIMEOUT_NANOS, INTERVALS_PER_FLUSH * minIntervalNanos);
-    if (nowNanos - markerNanos >= MIN_LARGE_DELTA_NANOS
-        && time >= Times.subtractMillis(nextCloseTime, CLOSE_LEAD_MILLIS)) {
-      preparedCloseTime = nextCloseTime;
-    }
     closeFlushNanos = nowNanos;
     markerRecordCount = recordCount;
     markerTime = time;
@@ -131,14 +127,19 @@ public final class EdgeRule {
 
   /** Returns true if the changes since the last marker would otherwise delay a close's output. */
   public boolean needsCheckpointBeforeClose(long nowNanos) {
-    boolean prepared = preparedCloseTime == nextCloseTime;
-    long leadTime =
-        Times.subtractMillis(
-            nextCloseTime, prepared ? SECOND_CLOSE_LEAD_MILLIS : CLOSE_LEAD_MILLIS);
-    return recordCount != markerRecordCount
-        && markerTime < leadTime
-        && leadTime <= time
-        && (prepared || nowNanos - markerNanos >= MIN_LARGE_DELTA_NANOS);
+    if (nowNanos - markerNanos < MIN_LARGE_DELTA_NANOS) {
+      return false;
+    }
+    for (long leadMillis : CLOSE_LEADS_MILLIS) {
+      long leadTime = Times.subtractMillis(nextCloseTime, leadMillis);
+      // A task whose time is slightly ahead may have requested the last marker for this lead.
+      if (countRecordsSinceMarker() >= MIN_RECORDS_PER_LEAD_MILLI * leadMillis
+          && leadTime <= time
+          && markerTime < Times.subtractMillis(leadTime, leadMillis)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the time until the next flush, or {@link RequestRule#NEVER}. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.runtime.record.Times;
+import java.util.ArrayList;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -74,21 +75,27 @@ final class EdgeRuleTest {
   }
 
   @Test
-  void requestsTwoCheckpointsBeforeAClose() {
+  void requestsCheckpointsAtShrinkingIntervalsBeforeAClose() {
     EdgeRule rule = createRule(false, 32, 25);
-    long nowNanos = MILLISECONDS.toNanos(5000);
-    rule.recordProgress(1, 63_499);
-    assertThat(rule.needsCheckpointBeforeClose(nowNanos)).isFalse();
-    rule.recordProgress(2, 63_500);
-    assertThat(rule.needsCheckpointBeforeClose(nowNanos)).isTrue();
-    rule.recordMarker(1, nowNanos);
-    rule.recordProgress(3, 64_699);
-    assertThat(rule.needsCheckpointBeforeClose(2 * nowNanos)).isFalse();
-    rule.recordProgress(4, 64_700);
-    assertThat(rule.needsCheckpointBeforeClose(nowNanos)).isTrue();
-    rule.recordMarker(1, 2 * nowNanos);
-    rule.recordProgress(5, 64_900);
-    assertThat(rule.needsCheckpointBeforeClose(3 * nowNanos)).isFalse();
+    var requestTimes = new ArrayList<Long>();
+    for (long time = 10_100; time < 70_000; time += 100) {
+      long nowNanos = MILLISECONDS.toNanos(time - 10_000);
+      rule.recordProgress(10 * time, time);
+      if (rule.needsCheckpointBeforeClose(nowNanos)) {
+        requestTimes.add(time);
+        rule.recordMarker(1, nowNanos);
+      }
+    }
+    assertThat(requestTimes).containsExactly(59_000L, 63_500L, 64_700L);
+  }
+
+  @Test
+  void acceptsAMarkerShortlyBeforeALeadTime() {
+    EdgeRule rule = createRule(false, 32, 25);
+    rule.recordProgress(1, 63_400);
+    rule.recordMarker(1, 0);
+    rule.recordProgress(1_000_000, 64_600);
+    assertThat(rule.needsCheckpointBeforeClose(MILLISECONDS.toNanos(1200))).isFalse();
   }
 
   @Test

@@ -3,25 +3,22 @@ package io.weir.protocol.concurrent;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongSupplier;
+import java.util.function.Consumer;
 
 /**
- * Runs a short burst of independent actions on one thread of a pool, since waking a thread costs
- * more than a light action. The rest of a longer burst runs in parallel. Thread-safe.
+ * Runs independent actions on one thread of a pool. Waking a thread costs more than a light action,
+ * and threads contend for the counters of profiled code. Thread-safe.
  */
 final class SerialQueue {
-  static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
   private final Executor pool;
-  private final LongSupplier nanoClock;
+  private final Consumer<Runnable> actionRunner;
   private final Queue<Runnable> actions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean scheduled = new AtomicBoolean();
 
-  SerialQueue(Executor pool, LongSupplier nanoClock) {
+  SerialQueue(Executor pool, Consumer<Runnable> actionRunner) {
     this.pool = pool;
-    this.nanoClock = nanoClock;
+    this.actionRunner = actionRunner;
   }
 
   void addAction(Runnable action) {
@@ -39,12 +36,9 @@ final class SerialQueue {
   }
 
   private void runBurst() {
-    long startNanos = nanoClock.getAsLong();
     try {
-      Runnable action;
-      while (nanoClock.getAsLong() - startNanos < MAX_BURST_NANOS
-          && (action = actions.poll()) != null) {
-        action.run();
+      for (Runnable action; (action = actions.poll()) != null; ) {
+        actionRunner.accept(action);
       }
     } finally {
       scheduled.set(false);

@@ -10,6 +10,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +26,11 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private static final long SHRINK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_TIMEOUT_SECONDS = 10;
 
-  /** How long actions bypass the serial queue after an overrun check has found a busy thread. */
-  private static final long PARALLEL_NANOS = 10 * OVERRUN_NANOS;
+  /** The serial queue is for a load below one busy thread in this many. */
+  private static final int ELAPSED_TIME_PER_SERIAL_TIME = 10;
+
+  /** The work in excess of that load from which all threads are used. */
+  private static final long MAX_EXCESS_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   private final int threadCount;
 
@@ -40,7 +44,8 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private final ScheduledThreadPoolExecutor timer;
   private final SerialQueue serialQueue;
   private volatile boolean lightlyLoaded;
-  private long lastBusyNanos = System.nanoTime();
+  private long lastCheckNanos = System.nanoTime();
+  private long excessNanos;
   private long lastOverrunNanos;
   private boolean skippedCheck;
   private long loopCpuNanos;
@@ -76,8 +81,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
         };
     serialQueue =
         new SerialQueue(
-            burst -> loopPool.execute(() -> ((LoopThread) Thread.currentThread()).runBurst(burst)),
-            System::nanoTime);
+            loopPool, action -> ((LoopThread) Thread.currentThread()).runSerially(action));
     blockingPool =
         new ThreadPoolExecutor(
             0,
@@ -195,13 +199,27 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     if (!skippedCheck) {
       resizeLoopPool(requiredCount, nowNanos);
     }
+    updateLoad(nowNanos, !skippedCheck && requiredCount > threadCount);
     if (anyBusy) {
-      lastBusyNanos = nowNanos;
-      serialQueue.releaseActions();
       scheduleOverrunCheck();
     }
+  }
+
+  private void updateLoad(long nowNanos, boolean hasOverrun) {
+    excessNanos =
+        Math.max(0, excessNanos - (nowNanos - lastCheckNanos) / ELAPSED_TIME_PER_SERIAL_TIME);
+    lastCheckNanos = nowNanos;
+    for (LoopThread thread : loopThreads) {
+      excessNanos = Math.min(2 * MAX_EXCESS_NANOS, excessNanos + thread.busyNanos.getAndSet(0));
+    }
     lightlyLoaded =
-        threadCount > 1 && priorityScheduler != null && nowNanos - lastBusyNanos > PARALLEL_NANOS;
+        threadCount > 1
+            && priorityScheduler != null
+            && !hasOverrun
+            && excessNanos < MAX_EXCESS_NANOS;
+    if (!lightlyLoaded) {
+      serialQueue.releaseActions();
+    }
   }
 
   private void resizeLoopPool(int requiredCount, long nowNanos) {
@@ -219,6 +237,9 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   }
 
   private final class LoopThread extends Thread {
+    /** The duration of the actions that have ended since the last overrun check. */
+    final AtomicLong busyNanos = new AtomicLong();
+
     volatile long actionStartNanos;
     volatile boolean busy;
     long countedCpuNanos;
@@ -238,18 +259,26 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
       scheduleOverrunCheck();
     }
 
-    void runBurst(Runnable burst) {
+    void runSerially(Runnable action) {
+      restartAction();
       inBurst = true;
-      burst.run();
+      action.run();
       inBurst = false;
+    }
+
+    void restartAction() {
+      long previousStartNanos = actionStartNanos;
+      startAction();
+      busyNanos.addAndGet(actionStartNanos - previousStartNanos);
     }
 
     void finishAction() {
       for (Runnable action; (action = continuation) != null; ) {
         continuation = null;
-        startAction();
+        restartAction();
         action.run();
       }
+      busyNanos.addAndGet(System.nanoTime() - actionStartNanos);
       busy = false;
     }
 

@@ -12,25 +12,27 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 final class SerialQueueTest {
   private final Queue<Runnable> pool = new ArrayDeque<>();
-  private long nowNanos;
-  private final SerialQueue queue = new SerialQueue(pool::add, () -> nowNanos);
+  private int runCount;
+  private final SerialQueue queue = new SerialQueue(pool::add, Runnable::run);
 
   @Test
-  void runsAShortBurstAsOneActionOfThePool() {
+  void runsABurstAsOneActionOfThePool() {
     for (int index = 0; index < 7; index++) {
-      queue.addAction(() -> nowNanos++);
+      queue.addAction(() -> runCount++);
     }
     pool.remove().run();
-    assertThat(nowNanos).isEqualTo(7);
+    assertThat(runCount).isEqualTo(7);
     assertThat(pool).isEmpty();
   }
 
   @Test
-  void passesTheRestOfALongBurstToThePool() {
-    for (int index = 0; index < 7; index++) {
-      queue.addAction(() -> nowNanos += SerialQueue.MAX_BURST_NANOS / 2);
+  void passesTheRestOfABurstToThePoolOnRelease() {
+    queue.addAction(queue::releaseActions);
+    for (int index = 0; index < 5; index++) {
+      queue.addAction(() -> runCount++);
     }
     pool.remove().run();
+    assertThat(runCount).isZero();
     assertThat(pool).hasSize(5);
   }
 

@@ -100,11 +100,14 @@ public final class CoordinatorCommand {
     ClusterStore clusterStore = ClusterStore.bindStore(store, membership.joinCluster(store));
     clusterStore.startMonitor(
         Membership.RENEWAL_INTERVAL,
-        verified -> {
-          verified.verifyIdentity();
-          // The verified store would read the identity again for the absent challenge.
-          membership.renewRegistration(store);
-        });
+        new CoordinatorCheck(
+            System::nanoTime,
+            _ -> membership.answerChallenge(store),
+            verified -> {
+              verified.verifyIdentity();
+              // The verified store would read the identity again for the absent challenge.
+              membership.renewRegistration(store);
+            }));
     // Release 0.1.0 created its files with the default mode.
     ObjectStores.findDirectory(options.store)
         .ifPresent(

@@ -24,7 +24,10 @@ import org.slf4j.LoggerFactory;
  * Blocking.
  */
 public final class Membership {
-  /** How often a running coordinator must call {@link #renewRegistration}. */
+  /**
+   * How often a running coordinator must call {@link #renewRegistration} or {@link
+   * #answerChallenge}.
+   */
   public static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
 
   /** A copy of the store's identity, in the directory of the replicated log. */
@@ -109,6 +112,11 @@ public final class Membership {
           "a process at address=%s has replaced coordinator id=%s"
               .formatted(stored.get().address(), settings.replicaId()));
     }
+    answerChallenge(store);
+  }
+
+  /** Like {@link #renewRegistration}, without the request that detects a replacement. */
+  public void answerChallenge(ObjectStore store) throws IOException {
     ReplicaRegistry.answerChallenge(store, settings.replicaId());
   }
 

@@ -23,13 +23,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Copies checkpoints between jobs and savepoints. Results complete in the mailbox. */
 final class Savepoints {
   private static final int PARALLEL_COPY_COUNT = 8;
+  private static final int MIN_NAMES_PER_LISTING = 10_000;
 
   /** The objects of one job in one store. */
   private record Location(ObjectStore store, String jobId) {}
@@ -119,7 +119,8 @@ final class Savepoints {
   /** Throws a RefusalException if {@code store} lacks an object that {@code base} refers to. */
   static void checkComplete(ObjectStore store, String jobId, Deployment.Base base)
       throws IOException {
-    var _ = listCopies(new Location(store, jobId), base, null);
+    var source = new Location(store, jobId);
+    var _ = listCopies(source, base, listRequiredNames(source, base), null);
   }
 
   /** The main region is the last, since its description completes the savepoint. */
@@ -190,15 +191,34 @@ final class Savepoints {
   /** Skips the files that the target reads through {@code targetLink}. */
   private CompletableFuture<?> copyCheckpoint(
       Location source, Deployment.Base base, Location target, @Nullable SavepointLink targetLink) {
+    var copies = new ConcurrentLinkedQueue<Copy>();
     return context
-        .callStore(() -> listCopies(source, base, targetLink))
+        .callStore(
+            () -> {
+              NameGroup all = listRequiredNames(source, base);
+              return new ConcurrentLinkedQueue<>(
+                  all.divideGroup(
+                      Math.max(MIN_NAMES_PER_LISTING, all.names().size() / PARALLEL_COPY_COUNT)));
+            })
         .thenCompose(
-            copies ->
-                CompletableFuture.allOf(
-                    IntStream.range(0, PARALLEL_COPY_COUNT)
-                        .mapToObj(
-                            _ -> context.runInStore(() -> copyObjects(source, copies, target)))
-                        .toArray(CompletableFuture<?>[]::new)));
+            groups ->
+                runConcurrently(
+                    Math.min(PARALLEL_COPY_COUNT, groups.size()),
+                    () -> {
+                      for (NameGroup group = groups.poll(); group != null; group = groups.poll()) {
+                        copies.addAll(listCopies(source, base, group, targetLink));
+                      }
+                    }))
+        .thenCompose(
+            _ -> runConcurrently(PARALLEL_COPY_COUNT, () -> copyObjects(source, copies, target)));
+  }
+
+  private CompletableFuture<Void> runConcurrently(
+      int threadCount, LeaderContext.BlockingAction action) {
+    return CompletableFuture.allOf(
+        IntStream.range(0, threadCount)
+            .mapToObj(_ -> context.runInStore(action))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private void copyObjects(Location source, Queue<Copy> copies, Location target)
@@ -215,26 +235,38 @@ final class Savepoints {
     }
   }
 
-  private static Queue<Copy> listCopies(
-      Location source, Deployment.Base base, @Nullable SavepointLink targetLink)
+  /** The names follow the job's prefix. */
+  private static NameGroup listRequiredNames(Location source, Deployment.Base base)
+      throws IOException {
+    int prefixLength = StoreLayout.getJobPrefix(source.jobId()).length();
+    var names = new TreeSet<String>();
+    try {
+      new CheckpointReferences(
+              source.store(), source.jobId(), base.checkpointId(), base.placement().countObjects())
+          .visitNames(name -> names.add(name.substring(prefixLength)), _ -> {});
+    } catch (NoSuchFileException exception) {
+      throw createRefusal(base, exception);
+    }
+    return new NameGroup("", List.copyOf(names));
+  }
+
+  private static RefusalException createRefusal(Deployment.Base base, NoSuchFileException cause) {
+    return new RefusalException(
+        "checkpoint=" + base.checkpointId() + " lacks the object " + cause.getFile());
+  }
+
+  private static List<Copy> listCopies(
+      Location source, Deployment.Base base, NameGroup group, @Nullable SavepointLink targetLink)
       throws IOException {
     try {
       String jobPrefix = StoreLayout.getJobPrefix(source.jobId());
-      var missing =
-          new CheckpointReferences(
-                  source.store(),
-                  source.jobId(),
-                  base.checkpointId(),
-                  base.placement().countObjects())
-              .listRequiredNames().stream()
-                  .map(name -> name.substring(jobPrefix.length()))
-                  .collect(Collectors.toCollection(TreeSet::new));
-      var copies = new ConcurrentLinkedQueue<Copy>();
-      addCopies(source.store(), jobPrefix, missing, copies);
+      var missing = new TreeSet<>(group.names());
+      var copies = new ArrayList<Copy>();
+      addCopies(source.store(), jobPrefix, group, missing, copies);
       SavepointLink sourceLink =
           missing.isEmpty() ? null : SavepointLink.readFrom(source.store(), source.jobId());
       if (sourceLink != null) {
-        addCopies(source.store(), sourceLink.getJobPrefix(), missing, copies);
+        addCopies(source.store(), sourceLink.getJobPrefix(), group, missing, copies);
       }
       if (!missing.isEmpty()) {
         throw new NoSuchFileException(jobPrefix + missing.getFirst());
@@ -242,16 +274,15 @@ final class Savepoints {
       copies.removeIf(copy -> targetLink != null && targetLink.containsFile(copy.relativeName()));
       return copies;
     } catch (NoSuchFileException exception) {
-      throw new RefusalException(
-          "checkpoint=" + base.checkpointId() + " lacks the object " + exception.getFile());
+      throw createRefusal(base, exception);
     }
   }
 
   /** Moves the {@code missing} names that exist under {@code prefix} to {@code copies}. */
   private static void addCopies(
-      ObjectStore store, String prefix, Set<String> missing, Queue<Copy> copies)
+      ObjectStore store, String prefix, NameGroup group, Set<String> missing, List<Copy> copies)
       throws IOException {
-    for (ObjectInfo object : store.listObjects(prefix, "")) {
+    for (ObjectInfo object : store.listObjects(prefix + group.prefix(), "")) {
       String relativeName = object.name().substring(prefix.length());
       if (missing.remove(relativeName)) {
         copies.add(new Copy(object, relativeName));

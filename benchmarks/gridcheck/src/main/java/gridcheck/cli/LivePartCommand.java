@@ -7,6 +7,7 @@ import gridcheck.kafka.Cluster;
 import gridcheck.kafka.Part;
 import gridcheck.kafka.TopicReader;
 import gridcheck.load.LoadWriter;
+import gridcheck.load.PrefetchingWorkload;
 import gridcheck.load.WallClock;
 import gridcheck.workload.WorkloadContext;
 import java.util.List;
@@ -51,7 +52,11 @@ final class LivePartCommand implements Callable<Integer> {
               Math.ceilDiv(context.rate(), READINGS_PER_SECOND_PER_THREAD * part.count());
           var settings = loadOptions.createSettings(true, threadCount, liveOptions.lingerMs);
           LoadWriter.writeWorkload(
-              cluster, loadOptions.loadWorkload(), context, settings, recorder);
+              cluster,
+              new PrefetchingWorkload(loadOptions.loadWorkload()),
+              context,
+              settings,
+              recorder);
         }
         WallClock.sleepUntil(partOptions.getExitMs());
         reader.rethrowFailure();

@@ -13,6 +13,22 @@ public record MemoryPlan(long totalBytes) {
   private static final long MIN_BYTES = 96 * MIB;
   private static final long LEAN_LIMIT_BYTES = 256 * MIB;
   private static final long COMPILER_SHARE_BYTES = 384 * MIB;
+  private static final long FULL_INLINING_BYTES = 2048 * MIB;
+
+  /**
+   * Small workers are many, and each compiles the same code for few records. Less inlining halves
+   * that time. See journal/light-workers.md.
+   */
+  private static final List<String> SMALL_COMPILER_OPTIONS =
+      List.of(
+          "-XX:Tier4InvocationThreshold=20000",
+          "-XX:Tier4MinInvocationThreshold=2000",
+          "-XX:Tier4CompileThreshold=40000",
+          "-XX:Tier4BackEdgeThreshold=40000",
+          "-XX:InlineSmallCode=600",
+          "-XX:FreqInlineSize=70",
+          "-XX:CompileCommand=quiet");
+
   private static final List<String> COMMON_OPTIONS =
       List.of(
           "--add-opens=java.base/java.lang=ALL-UNNAMED",
@@ -86,7 +102,10 @@ public record MemoryPlan(long totalBytes) {
               // Class metadata would otherwise cause several full collections as it grows.
               "-XX:MetaspaceSize=96m",
               "-XX:+UseTransparentHugePages"));
-      options.addAll(CompilerOptions.listOptions());
+      options.addAll(
+          totalBytes < FULL_INLINING_BYTES
+              ? SMALL_COMPILER_OPTIONS
+              : CompilerOptions.listOptions());
       // A compilation beyond this is abandoned, and its method keeps its less optimized code.
       options.add("-XX:CompileCommand=MemLimit,*::*," + totalBytes / 8);
     }

@@ -13,8 +13,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -37,6 +39,9 @@ final class ProgressTopic {
 
   /** Retains the aborted records that a recovery reads, if a segment has ended just after them. */
   private static final long COMPACTION_LAG_MILLIS = 3_600_000;
+
+  /** Topics whose compaction lag could not be raised. Later openings do not wait for a retry. */
+  private static final Set<String> REFUSED_TOPIC_NAMES = ConcurrentHashMap.newKeySet();
 
   private ProgressTopic() {}
 
@@ -77,7 +82,29 @@ final class ProgressTopic {
         }
       }
     }
+    raiseCompactionLag(settings, progress);
     return progress;
+  }
+
+  /** The topics of release 0.1.0 lack the setting, and their jobs may lack the permission. */
+  private static void raiseCompactionLag(KafkaSettings settings, TopicDefinition progress) {
+    String lagMillis = progress.configuration().get(MIN_COMPACTION_LAG_MS_CONFIG);
+    if (lagMillis == null
+        || Long.parseLong(lagMillis) >= COMPACTION_LAG_MILLIS
+        || REFUSED_TOPIC_NAMES.contains(progress.name())) {
+      return;
+    }
+    var correction = Map.of(MIN_COMPACTION_LAG_MS_CONFIG, Long.toString(COMPACTION_LAG_MILLIS));
+    try (Admin admin = Admin.create(settings.createConfig().originals())) {
+      alterConfiguration(admin, progress.name(), correction);
+    } catch (CompletionException exception) {
+      REFUSED_TOPIC_NAMES.add(progress.name());
+      LOGGER.warn(
+          "cannot apply {} to progress topic {}, so compaction may remove a record that the recovery from a partial commit needs: {}",
+          correction,
+          progress.name(),
+          String.valueOf(exception.getCause()));
+    }
   }
 
   private static void createTopic(

@@ -33,6 +33,7 @@ record TopicDefinition(
           TopicConfig.CLEANUP_POLICY_CONFIG,
           TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
           TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG,
+          TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG,
           TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
           TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG);
 

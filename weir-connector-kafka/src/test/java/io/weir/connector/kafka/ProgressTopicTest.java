@@ -26,6 +26,8 @@ import org.apache.kafka.server.policy.CreateTopicPolicy;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Uses two brokers with Kafka's default of one replica, and the policy of a managed service. */
 public final class ProgressTopicTest {
@@ -96,6 +98,25 @@ public final class ProgressTopicTest {
 
     waitForDurableTopic();
     assertThat(readProgress(1)).containsOnly(new SinkProgress(1, 1, 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7200000, 3600000", "1000, 0"})
+  void raisesTheCompactionLagUnlessTheClusterRefuses(String maxLagMillis, String expectedLagMillis)
+      throws IOException {
+    createProgressTopic(Map.of("max.compaction.lag.ms", maxLagMillis));
+    publishValue(1, 1, "a");
+
+    assertThat(kafka.readCommitted(topic)).extracting(ConsumerRecord::value).containsExactly("a");
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, progressTopic);
+    TestKafka.waitUntil(
+        "min.compaction.lag.ms=" + expectedLagMillis,
+        () ->
+            getResult(kafka.admin.describeConfigs(List.of(resource)).all())
+                .get(resource)
+                .get("min.compaction.lag.ms")
+                .value()
+                .equals(expectedLagMillis));
   }
 
   @Test

@@ -45,6 +45,9 @@ final class SimulatedCluster {
   /** The entries that the log has committed. */
   int entryCount;
 
+  /** True after a repair that lets a region start before its committed checkpoint. */
+  boolean acceptsLostCommits;
+
   long sinkErrorsUntilMillis;
   long sinkOutageUntilMillis;
 
@@ -245,7 +248,9 @@ final class SimulatedCluster {
     Deployment deployment = record.deployment();
     long baseId = deployment.base() == null ? 0 : deployment.base().checkpointId();
     long committedId = commits.getRegion(deployment.job()).getCommittedId();
-    if (CheckpointIds.getAttempt(committedId) < deployment.attempt() && baseId < committedId) {
+    if (CheckpointIds.getAttempt(committedId) < deployment.attempt()
+        && baseId < committedId
+        && !acceptsLostCommits) {
       queue.reportViolation(
           "P6: attempt=%d starts from checkpoint=%d, before committed checkpoint=%d"
               .formatted(deployment.attempt(), baseId, committedId));

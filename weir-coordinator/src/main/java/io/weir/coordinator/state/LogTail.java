@@ -8,6 +8,7 @@ import io.weir.protocol.job.LogBinding;
 import io.weir.protocol.job.StoreLayout;
 import java.io.IOException;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -22,15 +23,36 @@ public final class LogTail {
     }
   }
 
-  private LogTail() {}
+  /** The number of checkpoints whose records a recovery reads first. */
+  private static final long SUFFIX_LENGTH = 3;
+
+  private final Deployment deployment;
+  private final long maxCheckpointId;
+  private final NavigableMap<Long, Map<Integer, byte[]>> objectsByCheckpoint = new TreeMap<>();
+
+  private LogTail(Deployment deployment, long maxCheckpointId) {
+    this.deployment = deployment;
+    this.maxCheckpointId = maxCheckpointId;
+  }
 
   /** Returns, by name, the objects that complete the newest durable checkpoint in the store. */
   public static Map<String, byte[]> readNewest(
       ObjectStore store, CheckpointLog log, Deployment deployment) throws IOException {
     Set<String> logIds = LogBinding.listLogIds(store, deployment);
-    return logIds.isEmpty()
-        ? Map.of()
-        : readObjects(log, fetchValidRange(log, logIds), deployment, Long.MAX_VALUE);
+    if (logIds.isEmpty()) {
+      return Map.of();
+    }
+    CheckpointLog.Range range = fetchValidRange(log, logIds);
+    long suffixOffset = range.endOffset() - SUFFIX_LENGTH * deployment.placement().countObjects();
+    var tail = new LogTail(deployment, Long.MAX_VALUE);
+    log.readObjects(
+        new CheckpointLog.Range(
+            range.logId(), Math.max(range.startOffset(), suffixOffset), range.endOffset()),
+        tail::addObject);
+    if (!tail.hasConsecutiveAppends()) {
+      log.readObjects(range, tail::addObject);
+    }
+    return tail.selectObjects();
   }
 
   /** Returns, by name, the objects that complete {@code checkpoint} in the store. */
@@ -45,36 +67,55 @@ public final class LogTail {
         store.listObjects(prefix, "").stream()
             .filter(object -> StoreLayout.parseLastNumber(object.name()) < objectCount)
             .count();
-    return storedCount == objectCount
-        ? Map.of()
-        : readObjects(log, fetchRange(log), deployment, checkpoint.checkpointId());
+    var tail = new LogTail(deployment, checkpoint.checkpointId());
+    if (storedCount < objectCount) {
+      log.readObjects(fetchRange(log), tail::addObject);
+    }
+    return tail.selectObjects();
   }
 
-  private static Map<String, byte[]> readObjects(
-      CheckpointLog log, CheckpointLog.Range range, Deployment deployment, long maxCheckpointId)
-      throws IOException {
-    // One checkpoint is in flight at a time, so one of the two newest is durable.
-    var objectsByCheckpoint = new TreeMap<Long, Map<String, byte[]>>();
-    log.readObjects(
-        range,
-        (name, content) -> {
-          long checkpointId = StoreLayout.parseCheckpointId(name);
-          if (CheckpointIds.getAttempt(checkpointId) == deployment.attempt()
-              && checkpointId <= maxCheckpointId) {
-            objectsByCheckpoint
-                .computeIfAbsent(checkpointId, _ -> new TreeMap<>())
-                .put(name, content);
-            objectsByCheckpoint.headMap(objectsByCheckpoint.lastKey() - 1).clear();
-          }
-        });
-    var objects = new TreeMap<String, byte[]>();
-    for (Map<String, byte[]> checkpoint : objectsByCheckpoint.descendingMap().values()) {
-      objects.putAll(checkpoint);
-      if (checkpoint.size() == deployment.placement().countObjects()) {
+  private void addObject(String name, byte[] content) {
+    long checkpointId = StoreLayout.parseCheckpointId(name);
+    if (CheckpointIds.getAttempt(checkpointId) == deployment.attempt()
+        && checkpointId <= maxCheckpointId) {
+      objectsByCheckpoint
+          .computeIfAbsent(checkpointId, _ -> new TreeMap<>())
+          .put(StoreLayout.parseLastNumber(name), content);
+      objectsByCheckpoint.headMap(objectsByCheckpoint.lastKey() - SUFFIX_LENGTH, true).clear();
+    }
+  }
+
+  /**
+   * A failed append can take effect late. But if one worker has appended three consecutive
+   * checkpoints, its first append was confirmed, so all records of later checkpoints follow it.
+   */
+  private boolean hasConsecutiveAppends() {
+    return objectsByCheckpoint.size() == SUFFIX_LENGTH
+        && objectsByCheckpoint.lastEntry().getValue().keySet().stream()
+            .anyMatch(
+                index ->
+                    objectsByCheckpoint.values().stream()
+                        .allMatch(objects -> objects.containsKey(index)));
+  }
+
+  /** One checkpoint is in flight at a time, so one of the two newest is durable. */
+  private Map<String, byte[]> selectObjects() {
+    var selected = new TreeMap<String, byte[]>();
+    for (var checkpoint :
+        objectsByCheckpoint.descendingMap().entrySet().stream().limit(2).toList()) {
+      checkpoint
+          .getValue()
+          .forEach(
+              (index, content) ->
+                  selected.put(
+                      StoreLayout.getCheckpointObject(
+                          deployment.job().id(), checkpoint.getKey(), index),
+                      content));
+      if (checkpoint.getValue().size() == deployment.placement().countObjects()) {
         break;
       }
     }
-    return objects;
+    return selected;
   }
 
   private static CheckpointLog.Range fetchRange(CheckpointLog log) throws IOException {

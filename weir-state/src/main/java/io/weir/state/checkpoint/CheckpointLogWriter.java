@@ -82,6 +82,8 @@ public final class CheckpointLogWriter {
       throws IOException {
     boolean consolidated = CheckpointLogs.getConsolidatedId(checkpointId) == checkpointId;
     finishConsolidation(consolidated);
+    // Recovery assumes that no append is repeated, and none directly follows a failed one.
+    boolean appendable = state.get() == State.BOUND && unconfirmedObject == null;
     // The previous checkpoint is durable, so no recovery needs this worker's earlier records.
     if (lastStoredId != 0
         && lastStoredId == checkpointId - 1
@@ -95,7 +97,7 @@ public final class CheckpointLogWriter {
     }
     CheckpointObject object = unconfirmedObject;
     String name = StoreLayout.getCheckpointObject(jobId, checkpointId, objectIndex);
-    if (!tryAppend(object, name, consolidated)) {
+    if (!appendable || !tryAppend(object, name, consolidated)) {
       store.putObject(name, object);
       object.markStored(0);
       lastStoredId = checkpointId;
@@ -114,8 +116,7 @@ public final class CheckpointLogWriter {
 
   private boolean tryAppend(CheckpointObject object, String name, boolean consolidated)
       throws IOException {
-    if (state.get() != State.BOUND
-        || object.getSizeBytes() > CheckpointLog.MAX_OBJECT_BYTES
+    if (object.getSizeBytes() > CheckpointLog.MAX_OBJECT_BYTES
         || scheduler.getNanoTime() - lastWriteNanos > MAX_PAUSE_NANOS) {
       return false;
     }

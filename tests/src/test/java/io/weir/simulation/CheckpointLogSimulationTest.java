@@ -1,0 +1,137 @@
+package io.weir.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.coordinator.leader.Leader;
+import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Repair;
+import io.weir.protocol.job.RuntimeParameters;
+import io.weir.simulation.SimulatedCheckpointLogs.Loss;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs jobs whose declared regions append their checkpoints to a log. */
+final class CheckpointLogSimulationTest {
+  @TempDir Path directory;
+  private EventQueue queue;
+  private SimulatedCluster cluster;
+
+  @SeededTest(seedCount = 40)
+  void keepsPromisesUnderFaults(long seed) {
+    new Simulation(seed, directory, RegionJob::new).runWithCheckpointLog();
+  }
+
+  @SeededTest(seedCount = 2)
+  void writesFewCheckpointsToTheStoreAndDeletesTheLogAtTheEnd(long seed) {
+    startJob(seed);
+    var names = new ArrayList<String>();
+    cluster.store.writeListener = names::add;
+    String prefix = "jobs/" + getRegion().job().id() + "/checkpoints/";
+    finishJob();
+
+    assertThat(names.stream().filter(name -> name.startsWith(prefix)))
+        .isNotEmpty()
+        .hasSizeLessThan(cluster.checkpointLogs.appendCount / 8);
+    assertThat(queue.runUntil(5000, () -> cluster.checkpointLogs.countTopics() == 0)).isTrue();
+  }
+
+  @SeededTest(seedCount = 2)
+  void waitsWithARecoveryWhileTheLogIsUnavailable(long seed) {
+    startJob(seed);
+    cluster.checkpointLogs.startErrors(10_000, 1);
+    restartWorkers();
+    queue.runUntil(9000, () -> false);
+
+    assertThat(getRegion().attempt()).isEqualTo(1);
+    assertThat(cluster.getLastRecord().deployment().attempt()).isGreaterThan(1);
+    finishJob();
+  }
+
+  @SeededTest(seedCount = 4)
+  void replacesALogThatIsDeletedWhileTheWorkersRun(long seed) {
+    startJob(seed);
+    cluster.checkpointLogs.loseRecords(Loss.DELETION);
+    queue.runUntil(2000, () -> false);
+    assertThat(getRegion().attempt()).isEqualTo(1);
+
+    restartWorkers();
+    finishJob();
+  }
+
+  @SeededTest(seedCount = 8)
+  void stopsAtALostLogUntilItsSinksAreReset(long seed) {
+    Loss loss = List.of(Loss.values()).get((int) (seed % Loss.values().length));
+    startJob(seed);
+    cluster.checkpointLogs.loseRecords(loss);
+    restartWorkers();
+    queue.runUntil(10_000, () -> false);
+
+    assertThat(getRegion().attempt()).isEqualTo(1);
+    assertThat(callLeader(leader -> leader.stopJob("job")).exceptionNow())
+        .hasMessageContainingAll(
+            switch (loss) {
+              case DELETION -> "does not exist";
+              case RECREATION -> "was recreated";
+              case REMOVAL_OF_ALL_RECORDS, TRUNCATION_OF_THE_TAIL -> "was truncated";
+            },
+            "weir job repair reset-sink job");
+
+    List<String> sinkIds =
+        getRegion().plan().vertices().stream()
+            .filter(vertex -> vertex.kind() == JobPlan.VertexKind.SINK)
+            .map(JobPlan.Vertex::id)
+            .toList();
+    var repair = new Repair(0, Repair.Action.RESET_SINK, sinkIds.getFirst(), null, null, null);
+    var _ = cluster.callLeader(leader -> leader.repairJob("job", repair));
+    cluster.acceptsLostCommits = true;
+    assertThat(queue.runUntil(10_000, () -> getRegion().attempt() > 1)).isTrue();
+    assertThat(getRegion().base().checkpointId()).isPositive();
+    assertThat(getRegion().repairs()).extracting(Repair::operatorId).isEqualTo(sinkIds);
+  }
+
+  private void startJob(long seed) {
+    queue = new EventQueue(seed);
+    cluster =
+        new SimulatedCluster(
+            queue,
+            directory,
+            (events, commits, sinkFaults) ->
+                new RegionJob(events, commits, sinkFaults).separateJoinedSink());
+    queue.runUntil(600, () -> false);
+    var parameters = Map.of(RuntimeParameters.CHECKPOINT_LOG, SimulatedLogTransport.NAME);
+    var spec = new JobSpec("", 0, "job", "", parameters, List.of(), 2);
+    assertThat(callLeader(leader -> leader.submitJob(spec))).isCompleted();
+    assertThat(queue.runUntil(3000, () -> cluster.checkpointLogs.appendCount >= 16)).isTrue();
+  }
+
+  private <T> CompletableFuture<?> callLeader(Function<Leader, CompletableFuture<T>> operation) {
+    CompletableFuture<?> result = cluster.callLeader(operation);
+    assertThat(queue.runUntil(70_000, result::isDone)).isTrue();
+    return result;
+  }
+
+  private Deployment getRegion() {
+    return cluster.listRecords().get(1).deployment();
+  }
+
+  private void restartWorkers() {
+    cluster.workerIds.forEach(id -> cluster.restartNode(id, 100));
+  }
+
+  private void finishJob() {
+    assertThat(
+            queue.runUntil(
+                60_000, () -> cluster.getLastRecord().state() == JobRecord.State.FINISHED))
+        .as(cluster::describeProgress)
+        .isTrue();
+    cluster.job.checkCompleteness();
+  }
+}

@@ -109,7 +109,7 @@ final class CheckpointLogSimulationTest {
     var parameters = Map.of(RuntimeParameters.CHECKPOINT_LOG, SimulatedLogTransport.NAME);
     var spec = new JobSpec("", 0, "job", "", parameters, List.of(), 2);
     assertThat(callLeader(leader -> leader.submitJob(spec))).isCompleted();
-    assertThat(queue.runUntil(3000, () -> cluster.checkpointLogs.appendCount >= 16)).isTrue();
+    assertThat(queue.runUntil(3000, cluster.checkpointLogs::endsWithCommittedRecord)).isTrue();
   }
 
   private <T> CompletableFuture<?> callLeader(Function<Leader, CompletableFuture<T>> operation) {

@@ -60,6 +60,15 @@ final class SimulatedCheckpointLogs {
     }
   }
 
+  /** Returns true if a log has several records, and the last is of the committed checkpoint. */
+  boolean endsWithCommittedRecord() {
+    return topics.values().stream()
+        .filter(topic -> topic.records.size() >= 4)
+        .map(topic -> topic.records.getLast().getKey())
+        .anyMatch(
+            name -> StoreLayout.parseCheckpointId(name) == commits.getOwner(name).getCommittedId());
+  }
+
   int countTopics() {
     return topics.size();
   }

@@ -125,17 +125,26 @@ final class KafkaCheckpointLog implements CheckpointLog {
 
   @Override
   public void readObjects(Range range, BiConsumer<String, byte[]> visitor) throws IOException {
-    new LogScanner(getClient(), TopicDefinition.fetchDefinition(getClient(), topic))
-        .scanBatches(
-            Map.of(0, range.startOffset()),
-            Map.of(0, range.endOffset()),
-            (_, batch) -> {
-              batch.ensureValid();
-              batch.forEach(
-                  record ->
-                      visitor.accept(Utils.utf8(record.key()), Utils.toArray(record.value())));
-              return true;
-            });
+    try {
+      new LogScanner(getClient(), TopicDefinition.fetchDefinition(getClient(), topic))
+          .scanBatches(
+              Map.of(0, range.startOffset()),
+              Map.of(0, range.endOffset()),
+              (_, batch) -> {
+                batch.ensureValid();
+                batch.forEach(
+                    record ->
+                        visitor.accept(Utils.utf8(record.key()), Utils.toArray(record.value())));
+                return true;
+              });
+    } catch (IllegalStateException exception) {
+      // A concurrent deleteBefore may have removed the start of the range.
+      long startOffset = fetchOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP);
+      if (startOffset <= range.startOffset()) {
+        throw exception;
+      }
+      readObjects(new Range(range.logId(), startOffset, range.endOffset()), visitor);
+    }
   }
 
   @Override

@@ -4,7 +4,6 @@ import io.weir.api.store.ObjectContent;
 import io.weir.api.transport.CheckpointLog;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.LogTail;
-import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
@@ -54,7 +53,10 @@ final class LogRecovery {
    */
   CompletableFuture<Optional<Deployment.Base>> findBase(long committedId) {
     return storeObjects(log -> LogTail.readNewest(store.getObjectStore(), log, deployment))
-        .thenCompose(_ -> context.callStore(() -> findStoredBase(committedId)));
+        .thenCompose(
+            _ ->
+                context.callStore(
+                    () -> Optional.ofNullable(store.findBase(deployment, committedId))));
   }
 
   /** Completes once the store has the durable {@code checkpoint}. */
@@ -118,17 +120,6 @@ final class LogRecovery {
                         .toArray(CompletableFuture<?>[]::new)));
   }
 
-  private Optional<Deployment.Base> findStoredBase(long committedId) throws IOException {
-    long durableId = store.findDurableCheckpoint(deployment, committedId);
-    if (durableId == 0 && committedId >= CheckpointIds.getFirstId(deployment.attempt())) {
-      throw new LogTail.LostException(
-          "it was truncated, since neither it nor the store has the committed checkpoint="
-              + committedId);
-    }
-    return Optional.ofNullable(
-        durableId == 0 ? deployment.base() : deployment.createBase(durableId));
-  }
-
   private Map<String, byte[]> readObjects(ObjectReader reader) throws IOException {
     try (CheckpointLog log = store.openLog(deployment.job())) {
       return reader.readFrom(log);
@@ -140,14 +131,13 @@ final class LogRecovery {
         () -> store.getObjectStore().putObject(name, ObjectContent.wrapBytes(content)));
   }
 
+  /** Only logs a failure. */
   private void startAction(String verb, LogAction action) {
     if (!CheckpointLogs.isSelected(deployment.job())) {
       return;
     }
-    context
-        .services
-        .scheduler()
-        .executeBlocking(
+    var _ =
+        context.runInStore(
             () -> {
               try (CheckpointLog log = store.openLog(deployment.job())) {
                 action.applyTo(log);

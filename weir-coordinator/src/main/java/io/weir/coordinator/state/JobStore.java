@@ -10,6 +10,7 @@ import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PinnedFiles;
+import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.protocol.job.StoredFormat;
 import java.io.IOException;
@@ -114,13 +115,18 @@ public final class JobStore {
       throws IOException {
     long durableId = findDurableCheckpoint(deployment, committedCheckpointId);
     Deployment.Base base = durableId == 0 ? deployment.base() : deployment.createBase(durableId);
-    // After the loss of a checkpoint log, the base precedes the last commit of an earlier attempt.
-    if (durableId == 0 && committedCheckpointId >= CheckpointIds.getFirstId(deployment.attempt())) {
-      throw new IOException(
-          "the store lacks the committed checkpoint="
-              + committedCheckpointId
-              + " of job "
-              + deployment.job().name());
+    // With a reset of its sinks, an attempt continues after the loss of a checkpoint log.
+    boolean lossAccepted =
+        CheckpointIds.getAttempt(committedCheckpointId) < deployment.attempt()
+            && deployment.repairs().stream()
+                .anyMatch(repair -> repair.action() == Repair.Action.RESET_SINK);
+    if ((base == null ? 0 : base.checkpointId()) < committedCheckpointId && !lossAccepted) {
+      String message =
+          "the store lacks the committed checkpoint=%d of job %s"
+              .formatted(committedCheckpointId, deployment.job().name());
+      throw CheckpointLogs.isUsed(deployment)
+          ? new LogTail.LostException("it was truncated, and " + message)
+          : new IOException(message);
     }
     return base;
   }

@@ -6,6 +6,7 @@ build_if_changed
 weir=$weir_root/bin/weir
 gridcheck=$weir_root/benchmarks/gridcheck/gridcheck
 work_directory=$(mktemp -d "${TMPDIR:-/tmp}/weir.XXXXXX")
+broker_directory=$work_directory/kafka
 cluster=(--directory "$work_directory/cluster")
 child_pids=()
 engine_affinity=()
@@ -23,7 +24,7 @@ clean_up() {
   if [[ -n ${WEIR_LOG_DIRECTORY:-} ]]; then
     mkdir -p "$WEIR_LOG_DIRECTORY" && cp -r "$work_directory"/*.* "$work_directory"/cluster/logs/* "$WEIR_LOG_DIRECTORY" 2>/dev/null || true
   fi
-  rm -rf "$work_directory"
+  rm -rf "$work_directory" "$broker_directory"
 }
 trap clean_up EXIT
 trap 'exit 130' INT TERM
@@ -54,7 +55,7 @@ split_cores() {
 }
 
 start_broker() {
-  "${load_affinity[@]}" "$gridcheck" broker --directory "$work_directory/kafka" --port "$base_port" >"$work_directory/broker.log" 2>&1 &
+  "${load_affinity[@]}" "$gridcheck" broker --directory "$broker_directory" --port "$base_port" >"$work_directory/broker.log" 2>&1 &
   child_pids+=($!)
   "$gridcheck" topics "${kafka[@]}" >"$work_directory/topics.log" 2>&1 || { cat "$work_directory/topics.log" >&2 && return 1; }
 }

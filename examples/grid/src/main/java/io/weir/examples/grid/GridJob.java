@@ -7,6 +7,7 @@ import io.weir.api.Job;
 import io.weir.api.KeyedStream;
 import io.weir.api.OutputTag;
 import io.weir.api.Parameters;
+import io.weir.api.Region;
 import io.weir.api.RejectedRecord;
 import io.weir.api.SourceStream;
 import io.weir.api.Window;
@@ -80,9 +81,9 @@ public final class GridJob implements Job, Bootstrap {
 
     if (parameters.getChoice("regions", "true", "false").equals("true")) {
       // An alert then waits for no checkpoint of the windows.
-      graph
-          .addRegion("alerts", "alerts", "rejects")
-          .setMaxParallelism(parameters.getInt("alert-parallelism", 8, 1));
+      Region alerts = graph.addRegion("alerts", "alerts", "rejects");
+      alerts.setMaxParallelism(parameters.getInt("alert-parallelism", 8, 1));
+      alerts.setCheckpointInterval(Duration.ofMillis(parameters.getLong("alert-interval-ms", 10, 1)));
     }
   }
 

@@ -47,7 +47,10 @@ final class CompilerOptions {
   private static final List<String> BATCH_METHODS =
       List.of(
           "advanceCheckpoint",
+          "checkRecord",
           "fillBuffer",
+          "findValues",
+          "skipRecordsBeforeStart",
           "bufferMessage",
           "sendMessage",
           "flushMessages",

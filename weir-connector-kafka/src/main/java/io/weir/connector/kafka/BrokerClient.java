@@ -15,6 +15,7 @@ import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.requests.CreateTopicsResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
@@ -206,16 +207,30 @@ final class BrokerClient implements AutoCloseable {
    * Returns a coordinator under its own node id, so that its requests never queue behind a fetch.
    */
   Node findCoordinator(FindCoordinatorRequest.CoordinatorType type, String key) throws IOException {
+    return findCoordinators(type, List.of(key)).getFirst();
+  }
+
+  /** Returns the results of {@link #findCoordinator} for all {@code keys}, with one request. */
+  List<Node> findCoordinators(FindCoordinatorRequest.CoordinatorType type, List<String> keys)
+      throws IOException {
     FindCoordinatorResponse response =
         sendToAnyBroker(
             new FindCoordinatorRequest.Builder(
-                new FindCoordinatorRequestData()
-                    .setKeyType(type.id())
-                    .setCoordinatorKeys(List.of(key))));
-    var coordinator = response.coordinators().getFirst();
-    checkError(coordinator.errorCode(), "find the coordinator of " + key);
-    return BrokerConnections.createAlias(
-        new Node(coordinator.nodeId(), coordinator.host(), coordinator.port()), 1);
+                new FindCoordinatorRequestData().setKeyType(type.id()).setCoordinatorKeys(keys)));
+    var nodes = new ArrayList<Node>();
+    for (String key : keys) {
+      var coordinator = response.coordinatorByKey(key).orElseThrow();
+      checkError(coordinator.errorCode(), "find the coordinator of " + key);
+      nodes.add(
+          BrokerConnections.createAlias(
+              new Node(coordinator.nodeId(), coordinator.host(), coordinator.port()), 1));
+    }
+    return nodes;
+  }
+
+  /** Connects during the next polls. A failure is left for the first request to report. */
+  void startConnection(Node node) {
+    var _ = connections.startRequest(node, new ApiVersionsRequest.Builder());
   }
 
   private void createTopic(

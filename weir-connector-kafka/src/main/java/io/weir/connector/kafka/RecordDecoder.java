@@ -25,6 +25,9 @@ final class RecordDecoder {
   private static final int BUFFER_BYTES = 64 * 1024;
   private static final int MAX_LENGTH_BYTES = 5;
 
+  /** A record's length, attributes, timestamp delta and offset delta. */
+  private static final int MAX_HEADER_BYTES = 21;
+
   /** The uncompressed unread records of the batch at {@code baseOffset}. */
   private record SuspendedBatch(long baseOffset, int recordCount, ByteBuffer records) {}
 
@@ -63,16 +66,15 @@ final class RecordDecoder {
 
   /** Moves {@link #record} to the next record, if there is one. */
   boolean advanceRecord() throws IOException {
-    do {
-      while (remainingCount == 0) {
-        closeBatch();
-        if (batches.isEmpty()) {
-          return false;
-        }
-        openBatch(batches.remove());
+    while (remainingCount == 0) {
+      closeBatch();
+      if (batches.isEmpty()) {
+        return false;
       }
-      readRecord();
-    } while (record.offset < startOffset);
+      openBatch(batches.remove());
+      skipRecordsBeforeStart();
+    }
+    readRecord();
     return true;
   }
 
@@ -125,6 +127,37 @@ final class RecordDecoder {
       copy = Arrays.copyOf(copy, Math.min(2 * size, maxBytes));
     }
     return ByteBuffer.wrap(copy, 0, size);
+  }
+
+  /**
+   * Only a restore usually starts inside a batch. A branch for that in {@link #advanceRecord} would
+   * make the JIT compiler discard the source's whole record loop during each recovery.
+   */
+  private void skipRecordsBeforeStart() throws IOException {
+    while (baseOffset < startOffset && remainingCount > 0 && peekOffset() < startOffset) {
+      readRecord();
+    }
+  }
+
+  /** Returns the offset of the next record, without moving past it. */
+  private long peekOffset() throws IOException {
+    if (limit - position < MAX_LENGTH_BYTES) {
+      fillBuffer(MAX_LENGTH_BYTES);
+    }
+    int start = position;
+    long length = readVarLong();
+    int headerBytes = (int) Math.min(position - start + length, MAX_HEADER_BYTES);
+    position = start;
+    if (limit - position < headerBytes) {
+      fillBuffer(headerBytes);
+      start = position;
+    }
+    var _ = readVarLong();
+    position++;
+    var _ = readVarLong();
+    long offset = baseOffset + readVarLong();
+    position = start;
+    return offset;
   }
 
   private void readRecord() throws IOException {

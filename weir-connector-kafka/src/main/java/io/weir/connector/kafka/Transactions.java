@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
@@ -103,12 +104,18 @@ final class Transactions {
     this.timeoutMillis = timeoutMillis;
     this.maxUnreplicatedBytes = MAX_UNREPLICATED_BYTES / shardsPerPartition;
     this.leaders = leaders;
+    List<String> transactionalIds =
+        IntStream.range(0, PRODUCER_COUNT)
+            .mapToObj(index -> progressLog.getPartition() + (index == 0 ? "" : "." + index))
+            .toList();
+    List<Node> brokers = client.findCoordinators(CoordinatorType.TRANSACTION, transactionalIds);
     for (int index = 0; index < PRODUCER_COUNT; index++) {
-      String transactionalId = progressLog.getPartition() + (index == 0 ? "" : "." + index);
-      Node broker = client.findCoordinator(CoordinatorType.TRANSACTION, transactionalId);
-      Node coordinator = BrokerConnections.createAlias(broker, 2 + index);
-      producers.add(new TransactionalProducer(client, transactionalId, coordinator, leaders));
+      Node coordinator = BrokerConnections.createAlias(brokers.get(index), 2 + index);
+      client.startConnection(coordinator);
+      producers.add(
+          new TransactionalProducer(client, transactionalIds.get(index), coordinator, leaders));
     }
+    client.startConnection(getLeader(progressLog.getPartition()));
     pollUntil(() -> producers.getFirst().tryInitialize(timeoutMillis));
     pollUntil(
         () -> {

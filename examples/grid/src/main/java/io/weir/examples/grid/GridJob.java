@@ -83,7 +83,8 @@ public final class GridJob implements Job, Bootstrap {
       // An alert then waits for no checkpoint of the windows.
       Region alerts = graph.addRegion("alerts", "alerts", "rejects");
       alerts.setMaxParallelism(parameters.getInt("alert-parallelism", 8, 1));
-      alerts.setCheckpointInterval(Duration.ofMillis(parameters.getLong("alert-interval-ms", 10, 1)));
+      alerts.setCheckpointInterval(
+          Duration.ofMillis(parameters.getLong("alert-interval-ms", 10, 1)));
     }
   }
 

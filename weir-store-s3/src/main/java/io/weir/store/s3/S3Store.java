@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Gatherers;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -32,7 +33,13 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /** Stores objects in an S3 bucket. */
 final class S3Store implements ScanningStore {
   private static final long MAX_OBJECT_BYTES = 5_000_000_000L;
-  private static final int MAX_DELETE_COUNT = 1000;
+
+  /**
+   * S3 accepts 1,000, but a server that deletes them one by one then exceeds the socket timeout.
+   */
+  private static final int MAX_DELETE_COUNT = 64;
+
+  private static final int MAX_DELETE_CONNECTION_COUNT = 4;
   private static final long MIN_UPLOAD_BYTES_PER_SECOND = 1 << 20;
   static final String CONTENT_TYPE = "application/octet-stream";
 
@@ -204,26 +211,14 @@ final class S3Store implements ScanningStore {
 
   @Override
   public void deleteObjects(Collection<String> names) throws IOException {
-    List<ObjectIdentifier> objects =
-        names.stream().map(name -> ObjectIdentifier.builder().key(getKey(name)).build()).toList();
-    for (int start = 0; start < objects.size(); start += MAX_DELETE_COUNT) {
-      List<ObjectIdentifier> batch =
-          objects.subList(start, Math.min(objects.size(), start + MAX_DELETE_COUNT));
-      DeleteObjectsResponse response =
-          translateErrors(
-              "",
-              () ->
-                  client.deleteObjects(
-                      request ->
-                          request
-                              .bucket(bucket)
-                              .delete(delete -> delete.objects(batch).quiet(true))));
-      // The status is 200 even if every key failed.
-      if (!response.errors().isEmpty()) {
-        throw new IOException(
-            "cannot delete from bucket=" + bucket + ": " + response.errors().getFirst());
-      }
-    }
+    translateErrors(
+        "",
+        () ->
+            names.stream()
+                .map(name -> ObjectIdentifier.builder().key(getKey(name)).build())
+                .gather(Gatherers.windowFixed(MAX_DELETE_COUNT))
+                .gather(Gatherers.mapConcurrent(MAX_DELETE_CONNECTION_COUNT, this::deleteBatch))
+                .toList());
   }
 
   @Override
@@ -238,6 +233,18 @@ final class S3Store implements ScanningStore {
     return AwsRequestOverrideConfiguration.builder()
         .apiCallAttemptTimeout(Duration.ofSeconds(10 + sizeBytes / MIN_UPLOAD_BYTES_PER_SECOND))
         .build();
+  }
+
+  private DeleteObjectsResponse deleteBatch(List<ObjectIdentifier> batch) {
+    DeleteObjectsResponse response =
+        client.deleteObjects(
+            request -> request.bucket(bucket).delete(delete -> delete.objects(batch).quiet(true)));
+    // The status is 200 even if every key failed.
+    if (!response.errors().isEmpty()) {
+      String message = "cannot delete from bucket=" + bucket + ": " + response.errors().getFirst();
+      throw new UncheckedIOException(message, new IOException(message));
+    }
+    return response;
   }
 
   private PutObjectRequest.Builder createPut(String name, long sizeBytes) {

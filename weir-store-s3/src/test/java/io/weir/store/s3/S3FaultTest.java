@@ -139,6 +139,23 @@ class S3FaultTest {
         .hasMessageContaining("AccessDenied");
   }
 
+  /** No request is answered before all four have arrived. */
+  @Test
+  void deletesManyObjectsInSmallConcurrentRequests() throws IOException {
+    var arrivals = new Phaser(4);
+    byte[] body = "<DeleteResult/>".getBytes(StandardCharsets.UTF_8);
+    for (int count = 0; count < 4; count++) {
+      responses.add(
+          exchange -> {
+            arrivals.arriveAndAwaitAdvance();
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+          });
+    }
+    store.deleteObjects(IntStream.range(0, 256).mapToObj(Integer::toString).toList());
+    assertThat(responses).isEmpty();
+  }
+
   @Test
   void sendsContentMd5WithADeletion() throws IOException {
     var header = new AtomicReference<String>();

@@ -236,6 +236,30 @@ final class RegionPlacementTest {
     assertThat(getDeployment(true).placement().workers()).hasSize(2);
   }
 
+  @Test
+  void removesASmallRegionWithOneRollback() throws IOException {
+    startJob(5, 1, 60, 2);
+    updateParameters(Map.of());
+    assertThat(getDeployment(false).placement().workers()).hasSize(5);
+  }
+
+  private void updateParameters(Map<String, String> parameters) throws IOException {
+    int attempt = getDeployment(false).attempt();
+    var update =
+        coordinators
+            .get(raft.getLeaderId())
+            .callLeader(leader -> leader.updateJob("job", spec -> spec.withParameters(parameters)));
+    for (int round = 0; round < 10 && !update.isDone(); round++) {
+      advanceClock(200);
+      for (ScriptedWorker worker : workers.values()) {
+        worker.commitAlignedCheckpoints(store);
+      }
+    }
+    advanceClock(60_000);
+    assertThat(update).isCompleted();
+    assertThat(getDeployment(false).attempt()).isEqualTo(attempt + 1);
+  }
+
   private void startJob(int hostCount, int workersPerHost, int parallelism, int smallParallelism) {
     for (String id : SimulatedCluster.COORDINATOR_IDS) {
       var node = new SimulatedNode(queue, nodes, new CreditLedger(queue), id, id);

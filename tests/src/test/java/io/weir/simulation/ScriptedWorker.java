@@ -1,7 +1,9 @@
 package io.weir.simulation;
 
+import io.weir.api.store.ObjectContent;
 import io.weir.coordinator.session.CoordinatorSession;
 import io.weir.protocol.job.AttemptReport;
+import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
@@ -11,6 +13,7 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.SourceDirective;
+import io.weir.protocol.job.StoreLayout;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
@@ -42,6 +45,7 @@ final class ScriptedWorker implements JobHost {
   private final SimulatedNode node;
   private final CoordinatorSession session;
   private final Map<String, Deployment> deployments = new TreeMap<>();
+  private final Map<String, Long> alignedRequestIds = new TreeMap<>();
   private long reportCount;
   private long busyNanos;
 
@@ -76,6 +80,24 @@ final class ScriptedWorker implements JobHost {
                       null,
                       List.of()));
             });
+  }
+
+  /** Answers each pending request with an empty aligned checkpoint in {@code store}. */
+  void commitAlignedCheckpoints(MemoryStore store) throws IOException {
+    for (var request : alignedRequestIds.entrySet()) {
+      String jobId = request.getKey();
+      Deployment deployment = deployments.get(jobId);
+      long checkpointId = CheckpointIds.getFirstId(deployment.attempt()) + 1;
+      for (int index = 0; index < deployment.placement().countObjects(); index++) {
+        store.putObject(
+            StoreLayout.getCheckpointObject(jobId, checkpointId, index),
+            ObjectContent.wrapBytes(new byte[0]));
+      }
+      var aligned = new CommitProposal.Aligned(request.getValue(), checkpointId, true);
+      session.proposeCommit(
+          new CommitProposal(jobId, deployment.attempt(), checkpointId, false, aligned, List.of()));
+    }
+    alignedRequestIds.clear();
   }
 
   int getTaskCount() {
@@ -132,6 +154,7 @@ final class ScriptedWorker implements JobHost {
   @Override
   public void stopJob(String jobId, int attempt) {
     deployments.remove(jobId);
+    alignedRequestIds.remove(jobId);
   }
 
   @Override
@@ -143,6 +166,7 @@ final class ScriptedWorker implements JobHost {
   @Override
   public void requestAlignedCheckpoint(String jobId, int attempt, long requestId) {
     halted = true;
+    alignedRequestIds.put(jobId, requestId);
   }
 
   @Override

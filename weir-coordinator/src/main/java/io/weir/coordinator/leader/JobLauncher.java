@@ -155,11 +155,7 @@ final class JobLauncher {
   private CompletableFuture<PlannedJob> addJob(
       PlannedRegions planned, Map<String, Deployment.Base> bases) {
     var records = new ArrayList<JobRecord>();
-    // Small regions choose their workers first.
-    for (JobChange region :
-        planned.regions().stream()
-            .sorted(Comparator.comparing(each -> !RegionPlacer.isSmall(each.spec(), each.plan())))
-            .toList()) {
+    for (JobChange region : planned.listInPlacementOrder()) {
       Deployment.Base base = bases.get(region.spec().region().name());
       records.add(
           createFirstRecord(

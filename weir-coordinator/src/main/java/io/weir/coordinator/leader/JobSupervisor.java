@@ -213,10 +213,16 @@ final class JobSupervisor {
 
   /** Returns the next record. Throws a RefusalException if it needs a worker and none is left. */
   JobRecord createRecord(JointRequest.Outcome outcome, int attempt) {
+    return createRecord(
+        outcome, attempt, context.placer.listSmallSiblings(record.deployment().job()));
+  }
+
+  /** {@code siblings} are the deployments that the job's other regions will have. */
+  JobRecord createRecord(JointRequest.Outcome outcome, int attempt, List<Deployment> siblings) {
     Successor successor = outcome.successor();
     Deployment next =
         new TransitionSteps(context, record.deployment())
-            .createDeployment(successor, outcome.base(), outcome.rebalance(), attempt);
+            .createDeployment(successor, outcome.base(), outcome.rebalance(), attempt, siblings);
     if (next == null) {
       throw new RefusalException("no worker is available");
     }

@@ -9,6 +9,7 @@ import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RuntimeParameters;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -137,24 +138,37 @@ final class JobUpdate {
         .thenApply(
             bases -> {
               var records = new ArrayList<JobRecord>();
+              var outcomesByName = new HashMap<String, JointRequest.Outcome>();
               for (JointRequest.Outcome outcome : outcomes) {
-                JobSupervisor region = outcome.region();
-                String name = region.getRole().name();
-                records.add(
-                    planned.findRegion(name) == null
-                        ? removeRegion(region.getRecord())
-                        : replaceBase(region.createRecord(outcome, attempt), bases.get(name)));
-              }
-              for (JobChange added : planned.regions()) {
-                String name = added.spec().region().name();
-                if (!deployments.containsKey(name)) {
-                  records.add(
-                      JobLauncher.createFirstRecord(
-                          context, added, records, bases.get(name), attempt));
+                String name = outcome.region().getRole().name();
+                outcomesByName.put(name, outcome);
+                if (planned.findRegion(name) == null) {
+                  records.add(removeRegion(outcome.region().getRecord()));
                 }
               }
+              for (JobChange region : planned.listInPlacementOrder()) {
+                String name = region.spec().region().name();
+                records.add(
+                    createRecord(
+                        region, outcomesByName.get(name), bases.get(name), records, attempt));
+              }
+              records.sort(Comparator.comparing(JobRecord::getJobId));
               return records;
             });
+  }
+
+  /** {@code outcome} is null for an added region. */
+  private JobRecord createRecord(
+      JobChange region,
+      JointRequest.@Nullable Outcome outcome,
+      Deployment.@Nullable Base assembled,
+      List<JobRecord> siblings,
+      int attempt) {
+    if (outcome == null) {
+      return JobLauncher.createFirstRecord(context, region, siblings, assembled, attempt);
+    }
+    List<Deployment> placed = siblings.stream().map(JobRecord::deployment).toList();
+    return replaceBase(outcome.region().createRecord(outcome, attempt, placed), assembled);
   }
 
   private JobRecord replaceBase(JobRecord record, Deployment.@Nullable Base assembled) {

@@ -5,6 +5,7 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RegionRole;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,13 @@ record PlannedRegions(List<JobChange> regions, List<String> readParameterNames) 
         regions.getFirst().plan(),
         readParameterNames,
         regions.stream().skip(1).map(region -> region.spec().region().name()).toList());
+  }
+
+  /** Small regions choose their workers first, so that the others can avoid those. */
+  List<JobChange> listInPlacementOrder() {
+    return regions.stream()
+        .sorted(Comparator.comparing(region -> !RegionPlacer.isSmall(region.spec(), region.plan())))
+        .toList();
   }
 
   @Nullable JobChange findRegion(String name) {

@@ -115,10 +115,12 @@ final class RegionPlacer {
             ? new WorkerPool(
                 selectFewWorkers(target, workers, members, listReserved(siblings)), List.of())
             : createPool(workers, siblings);
+    boolean reservationChanges =
+        !listReserved(siblings).equals(listReserved(listSmallSiblings(target.spec())));
     Placement placement;
     if (previous == null) {
       placement = Placer.placeTasks(plan, pool, null);
-    } else if (small || rebalance || !plan.hasSameTasks(previous.plan())) {
+    } else if (small || rebalance || reservationChanges || !plan.hasSameTasks(previous.plan())) {
       placement = Placer.rebalanceTasks(plan, pool, previous.plan(), previous.placement());
     } else {
       List<NodeAddress> survivors = workers.stream().filter(members::contains).toList();

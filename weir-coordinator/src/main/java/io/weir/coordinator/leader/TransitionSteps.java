@@ -5,6 +5,7 @@ import io.weir.coordinator.state.LogEntry;
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Placement;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -62,10 +63,15 @@ final class TransitionSteps {
 
   /** Returns null if no worker is available. */
   @Nullable Deployment createDeployment(
-      Successor successor, Deployment.@Nullable Base base, boolean rebalance, int attempt) {
+      Successor successor,
+      Deployment.@Nullable Base base,
+      boolean rebalance,
+      int attempt,
+      List<Deployment> siblings) {
     return switch (successor.state()) {
       case RUNNING -> {
-        Deployment placed = placeNextAttempt(successor.change(), base, rebalance, attempt);
+        Deployment placed =
+            placeNextAttempt(successor.change(), base, rebalance, attempt, siblings);
         yield placed == null ? null : placed.withMode(successor.mode());
       }
       case STOPPED -> new Deployment(old.job(), attempt, old.plan(), old.placement(), base);
@@ -74,10 +80,12 @@ final class TransitionSteps {
   }
 
   private @Nullable Deployment placeNextAttempt(
-      JobChange target, Deployment.@Nullable Base base, boolean rebalance, int attempt) {
-    Placement placement =
-        context.placer.placeRegion(
-            target, context.placer.listSmallSiblings(target.spec()), old, rebalance);
+      JobChange target,
+      Deployment.@Nullable Base base,
+      boolean rebalance,
+      int attempt,
+      List<Deployment> siblings) {
+    Placement placement = context.placer.placeRegion(target, siblings, old, rebalance);
     if (placement == null) {
       return null;
     }

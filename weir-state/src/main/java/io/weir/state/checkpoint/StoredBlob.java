@@ -73,11 +73,13 @@ final class StoredBlob implements Blob {
 
   @Override
   public synchronized void retainBlob() {
+    checkReferenced();
     referenceCount++;
   }
 
   @Override
   public synchronized void releaseBlob() {
+    checkReferenced();
     if (--referenceCount == 0) {
       releaseSpillSpace();
     }
@@ -108,6 +110,12 @@ final class StoredBlob implements Blob {
     } catch (IOException exception) {
       // A damaged spill file cannot be read again, so this must not look like a transient error.
       throw new IllegalStateException(exception);
+    }
+  }
+
+  private void checkReferenced() {
+    if (referenceCount == 0) {
+      throw new IllegalStateException("blob of length=" + length + " has referenceCount=0");
     }
   }
 

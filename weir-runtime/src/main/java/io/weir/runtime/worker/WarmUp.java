@@ -4,6 +4,10 @@ import io.weir.api.transport.EdgeLog;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Placement;
+import io.weir.protocol.job.RegionRole;
 import io.weir.protocol.net.Link;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.protocol.net.TransportScope;
@@ -15,6 +19,9 @@ import io.weir.state.TaskSnapshot;
 import io.weir.state.checkpoint.JobStorage;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -98,22 +105,47 @@ final class WarmUp {
 
   private WarmUp() {}
 
-  /** Blocks. A failure only leaves the work to the first attempt. */
+  /**
+   * Covers all regions of the job that {@code running} belongs to, since the leader asks once for
+   * each JAR. Blocks. A failure only leaves the work to the first attempt.
+   */
   static void loadJob(WorkerServices services, Deployment running) {
+    JobSpec job = running.job();
     try {
-      createTasks(services, running);
-      new Planner(services.buildGraph(running.job()), running.job(), running.plan())
-          .createPlan(1, (_, _) -> TransportScope.CLUSTER);
+      createTasks(services, job, running.plan());
+      var regionNames = new ArrayList<>(List.of(RegionRole.MAIN.name()));
+      services.buildGraph(job).listRegionGraphs().stream()
+          .flatMap(graph -> graph.getLogicalGraph().regions().stream())
+          .forEach(region -> regionNames.add(region.name()));
+      for (String name : regionNames) {
+        var role = new RegionRole(name, List.of());
+        JobSpec region =
+            job.withRegion(
+                role.isDeclared() ? job.createRegionId(name, 0) : job.getSubmissionId(), role);
+        // As a previous plan, that of one region would make the other regions' operators seem new.
+        JobPlan plan =
+            new Planner(services.buildGraph(region), region, null)
+                .createPlan(1, (_, _) -> TransportScope.CLUSTER);
+        if (!name.equals(job.region().name())) {
+          createTasks(services, region, plan);
+        }
+      }
     } catch (IOException | RuntimeException | LinkageError failure) {
       // The message may contain secret parameters.
-      LOGGER.warn("the warm-up of job={} failed with {}", running.job().name(), failure.getClass());
+      LOGGER.warn("the warm-up of job={} failed with {}", job.name(), failure.getClass());
     }
   }
 
-  private static void createTasks(WorkerServices services, Deployment running) {
+  private static void createTasks(WorkerServices services, JobSpec job, JobPlan plan) {
+    var placement =
+        new Placement(
+            List.of(services.network().getLocalAddress()),
+            plan.vertices().stream()
+                .map(vertex -> Collections.nCopies(vertex.parallelism(), 0))
+                .toList());
     var scheduler = new DetachedScheduler(new ArrayDeque<>());
-    var deployment = new Deployment(running.job(), 0, running.plan(), running.placement(), null);
-    JobStorage storage = services.stateBackend().openJob(running.job().id());
+    var deployment = new Deployment(job, 0, plan, placement, null);
+    JobStorage storage = services.stateBackend().openJob(job.id());
     var context =
         new TaskSlot.Context(
             services.withResources(scheduler, new BufferBudget(TASK_MEMORY_BYTES)),
@@ -122,7 +154,7 @@ final class WarmUp {
             storage,
             new BaseCheckpoint(deployment, storage),
             scheduler::executeBlocking);
-    for (int vertexIndex = 0; vertexIndex < running.plan().vertices().size(); vertexIndex++) {
+    for (int vertexIndex = 0; vertexIndex < plan.vertices().size(); vertexIndex++) {
       var slot = new TaskSlot(context, new TaskId(vertexIndex, 0), () -> TASK_MEMORY_BYTES / 2);
       slot.startTask(new LocalTaskState(), 0, () -> {});
       var _ = slot.stopTask().thenAccept(LocalTaskState::discardState);

@@ -103,6 +103,8 @@ Two tests pass on 0.1.0:
 | Deleted progress looked like a new destination: in another cluster, without `getDestination`, or after the original job had continued. | Only a destination with another name than the savepoint's is new. | A flag for every new destination, which is the usual way to move a sink. |
 | A file that was added to a `readOnce` directory was read only if its task had not finished. | The update is refused. | Reading it, since the windows behind a finished task may have closed. |
 | A custom source of 0.1.0 without `isBounded` could become unbounded. | A finished partition fails it too, unless a flag accepts that. | |
+| A file that was added to a `readOnce` directory before the first checkpoint could displace the last one. | The plan has a digest of the names, which a task checks until a checkpoint has them. | The names in the plan, which every deployment and job record would carry. |
+| A custom source finished partitions without `isBounded`, and an update made it unbounded. | A task stores the code digest with its finished partitions, and fails under another. | Reopening the partitions, since the windows behind them may have closed. |
 | A snapshot or a copied bucket replaced the store of a running node. | The leader lists the committed checkpoint every 2 s, beside the commits, and stops them while it or an object that it refers to is missing. | A periodic write by each node costs PUTs in an idle cluster, and takes an outage for a copy. |
 | A deposed leader's pin could be stored after its successor's collector had listed the pins. A savepoint with `--pin` then lacked files, and the pin stayed. | The leader confirms its term after the write, and otherwise deletes the pin. | Checking the files afterwards, which a slow collector can still delete. |
 
@@ -117,7 +119,6 @@ The manual states a rule for each of these cases, except the fenced broker. They
 | A fenced broker still accepts records for an added partition that no responding broker knows. | They are late. | No reachable broker has evidence. |
 | A running aggregate with another consumer, or behind another stateful operator, has a key with several partitions, and a join looks it up between their log times. | The version can lack records that arrived later. | It is that of one failure-free run. Log time order would let a silent partition stop the other consumers, or reorder updates. |
 | A savepoint is restored to a renamed destination, the progress there is deleted, and another cluster restores it there again. | The output repeats. | Nothing that this cluster can read differs from a first restore. |
-| A custom source finishes partitions without declaring `isBounded`, and an update makes it unbounded. | Finished partitions stay unread. | Both graphs describe the same source. |
 | A node writes to a copy of the store until the leader's next check. | Those commits have objects only in the copy, and a recovery fails until they are copied back. If the original returns before that check, nothing reports it earlier. | Only a read before each commit would prevent it. |
 
 An edit in the middle of a followed file, which only the next restore detects, skips and repeats no row: the output is that of the bytes that were read.

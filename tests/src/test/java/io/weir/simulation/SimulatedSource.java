@@ -105,6 +105,11 @@ final class SimulatedSource<T> implements Source<T> {
   }
 
   @Override
+  public boolean isBounded() {
+    return true;
+  }
+
+  @Override
   public int fetchPartitionCount() {
     return partitions.size() - (discoveryMillis == 0 ? 0 : 1);
   }
@@ -166,6 +171,11 @@ final class SimulatedSource<T> implements Source<T> {
     @Override
     public Class<T> getRecordType() {
       return type;
+    }
+
+    @Override
+    public boolean isBounded() {
+      return true;
     }
 
     @Override

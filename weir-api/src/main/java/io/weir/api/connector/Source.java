@@ -1,6 +1,7 @@
 package io.weir.api.connector;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,14 @@ public interface Source<T> {
 
   /** Returns the current partition count, at least 1. Called at submission; may block. */
   int fetchPartitionCount() throws IOException;
+
+  /**
+   * Returns the {@link SourceReader#getPartitionName} of every partition, or an empty list if their
+   * numbers cannot change. Called at the submission of a bounded source; may block.
+   */
+  default List<String> fetchPartitionNames() throws IOException {
+    return List.of();
+  }
 
   /**
    * Returns the current offsets of {@code partition}, if the source can tell them. Called to repair

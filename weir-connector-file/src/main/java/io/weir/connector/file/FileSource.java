@@ -50,12 +50,12 @@ public final class FileSource<T extends Record> implements Source<T> {
     return format.type;
   }
 
-  /** Also checks the start of each file, so that a wrong header is refused at submission. */
   @Override
   public boolean isBounded() {
     return !following;
   }
 
+  /** Also checks the start of each file, so that a wrong header is refused at submission. */
   @Override
   public int fetchPartitionCount() throws IOException {
     List<Path> files = listFiles();
@@ -64,6 +64,11 @@ public final class FileSource<T extends Record> implements Source<T> {
           .checkHeader();
     }
     return files.size();
+  }
+
+  @Override
+  public List<String> fetchPartitionNames() throws IOException {
+    return listFiles().stream().map(file -> file.getFileName().toString()).toList();
   }
 
   @Override

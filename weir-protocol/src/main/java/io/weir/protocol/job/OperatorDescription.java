@@ -24,9 +24,22 @@ public sealed interface OperatorDescription {
     };
   }
 
-  /** A source. */
-  record Source(String id, boolean logTimeFromValues, long latenessMillis, boolean bounded)
-      implements OperatorDescription {}
+  /**
+   * A source.
+   *
+   * @param partitionDigest covers the names of a bounded source's planned partitions, or is empty
+   */
+  record Source(
+      String id,
+      boolean logTimeFromValues,
+      long latenessMillis,
+      boolean bounded,
+      String partitionDigest)
+      implements OperatorDescription {
+    public Source withPartitionDigest(String digest) {
+      return new Source(id, logTimeFromValues, latenessMillis, bounded, digest);
+    }
+  }
 
   /** A source that an earlier update removed. */
   record RemovedSource(String id) implements OperatorDescription {}

@@ -46,7 +46,8 @@ public final class OperatorDescriptions {
               node.name(),
               read.eventTime().logTimeFromValues(),
               read.eventTime().latenessMillis(),
-              read.source().isBounded());
+              read.source().isBounded(),
+              "");
       case Operation.Write<?> write ->
           new OperatorDescription.Sink(
               node.name(), write.sink().getDestination(), write.sink().isKeyed());

@@ -44,11 +44,13 @@ public final class Planner {
   private final JobSpec job;
   private final @Nullable JobPlan previousPlan;
   private final StateRules stateRules;
+  private final BoundedPartitions boundedPartitions;
 
   public Planner(PhysicalGraph graph, JobSpec job, @Nullable JobPlan previousPlan) {
     this.graph = graph;
     this.job = job;
     this.previousPlan = previousPlan;
+    this.boundedPartitions = new BoundedPartitions(previousPlan, job.parameters());
     this.stateRules = new StateRules(previousPlan, job.parameters());
   }
 
@@ -80,6 +82,7 @@ public final class Planner {
         }
       }
     }
+    operators.replaceAll(boundedPartitions::addDigest);
     stateRules.checkNothingDropped(List.of(vertices), jobOperators);
     var transports =
         new TransportChoice(
@@ -139,16 +142,13 @@ public final class Planner {
     int partitionCount = 0;
     if (vertex.head().operation() instanceof Operation.Read<?> read) {
       kind = JobPlan.VertexKind.SOURCE;
-      partitionCount =
-          checkRange(
-              id,
-              "partitionCount",
-              read.source().fetchPartitionCount(),
-              Origins.MAX_PARTITION_COUNT);
-      if (read.source().isBounded() && previousPlan != null) {
+      partitionCount = read.source().fetchPartitionCount();
+      if (read.source().isBounded()) {
         partitionCount =
-            BoundedPartitions.continueCount(id, partitionCount, previousPlan, job.parameters());
+            boundedPartitions.planPartitions(
+                id, partitionCount, read.source().fetchPartitionNames());
       }
+      checkRange(id, "partitionCount", partitionCount, Origins.MAX_PARTITION_COUNT);
       parallelism = Math.min(parallelism, partitionCount);
     } else if (vertex.head().operation() instanceof Operation.Write<?> write) {
       kind = JobPlan.VertexKind.SINK;
@@ -217,11 +217,10 @@ public final class Planner {
         : JobPlan.Routing.KEYED;
   }
 
-  private static int checkRange(String id, String name, int value, int maximum) {
+  private static void checkRange(String id, String name, int value, int maximum) {
     if (value < 1 || value > maximum) {
       throw new IllegalArgumentException(
           "%s=%d of operator %s is not from 1 to %d".formatted(name, value, id, maximum));
     }
-    return value;
   }
 }

@@ -47,7 +47,7 @@ public final class InferredDescriptions {
         descriptions.add(
             successorById.get(vertex.id()) instanceof Source source
                 ? source
-                : new Source(vertex.id(), false, 0, false));
+                : new Source(vertex.id(), false, 0, false, ""));
       }
       Set<String> upstreamIds = collectIds(plan, index, new HashSet<>());
       for (String id : listKeyedIds(vertex)) {

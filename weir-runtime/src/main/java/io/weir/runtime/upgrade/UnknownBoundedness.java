@@ -3,22 +3,30 @@ package io.weir.runtime.upgrade;
 import io.weir.api.connector.Source;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.RuntimeParameters;
+import java.util.List;
 
-/** Detects from the positions of format version 1 that a bounded source has become unbounded. */
+/** Detects from its finished partitions that a source may have become unbounded in an update. */
 public final class UnknownBoundedness {
   private UnknownBoundedness() {}
 
   /**
-   * Checks a {@code source} that has restored a finished partition. A bounded one that was written
-   * for release 0.1.0 does not override {@code isBounded}, and so needs the flag too.
+   * Checks a {@code source} that has restored a finished partition. A bounded one that does not
+   * override {@code isBounded} needs the flag too.
+   *
+   * @param storedCodeDigests those of the jobs that stored the partitions; format version 1 has
+   *     none
    */
-  public static void checkFinishedSource(Deployment deployment, Source<?> source) {
-    if (InferredDescriptions.needsInference(deployment)
+  public static void checkFinishedSource(
+      Deployment deployment, Source<?> source, List<String> storedCodeDigests) {
+    boolean sameCode =
+        !InferredDescriptions.needsInference(deployment)
+            && storedCodeDigests.stream().allMatch(deployment.job().computeCodeDigest()::equals);
+    if (!sameCode
         && !source.isBounded()
         && !StateRules.isAllowed(
             deployment.job().parameters(), RuntimeParameters.ALLOW_PARTIAL_RESULTS)) {
       throw new IllegalStateException(
-          "the source was bounded under release 0.1.0, and with isBounded=false would skip the further records of each partition that has finished: keep it bounded, or give it a new id and pass --allow-dropped-state. If those partitions have no further records, pass --allow-partial-results");
+          "the source was bounded under an earlier JAR, parameters or release, and with isBounded=false would skip the further records of each partition that has finished: keep it bounded, or give it a new id and pass --allow-dropped-state. If those partitions have no further records, pass --allow-partial-results");
     }
   }
 }

@@ -19,7 +19,6 @@ import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
-import io.weir.runtime.upgrade.UnknownBoundedness;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,9 +77,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     time = positions.readStartTime();
     positions.restorePartitions(read.source(), time);
     storedJumps.restoreHistories(this::getPartition);
-    if (partitions.stream().anyMatch(partition -> partition.finished)) {
-      UnknownBoundedness.checkFinishedSource(context.deployment(), read.source());
-    }
+    FinishedPartitions.checkRestore(context, partitions, read.source());
     floor = TimestampFloor.restoreFloor(context, time, eventTime.latenessMillis());
     emitter.setFloor(floor);
     lastPartition = partitions.getFirst();

@@ -88,7 +88,7 @@ final class SourcePositions {
           partitions.stream()
               .filter(partition -> !repairs.acceptsOtherLog(partition.index))
               .toList(),
-          context.restored());
+          context);
     } catch (IOException exception) {
       throw PositionErrors.createFailure(context, exception);
     }
@@ -115,6 +115,7 @@ final class SourcePositions {
     List<SourcePartition.Position> positions = getPositions();
     snapshot.putSection(SECTION, State.class, new State(time, positions));
     OffsetAdjustment.writeAdjustments(partitions, snapshot);
+    FinishedPartitions.writeDigest(context, partitions, snapshot);
     PartitionNames.writeNames(reader, partitions, snapshot);
     try {
       LogIdentities.writeIdentities(reader, partitions, snapshot);

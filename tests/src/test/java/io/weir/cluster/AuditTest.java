@@ -26,6 +26,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 final class AuditTest {
   private static final Duration FAULT_DURATION = Duration.ofSeconds(5);
+  private static final String MAIN_REGION = "main";
+  private static final String SECOND_REGION = "second";
 
   private LocalAudit audit;
   private Debugger debugger;
@@ -49,6 +51,7 @@ final class AuditTest {
   @Test
   void survivesAKillAtEachStepOfACheckpointAndItsCommit() throws IOException {
     killAtSteps(
+        MAIN_REGION,
         "TaskCheckpointer.takeSnapshot",
         "CheckpointStorage.writeCheckpoint",
         "CheckpointObject.writeTo",
@@ -63,12 +66,14 @@ final class AuditTest {
   @Test
   void survivesAKillAtEachStepAfterACommit() throws IOException {
     killAtSteps(
+        MAIN_REGION,
         "SinkOperator.handleCommit",
         "Transactions.checkWrites",
         "ShardWriter.publishChunks",
         "SinkOperator.handlePublication",
         "KafkaReader.acknowledgeOffsets",
         "CheckpointStorage.collectGarbage");
+    killAtSteps(SECOND_REGION, "CheckpointRoot.handleCommit", "ShardWriter.publishChunks");
     checkPromises();
   }
 
@@ -82,8 +87,8 @@ final class AuditTest {
             "Attempt.startTasks",
             "BaseCheckpoint.readState",
             "ProgressLog.findProgress")) {
-      Debugger.Breakpoint second = debugger.setBreakpoint(step);
-      killAtStep("CheckpointRoot.proposeCommit");
+      Debugger.Breakpoint second = debugger.setBreakpoint(MAIN_REGION, step);
+      killAtStep(MAIN_REGION, "CheckpointRoot.proposeCommit");
       audit.killNodes(List.of(second.waitForNode()));
       audit.repairFaults();
     }
@@ -100,7 +105,7 @@ final class AuditTest {
             "CheckpointStorage.collectGarbage",
             "KafkaReader.acknowledgeOffsets",
             "RootSession.handleProposal")) {
-      String id = debugger.setBreakpoint(step).waitForNode();
+      String id = debugger.setBreakpoint(MAIN_REGION, step).waitForNode();
       audit.waitForFreshOutput();
       debugger.resumeNode(id);
       audit.waitForFreshOutput();
@@ -151,15 +156,15 @@ final class AuditTest {
     checkPromises();
   }
 
-  private void killAtSteps(String... steps) throws IOException {
+  private void killAtSteps(String regionName, String... steps) throws IOException {
     for (String step : steps) {
-      killAtStep(step);
+      killAtStep(regionName, step);
       audit.repairFaults();
     }
   }
 
-  private void killAtStep(String step) throws IOException {
-    audit.killNodes(List.of(debugger.setBreakpoint(step).waitForNode()));
+  private void killAtStep(String regionName, String step) throws IOException {
+    audit.killNodes(List.of(debugger.setBreakpoint(regionName, step).waitForNode()));
   }
 
   private Report checkPromises() throws IOException {

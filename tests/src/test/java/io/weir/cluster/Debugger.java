@@ -1,6 +1,7 @@
 package io.weir.cluster;
 
 import com.sun.jdi.Bootstrap;
+import com.sun.jdi.IncompatibleThreadStateException;
 import com.sun.jdi.Method;
 import com.sun.jdi.ReferenceType;
 import com.sun.jdi.VMDisconnectedException;
@@ -26,8 +27,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Suspends the first node that enters a method, so that a fault hits an exact step of a protocol
- * without a hook in the product.
+ * Suspends the first node that enters a method for a given region, so that a fault hits an exact
+ * step of a protocol without a hook in the product.
  */
 final class Debugger {
   static final String JAVA_OPTIONS =
@@ -36,11 +37,14 @@ final class Debugger {
   private static final String BREAKPOINT = "breakpoint";
 
   /** A method, and the id of the node that has reached it. */
-  record Breakpoint(String className, String methodName, CompletableFuture<String> nodeId) {
+  record Breakpoint(
+      String regionName, String className, String methodName, CompletableFuture<String> nodeId) {
     /** Returns the id of the node, all of whose threads are suspended. */
     String waitForNode() throws IOException {
       Polling.waitUntil(
-          TestCluster.TIMEOUT, "no node enters " + className + "." + methodName, nodeId::isDone);
+          TestCluster.TIMEOUT,
+          "no node enters %s.%s for region=%s".formatted(className, methodName, regionName),
+          nodeId::isDone);
       return nodeId.join();
     }
   }
@@ -55,11 +59,14 @@ final class Debugger {
   }
 
   /** Sets a breakpoint at {@code SIMPLE_CLASS_NAME.METHOD} in all nodes, which must be running. */
-  Breakpoint setBreakpoint(String step) throws IOException {
+  Breakpoint setBreakpoint(String regionName, String step) throws IOException {
     int dotIndex = step.indexOf('.');
     var breakpoint =
         new Breakpoint(
-            step.substring(0, dotIndex), step.substring(dotIndex + 1), new CompletableFuture<>());
+            regionName,
+            step.substring(0, dotIndex),
+            step.substring(dotIndex + 1),
+            new CompletableFuture<>());
     for (String id :
         Stream.concat(LocalProcesses.COORDINATORS.stream(), LocalProcesses.WORKERS.stream())
             .toList()) {
@@ -118,10 +125,8 @@ final class Debugger {
           if (event instanceof ClassPrepareEvent prepared) {
             requestBreakpoints(
                 prepared.referenceType(), (Breakpoint) event.request().getProperty(BREAKPOINT));
-          } else if (event instanceof BreakpointEvent) {
-            event.request().disable();
-            suspended |=
-                ((Breakpoint) event.request().getProperty(BREAKPOINT)).nodeId().complete(id);
+          } else if (event instanceof BreakpointEvent hit) {
+            suspended |= handleHit(id, hit);
           }
         }
         if (!suspended) {
@@ -131,6 +136,21 @@ final class Debugger {
     } catch (VMDisconnectedException | InterruptedException _) {
       // The node has ended.
     }
+  }
+
+  /** Returns true if the node {@code id} must stay suspended. */
+  private static boolean handleHit(String id, BreakpointEvent hit) {
+    var breakpoint = (Breakpoint) hit.request().getProperty(BREAKPOINT);
+    try {
+      if (!breakpoint.nodeId().isDone()
+          && !ThreadRegions.findRegionName(hit.thread()).equals(breakpoint.regionName())) {
+        return false;
+      }
+    } catch (IncompatibleThreadStateException | IllegalStateException exception) {
+      breakpoint.nodeId().completeExceptionally(exception);
+    }
+    hit.request().disable();
+    return breakpoint.nodeId().complete(id);
   }
 
   private static void requestBreakpoints(ReferenceType type, Breakpoint breakpoint) {

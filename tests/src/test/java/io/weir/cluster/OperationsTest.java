@@ -7,6 +7,7 @@ import io.weir.http.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
@@ -47,7 +48,11 @@ final class OperationsTest {
     cluster.waitForCommit("counter");
     Path evolvedJar = CounterJob.writeJar(CounterJob.Evolved.class, directory);
     refuseIncompatibleUpgrades(evolvedJar);
-    Path earlySavepoint = createPortableSavepoint();
+    Path earlySavepoint =
+        Polling.waitUntilPresent(
+            TestCluster.TIMEOUT,
+            "every savepoint has unpublished output",
+            this::createPortableSavepoint);
     runWeir("node replace --id " + cluster.findLeader().path("id").asText());
     cluster.waitForCommit("counter");
     assertThat(getAttempt())
@@ -81,15 +86,24 @@ final class OperationsTest {
         .isGreaterThan(stoppedCheckpoint);
   }
 
-  /** A savepoint with a warning is bound to its graph or to its sinks' destinations. */
-  private Path createPortableSavepoint() throws IOException {
-    return Polling.waitUntilPresent(
-        TestCluster.TIMEOUT,
-        "every savepoint has channel state or unpublished output",
-        () ->
-            Optional.of(runWeir("savepoint create counter --json").parseLastLine())
-                .filter(savepoint -> savepoint.required("warnings").isEmpty())
-                .map(savepoint -> Path.of(savepoint.path("location").asText())));
+  /**
+   * Returns empty only in the documented case: the sinks have not published within 5 s, which binds
+   * the savepoint to their destinations.
+   */
+  private Optional<Path> createPortableSavepoint() throws IOException {
+    long startNanos = System.nanoTime();
+    JsonNode savepoint = runWeir("savepoint create counter --json").parseLastLine();
+    if (savepoint.required("warnings").isEmpty()) {
+      return Optional.of(Path.of(savepoint.path("location").asText()));
+    }
+    assertThat(savepoint.path("warnings"))
+        .singleElement()
+        .asString()
+        .contains("unpublished output");
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .as("the duration of a savepoint with unpublished output")
+        .isGreaterThan(Duration.ofSeconds(5));
+    return Optional.empty();
   }
 
   private void refuseIncompatibleUpgrades(Path evolvedJar) throws IOException {

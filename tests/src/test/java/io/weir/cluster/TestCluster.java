@@ -137,8 +137,8 @@ final class TestCluster implements AutoCloseable {
   }
 
   /**
-   * Once {@code inputEnded} returns true, also accepts a job that has nothing to commit: its commit
-   * age then stays low without a new checkpoint.
+   * Once {@code inputEnded} returns true, requests the checkpoints of an idle job with savepoints.
+   * The commit age of such a job stays low without a new checkpoint.
    */
   void waitForCommit(String name, BooleanSupplier inputEnded) throws IOException {
     long committedId = getJobStatus(name).path("committed_checkpoint").asLong();
@@ -158,9 +158,13 @@ final class TestCluster implements AutoCloseable {
           long idleNanos =
               System.nanoTime()
                   - firstNanosById.computeIfAbsent(checkpointId, _ -> System.nanoTime());
-          return running
-              && (checkpointId > committedId + 2
-                  || idleNanos > TimeUnit.MILLISECONDS.toNanos(1500));
+          if (running && checkpointId > committedId + 2) {
+            return true;
+          }
+          if (idleNanos > TimeUnit.MILLISECONDS.toNanos(1500)) {
+            runWeir("savepoint create " + name).requireSuccess();
+          }
+          return false;
         });
   }
 

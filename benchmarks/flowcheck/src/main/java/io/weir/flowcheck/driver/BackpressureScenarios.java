@@ -12,7 +12,6 @@ import java.util.function.Predicate;
 /** Faults of the join workload that make records wait. */
 final class BackpressureScenarios {
   private static final long MAX_COMMIT_INTERVAL_MILLIS = 1000;
-  private static final int MIN_COMMIT_COUNT = 3;
   private static final int LARGE_RECORD_BYTES = 16 * 1024 * 1024;
 
   /** At this rate, a stopped sink reaches its backlog limit within seconds. */
@@ -34,9 +33,7 @@ final class BackpressureScenarios {
   void runSlowTask() throws IOException {
     JobRun run = startJob(Map.of("join-cost-ns", 1_000_000_000 / load.rate()));
     Predicate<JobStatus> diagnosis = createHotTaskDiagnosis(run);
-    Phase fault =
-        injectFault(
-            run, Flag.SLOW_TASK, diagnosis.and(this::hasBacklog).and(createCommitCondition(run)));
+    Phase fault = injectFault(run, Flag.SLOW_TASK, diagnosis.and(this::hasBacklog));
     checkCommits(fault);
     report.checkCondition(
         fault.computeRate("readings") < load.rate(), "the sources do not slow down");
@@ -56,16 +53,13 @@ final class BackpressureScenarios {
                 "alert-padding-bytes", ALERT_BYTES_PER_SECOND * READINGS_PER_ALERT / load.rate()));
     Predicate<JobStatus> diagnosis =
         status -> status.bottleneck() != null && status.bottleneck().vertex().equals("alerts");
-    checkCommits(
-        injectFault(
-            run, Flag.STOP_SINK, diagnosis.and(this::isPaused).and(createCommitCondition(run))));
+    checkCommits(injectFault(run, Flag.STOP_SINK, diagnosis.and(this::isPaused)));
     finishJob(run);
   }
 
   void runLargeRecords() throws IOException {
     JobRun run = startJob(Map.of("large-record-bytes", LARGE_RECORD_BYTES));
-    Phase phase =
-        run.observeUntil(load.faultSeconds(), "checkpoints commit", createCommitCondition(run));
+    Phase phase = run.observePhase(load.faultSeconds());
     addFigures(phase);
     checkCommits(phase);
     finishJob(run);
@@ -77,12 +71,10 @@ final class BackpressureScenarios {
         injectFault(
             run,
             Flag.SILENCE_PARTITION,
-            createCommitCondition(run)
-                .and(
-                    status ->
-                        status.watermarkHolder() != null
-                            && status.watermarkHolder().source().equals(source)
-                            && status.watermarkHolder().partition() == 0)));
+            status ->
+                status.watermarkHolder() != null
+                    && status.watermarkHolder().source().equals(source)
+                    && status.watermarkHolder().partition() == 0));
     finishJob(run);
   }
 
@@ -97,11 +89,7 @@ final class BackpressureScenarios {
   private Phase injectFault(JobRun run, Flag flag, Predicate<JobStatus> diagnosis)
       throws IOException {
     run.directory.setFlag(flag);
-    Phase fault =
-        run.observeUntil(
-            load.faultSeconds(),
-            "the status names the cause, and any expected commits have occurred",
-            diagnosis);
+    Phase fault = run.observeUntil(load.faultSeconds(), "the status names the cause", diagnosis);
     run.directory.clearFlag(flag);
     addFigures(fault);
     report.addFigure(
@@ -132,8 +120,7 @@ final class BackpressureScenarios {
   }
 
   private void checkCommits(Phase fault) {
-    report.checkCondition(
-        fault.commitCount() >= MIN_COMMIT_COUNT, "checkpoints do not commit during the fault");
+    report.checkCondition(fault.commitCount() > 2, "checkpoints do not commit during the fault");
     report.checkTarget(
         fault.longestCommitIntervalMillis() <= MAX_COMMIT_INTERVAL_MILLIS,
         "commits are more than " + MAX_COMMIT_INTERVAL_MILLIS + " ms apart");
@@ -156,12 +143,6 @@ final class BackpressureScenarios {
         status.bottleneck() != null
             && status.bottleneck().vertex().equals("join")
             && status.bottleneck().taskIndex() == hotTaskIndex;
-  }
-
-  /** Extends a phase on a slow machine. One more commit covers the time until the phase starts. */
-  private static Predicate<JobStatus> createCommitCondition(JobRun run) {
-    int startCount = run.directory.readCommitTimes().length;
-    return _ -> run.directory.readCommitTimes().length > startCount + MIN_COMMIT_COUNT;
   }
 
   private boolean hasBacklog(JobStatus status) {

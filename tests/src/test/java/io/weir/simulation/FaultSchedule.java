@@ -125,7 +125,9 @@ final class FaultSchedule {
             RuntimeParameters.ALLOW_PARTIAL_RESULTS,
             "true",
             RuntimeParameters.CHECKPOINT_LOG,
-            spec.parameters().getOrDefault(RuntimeParameters.CHECKPOINT_LOG, "none")),
+            spec.parameters().getOrDefault(RuntimeParameters.CHECKPOINT_LOG, "none"),
+            RuntimeParameters.CONSOLIDATION_INTERVAL,
+            "4"),
         spec.transportOverrides(),
         random.nextBoolean() ? spec.parallelism() : 1 + random.nextInt(5));
   }

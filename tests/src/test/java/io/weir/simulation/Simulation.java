@@ -79,6 +79,7 @@ final class Simulation {
   /** Runs with declared regions that append their checkpoints to logs. */
   long runWithCheckpointLog() {
     parameters.put(RuntimeParameters.CHECKPOINT_LOG, SimulatedLogTransport.NAME);
+    parameters.put(RuntimeParameters.CONSOLIDATION_INTERVAL, Long.toString(2 + seed % 7));
     return runSimulation();
   }
 

@@ -7,8 +7,7 @@ import java.util.Collection;
 
 /** Which attempts append their checkpoints to a log, and which of those also reach the store. */
 public final class CheckpointLogs {
-  /** The distance between the ids of consolidated checkpoints. */
-  public static final int CONSOLIDATION_INTERVAL = 32;
+  private static final int DEFAULT_CONSOLIDATION_INTERVAL = 32;
 
   private static final String NO_LOG = "none";
 
@@ -24,8 +23,14 @@ public final class CheckpointLogs {
         && deployment.placement().countObjects() == deployment.placement().workers().size();
   }
 
+  public static int readConsolidationInterval(JobSpec job) {
+    return new Parameters(job.parameters())
+        .getInt(RuntimeParameters.CONSOLIDATION_INTERVAL, DEFAULT_CONSOLIDATION_INTERVAL, 1);
+  }
+
   /** Performs no I/O. Throws an IllegalArgumentException if the job's parameters are invalid. */
   public static CheckpointLog openLog(Collection<LogTransportProvider> providers, JobSpec job) {
+    var _ = readConsolidationInterval(job);
     String name = getProviderName(job);
     for (LogTransportProvider provider : providers) {
       if (provider.getName().equalsIgnoreCase(name)) {
@@ -45,18 +50,20 @@ public final class CheckpointLogs {
    * Returns the newest checkpoint up to {@code checkpointId} that every worker writes to the store.
    * Those writes end before the next consolidated checkpoint is durable.
    */
-  public static long getConsolidatedId(long checkpointId) {
+  public static long getConsolidatedId(long checkpointId, int interval) {
     long firstId = CheckpointIds.getFirstId(CheckpointIds.getAttempt(checkpointId));
-    return checkpointId - (checkpointId - firstId) % CONSOLIDATION_INTERVAL;
+    return checkpointId - (checkpointId - firstId) % interval;
   }
 
   /** Returns a lower bound of the store's newest checkpoint, once {@code durableId} is durable. */
   public static long getMinStoredId(Deployment deployment, long durableId) {
-    return isUsed(deployment)
-        ? Math.max(
-            CheckpointIds.getFirstId(deployment.attempt()),
-            getConsolidatedId(durableId) - CONSOLIDATION_INTERVAL)
-        : durableId;
+    if (!isUsed(deployment)) {
+      return durableId;
+    }
+    int interval = readConsolidationInterval(deployment.job());
+    return Math.max(
+        CheckpointIds.getFirstId(deployment.attempt()),
+        getConsolidatedId(durableId, interval) - interval);
   }
 
   private static String getProviderName(JobSpec job) {

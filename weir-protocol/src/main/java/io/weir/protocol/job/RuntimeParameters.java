@@ -36,6 +36,9 @@ public final class RuntimeParameters {
    */
   public static final String CHECKPOINT_LOG = "weir.checkpoint-log";
 
+  /** With a checkpoint log, the number of checkpoints of which one also goes to the store. */
+  public static final String CONSOLIDATION_INTERVAL = "weir.consolidation-interval";
+
   /** Lets a new job read its savepoint's state files instead of copying them. */
   public static final String LINK_SAVEPOINT = "weir.link-savepoint";
 
@@ -58,6 +61,7 @@ public final class RuntimeParameters {
           ALLOW_REPEATED_OUTPUT,
           ALLOW_UNEQUAL_OFFSETS,
           CHECKPOINT_LOG,
+          CONSOLIDATION_INTERVAL,
           InputRules.CONFIRM_TIME_JUMPS,
           InputRules.DETECT_TOMBSTONES,
           LINK_SAVEPOINT,

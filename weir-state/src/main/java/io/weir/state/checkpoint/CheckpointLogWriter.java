@@ -6,6 +6,7 @@ import io.weir.api.transport.CheckpointLog;
 import io.weir.protocol.concurrent.Backoff;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.CheckpointLogs;
+import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.LogBinding;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.TaskSnapshot;
@@ -50,6 +51,7 @@ public final class CheckpointLogWriter {
   private final Scheduler scheduler;
   private final String jobId;
   private final int objectIndex;
+  private final int consolidationInterval;
   private final AtomicReference<State> state = new AtomicReference<>(State.UNBOUND);
 
   /** A retry writes the same bytes, since the failed write may still take effect. */
@@ -65,11 +67,12 @@ public final class CheckpointLogWriter {
   private volatile String boundLogId = LogBinding.NO_LOG;
 
   CheckpointLogWriter(
-      ObjectStore store, CheckpointLog log, Scheduler scheduler, String jobId, int objectIndex) {
+      ObjectStore store, CheckpointLog log, Scheduler scheduler, JobSpec job, int objectIndex) {
     this.store = store;
     this.log = log;
     this.scheduler = scheduler;
-    this.jobId = jobId;
+    jobId = job.id();
+    consolidationInterval = CheckpointLogs.readConsolidationInterval(job);
     this.objectIndex = objectIndex;
     nextBindingNanos = scheduler.getNanoTime();
   }
@@ -80,7 +83,8 @@ public final class CheckpointLogWriter {
    */
   public synchronized long writeCheckpoint(long checkpointId, List<TaskSnapshot> snapshots)
       throws IOException {
-    boolean consolidated = CheckpointLogs.getConsolidatedId(checkpointId) == checkpointId;
+    boolean consolidated =
+        CheckpointLogs.getConsolidatedId(checkpointId, consolidationInterval) == checkpointId;
     finishConsolidation(consolidated);
     // Recovery assumes that no append is repeated, and none directly follows a failed one.
     boolean appendable = state.get() == State.BOUND && unconfirmedObject == null;

@@ -121,11 +121,7 @@ public final class CheckpointStorage implements JobStorage {
   @Override
   public CheckpointLogWriter openLogWriter(JobSpec job, int objectIndex) {
     return new CheckpointLogWriter(
-        store,
-        CheckpointLogs.openLog(logProviders, job),
-        resources.scheduler(),
-        jobId,
-        objectIndex);
+        store, CheckpointLogs.openLog(logProviders, job), resources.scheduler(), job, objectIndex);
   }
 
   @Override

@@ -32,7 +32,7 @@ final class KafkaReader<T> implements SourceReader<T> {
 
   KafkaReader(TopicFetcher fetcher, TopicMonitor monitor, Decoder<T> decoder) {
     this.fetcher = fetcher;
-    this.deferred = new DeferredBatches(fetcher.getSpareBytes());
+    this.deferred = new DeferredBatches(fetcher.getMaxDeferredBytes());
     this.monitor = monitor;
     this.decoder = decoder;
   }

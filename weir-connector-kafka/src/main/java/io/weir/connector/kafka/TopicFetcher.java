@@ -65,7 +65,7 @@ final class TopicFetcher {
   private final int fetchBytes;
 
   private final long maxQueuedBytes;
-  private final long spareBytes;
+  private final long maxDeferredBytes;
   private final Runnable wakeUp;
   private final ClientThread thread;
   private final List<PartitionCursor> cursors = new CopyOnWriteArrayList<>();
@@ -93,7 +93,7 @@ final class TopicFetcher {
     this.committer = new OffsetCommitter(topic, "weir-" + context.jobName());
     this.validator = new PositionValidator(topic);
     this.fetchBytes = Math.clamp(context.memoryBytes() / 3, MIN_FETCH_BYTES, MAX_FETCH_BYTES);
-    this.spareBytes = context.memoryBytes() / 3;
+    this.maxDeferredBytes = context.memoryBytes();
     this.maxQueuedBytes = fetchBytes / 4 * 3L;
     this.wakeUp = wakeUp;
     this.thread =
@@ -129,9 +129,9 @@ final class TopicFetcher {
     return stallCause;
   }
 
-  /** Returns the part of the memory budget that fetches leave. */
-  long getSpareBytes() {
-    return spareBytes;
+  /** Deferred batches replace the join's buffer of waiting records, so they have its budget. */
+  long getMaxDeferredBytes() {
+    return maxDeferredBytes;
   }
 
   int getPartitionCount() {

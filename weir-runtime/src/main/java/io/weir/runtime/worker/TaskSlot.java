@@ -174,6 +174,7 @@ final class TaskSlot {
     PhysicalGraph graph = context.services().buildGraph(deployment.job());
     graph.checkMatches(deployment.plan());
     RestoredState restored = restoreState(graph);
+    double memoryShare = OperatorMemory.computeShare(deployment, id);
     var operatorContext =
         new OperatorContext(
             deployment,
@@ -185,7 +186,7 @@ final class TaskSlot {
             context.services().scheduler(),
             action -> actor.executeAction(_ -> action.run()),
             actor::wakeUp,
-            () -> context.services().buffers().getTaskBytes() / 2);
+            () -> (long) (memoryShare * context.services().buffers().getTaskBytes()) / 2);
     CompletableFuture<KeyedStore> store = localState.getStore();
     boolean loading = store != null && store.state() != Future.State.SUCCESS;
     var task =

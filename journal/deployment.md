@@ -63,7 +63,7 @@ Only the three middle waits, 50 ms, are Weir's own. With a 2 ms round trip, Raft
 | three at once (`copies=3`) | 24, 31, 39 | about 108 | about 1,400 |
 
 The difference is within that between the two runs, so one copy is the default. Real S3 has a longer tail, where copies should gain more; that was not measured.
-A Kafka topic as the log is not built. A replicated write took 18 ms on these brokers, so it would gain little over SeaweedFS, but it would save the price and S3's tail.
+[checkpoint-log.md](checkpoint-log.md) has the other design, a Kafka topic.
 
 ## Faults
 

@@ -55,6 +55,16 @@ final class CheckpointLogSimulationTest {
     finishJob();
   }
 
+  @SeededTest(seedCount = 2)
+  void deletesTheLogWhenAnUpdateTurnsItOff(long seed) {
+    startJob(seed);
+    assertThat(callLeader(leader -> leader.updateJob("job", spec -> spec.withParameters(Map.of()))))
+        .isCompleted();
+    finishJob();
+
+    assertThat(cluster.checkpointLogs.countTopics()).isZero();
+  }
+
   @SeededTest(seedCount = 4)
   void replacesALogThatIsDeletedWhileTheWorkersRun(long seed) {
     startJob(seed);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.coordinator.session.ControlMessage;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.ReplicatedState;
+import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
@@ -241,6 +242,9 @@ final class JobSupervisor {
         next.deployment().attempt(),
         next.deployment().placement().workers().size());
     List<NodeAddress> formerWorkers = record.deployment().placement().workers();
+    if (!CheckpointLogs.isSelected(next.deployment().job())) {
+      new LogRecovery(context, record.deployment()).deleteLog();
+    }
     activateRecord(next, true);
     if (next.state() == JobRecord.State.RUNNING) {
       deployer.notifyFormerMembers(formerWorkers);

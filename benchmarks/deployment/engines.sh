@@ -12,11 +12,9 @@ list_coordinators() {
 }
 
 start_node() {
-  local role_options=() java_options=$WEIR_JAVA_OPTIONS
-  # With the default heap, a full collection while it pins 800,000 files ends a coordinator's leadership.
-  if [[ $1 == coordinator-* ]] && has_history; then java_options="-Xms4g -Xmx4g $java_options"; fi
+  local role_options=()
   [[ $1 != worker-* ]] || role_options=(--listen "$host:$((7411 + (${1#worker-} - 1) % ${option[worker-count]}))" ${option[worker]})
-  WEIR_JAVA_OPTIONS=$java_options start_process "$1$group_suffix" "$weir" "${1%-*}" run "${cluster[@]}" --allow-plaintext --store "$(format_store_uri "$host")" --id "$1" \
+  start_process "$1$group_suffix" "$weir" "${1%-*}" run "${cluster[@]}" --allow-plaintext --store "$(format_store_uri "$host")" --id "$1" \
     --data-directory "$directory/engine/$1$group_suffix" "${role_options[@]}"
 }
 

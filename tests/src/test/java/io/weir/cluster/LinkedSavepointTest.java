@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.store.ObjectInfo;
 import io.weir.http.Polling;
-import io.weir.protocol.job.PinnedFiles;
+import io.weir.state.checkpoint.PinnedCheckpoints;
+import io.weir.state.checkpoint.PinningStore;
 import io.weir.store.DirectoryStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,7 +41,10 @@ final class LinkedSavepointTest {
 
       Path exported = directory.resolve("exported");
       cluster.runWeir("job stop linked --savepoint " + exported).requireSuccess();
+      Path pinnedLink = directory.resolve("cluster/store/pinned-link");
+      cluster.runWeir("savepoint create linked --pin --to " + pinnedLink).requireSuccess();
       cluster.runWeir("job cancel linked").requireSuccess();
+      checkEqualState(pinnedLink, exported);
       assertThat(listObjects(history)).isEqualTo(historyObjects);
       Files.move(history, directory.resolve("removed"));
 
@@ -73,9 +77,23 @@ final class LinkedSavepointTest {
     cluster.runWeir("savepoint create copy --pin --to " + pinned).requireSuccess();
     cluster.runWeir("job cancel copy").requireSuccess();
     assertThat(listObjects(pinned))
-        .anyMatch(object -> object.name().equals(PinnedFiles.OBJECT_NAME))
+        .anyMatch(object -> object.name().equals(PinnedCheckpoints.OBJECT_NAME))
         .noneMatch(object -> object.name().contains("/files/"));
     cluster.submitGridJob("restored", JOB_OPTIONS, "--savepoint " + pinned).requireSuccess();
+  }
+
+  private static void checkEqualState(Path pinned, Path copied) throws IOException {
+    try (var cluster = new DirectoryStore(pinned.resolve("..").normalize());
+        var savepoint = new DirectoryStore(pinned);
+        var expected = new DirectoryStore(copied)) {
+      var actual = new PinningStore(savepoint, cluster, pinned.getFileName() + "/");
+      List<ObjectInfo> objects = expected.listObjects("jobs/", "");
+      assertThat(objects).anyMatch(object -> object.name().contains("-p0-"));
+      assertThat(actual.listObjects("jobs/", "")).containsAll(objects);
+      for (ObjectInfo object : objects) {
+        assertThat(actual.readObject(object.name())).isEqualTo(expected.readObject(object.name()));
+      }
+    }
   }
 
   private void buildHistory(TestCluster cluster, Path location) throws IOException {

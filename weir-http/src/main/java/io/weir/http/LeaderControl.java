@@ -9,13 +9,13 @@ import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.session.Exclusion;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.JobSpec;
-import io.weir.protocol.job.PinnedFiles;
-import io.weir.protocol.job.PinningStore;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.net.NodeAddress;
+import io.weir.state.checkpoint.PinnedCheckpoints;
+import io.weir.state.checkpoint.PinningStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -80,7 +80,7 @@ public final class LeaderControl implements ClusterControl {
             ? SavepointLocations.getPrefix(storeLocation, savepointLocation)
             : null;
     try (ObjectStore source = SavepointLocations.openLocation(savepointLocation, false)) {
-      boolean pinned = !source.listObjects(PinnedFiles.OBJECT_NAME, "").isEmpty();
+      boolean pinned = !source.listObjects(PinnedCheckpoints.OBJECT_NAME, "").isEmpty();
       if (pinned && linkPrefix != null) {
         throw new RefusalException(
             "--link-savepoint needs a savepoint with its own state files, and this one was created with --pin");
@@ -164,7 +164,7 @@ public final class LeaderControl implements ClusterControl {
     if (pinPrefix == null) {
       return callLeader(leader -> operation.apply(leader, savepoint));
     }
-    PinnedFiles.collectGarbage(clusterStore);
+    PinnedCheckpoints.collectGarbage(clusterStore);
     var pinning = new PinningStore(savepoint, clusterStore, pinPrefix);
     return callLeader(leader -> operation.apply(leader, pinning));
   }

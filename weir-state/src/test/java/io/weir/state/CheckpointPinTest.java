@@ -7,11 +7,11 @@ import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.concurrent.ThreadScheduler;
-import io.weir.protocol.job.PinnedFiles;
-import io.weir.protocol.job.PinningStore;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.JobStorage;
+import io.weir.state.checkpoint.PinnedCheckpoints;
+import io.weir.state.checkpoint.PinningStore;
 import io.weir.state.checkpoint.StateBackend;
 import io.weir.store.DirectoryStore;
 import io.weir.store.MemoryStore;
@@ -27,8 +27,9 @@ final class CheckpointPinTest {
   private static final String JOB_ID = "job";
   private static final String PIN = StoreLayout.getPinObject(JOB_ID, 3, 1, 7);
   private static final String CHECKPOINT = StoreLayout.getCheckpointObject(JOB_ID, 3, 0);
-  private static final String FILE =
-      StoreLayout.getJobPrefix(JOB_ID) + StoreLayout.getStateFilePrefix(2) + "task";
+
+  /** Holds a blob of CHECKPOINT. */
+  private static final String FILE = StoreLayout.getCheckpointObject(JOB_ID, 2, 0);
 
   @TempDir Path directory;
   private final MemoryStore store = new MemoryStore(() -> {});
@@ -60,7 +61,7 @@ final class CheckpointPinTest {
   }
 
   @Test
-  void keepsPinnedFilesUntilTheirLastSavepointIsDeleted() throws IOException {
+  void keepsPinnedCheckpointsUntilTheirLastSavepointIsDeleted() throws IOException {
     try (var scheduler = new ThreadScheduler("test", 1);
         var cluster = new DirectoryStore(directory)) {
       JobStorage storage =
@@ -68,20 +69,20 @@ final class CheckpointPinTest {
       storage.writeCheckpoint(5, 0, List.of());
       finishSavepoint(pinFile(cluster, "first"));
       finishSavepoint(pinFile(cluster, "second"));
-      cluster.deleteObjects(List.of(PIN, "first/" + PinnedFiles.OBJECT_NAME));
-      PinnedFiles.collectGarbage(cluster);
+      cluster.deleteObjects(List.of(PIN, "first/" + PinnedCheckpoints.OBJECT_NAME));
+      PinnedCheckpoints.collectGarbage(cluster);
       storage.collectGarbage(5, 1);
-      PinnedFiles.deleteUnpinned(cluster, StoreLayout.getJobPrefix(JOB_ID));
+      PinnedCheckpoints.deleteUnpinned(cluster, StoreLayout.getJobPrefix(JOB_ID));
       var reopened =
           new PinningStore(new DirectoryStore(directory.resolve("second")), cluster, "second/");
-      assertThat(reopened.readObject("file")).containsExactly(7);
+      assertThat(reopened.readObject(StoreLayout.getCheckpointObject(Savepoint.JOB_ID, 2, 0)))
+          .isEqualTo(cluster.readObject(FILE));
 
-      cluster.deleteObjects(List.of("second/" + PinnedFiles.OBJECT_NAME));
-      PinnedFiles.collectGarbage(cluster);
+      cluster.deleteObjects(List.of("second/" + PinnedCheckpoints.OBJECT_NAME));
+      PinnedCheckpoints.collectGarbage(cluster);
       assertThat(cluster.listObjects("", ""))
           .extracting(ObjectInfo::name)
-          .containsExactly(
-              "first/checkpoint", "first/savepoint", "second/checkpoint", "second/savepoint");
+          .containsExactly("first/savepoint", "second/savepoint");
     }
   }
 
@@ -95,9 +96,7 @@ final class CheckpointPinTest {
       assertThatIOException()
           .isThrownBy(() -> finishSavepoint(savepoint))
           .withMessageContaining("released the checkpoint");
-      assertThat(cluster.listObjects("first/", ""))
-          .extracting(ObjectInfo::name)
-          .containsExactly("first/checkpoint");
+      assertThat(cluster.listObjects("first/", "")).isEmpty();
     }
   }
 
@@ -106,9 +105,9 @@ final class CheckpointPinTest {
   void keepsTheFilesOfARunningJobWhoseListingHasNoCheckpoint() throws IOException {
     try (var cluster = new DirectoryStore(directory)) {
       finishSavepoint(pinFile(cluster, "first"));
-      cluster.deleteObjects(List.of(PIN, CHECKPOINT, "first/" + PinnedFiles.OBJECT_NAME));
-      PinnedFiles.collectGarbage(cluster);
-      assertThat(cluster.readObject(FILE)).containsExactly(7);
+      cluster.deleteObjects(List.of(PIN, CHECKPOINT, "first/" + PinnedCheckpoints.OBJECT_NAME));
+      PinnedCheckpoints.collectGarbage(cluster);
+      assertThat(listNames(cluster, "")).contains(FILE);
     }
   }
 
@@ -121,8 +120,8 @@ final class CheckpointPinTest {
       assertThat(staleReferences).hasSize(1);
       finishSavepoint(pinFile(cluster, "first"));
       cluster.deleteObjects(staleReferences);
-      PinnedFiles.deleteUnpinned(cluster, StoreLayout.getJobPrefix(JOB_ID));
-      assertThat(cluster.readObject(FILE)).containsExactly(7);
+      PinnedCheckpoints.deleteUnpinned(cluster, StoreLayout.getJobPrefix(JOB_ID));
+      assertThat(listNames(cluster, "")).contains(FILE, CHECKPOINT);
     }
   }
 
@@ -139,14 +138,22 @@ final class CheckpointPinTest {
         cluster, new DirectoryStore(Files.createDirectories(directory.resolve(name))), name + "/");
   }
 
-  private static ObjectStore pinFile(ObjectStore cluster, ObjectStore target, String prefix)
+  private ObjectStore pinFile(ObjectStore cluster, ObjectStore target, String prefix)
       throws IOException {
-    for (String name : List.of(FILE, CHECKPOINT, PIN)) {
-      cluster.putObject(name, ObjectContent.wrapBytes(new byte[] {7}));
+    if (!listNames(cluster, "").contains(CHECKPOINT)) {
+      try (var scheduler = new ThreadScheduler("test", 1)) {
+        JobStorage storage =
+            new StateBackend(cluster, directory.resolve("local"), 1 << 20, scheduler)
+                .openJob(JOB_ID);
+        var snapshot =
+            new TaskSnapshot(0, 0, new byte[0], List.of(storage.createBlob(new byte[] {7})), null);
+        storage.writeCheckpoint(2, 0, List.of(snapshot));
+        storage.writeCheckpoint(3, 0, List.of(snapshot));
+      }
     }
+    cluster.putObject(PIN, ObjectContent.wrapBytes(new byte[0]));
     var savepoint = new PinningStore(target, cluster, prefix);
-    savepoint.copyObject(cluster, new ObjectInfo(CHECKPOINT, 1), "checkpoint");
-    savepoint.copyObject(cluster, new ObjectInfo(FILE, 1), "file");
+    savepoint.addCheckpoint(Savepoint.JOB_ID, JOB_ID, 3, 1);
     return savepoint;
   }
 

@@ -8,11 +8,11 @@ import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.JobStore;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
-import io.weir.protocol.job.PinningStore;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.SavepointLink;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.CheckpointReferences;
+import io.weir.state.checkpoint.PinningStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -179,11 +179,19 @@ final class Savepoints {
                 : null,
             base.unequalOffsets() ? spec.computeCodeDigest() : null,
             declaredRegionNames);
-    return copyCheckpoint(
-            new Location(jobStore.getObjectStore(), spec.id()),
-            base,
-            new Location(target, Savepoint.getRegionId(spec.region().name())),
-            null)
+    String regionId = Savepoint.getRegionId(spec.region().name());
+    CompletableFuture<?> exported =
+        target instanceof PinningStore pinning
+            ? context.runInStore(
+                () ->
+                    pinning.addCheckpoint(
+                        regionId, spec.id(), base.checkpointId(), base.placement().countObjects()))
+            : copyCheckpoint(
+                new Location(jobStore.getObjectStore(), spec.id()),
+                base,
+                new Location(target, regionId),
+                null);
+    return exported
         .thenCompose(_ -> context.runInStore(() -> savepoint.writeTo(target, spec.region().name())))
         .thenApply(_ -> savepoint);
   }

@@ -9,10 +9,10 @@ import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
-import io.weir.protocol.job.PinnedFiles;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.protocol.job.StoredFormat;
+import io.weir.state.checkpoint.PinnedCheckpoints;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -192,9 +192,9 @@ public final class JobStore {
         .forEach(suffix -> regionIds.add(jobId + "." + suffix.substring(0, suffix.indexOf('/'))));
     for (String regionId : regionIds) {
       deletePins(regionId);
-      PinnedFiles.deleteUnpinned(store, StoreLayout.getJobPrefix(regionId));
+      PinnedCheckpoints.deleteUnpinned(store, StoreLayout.getJobPrefix(regionId));
     }
-    PinnedFiles.collectGarbage(store);
+    PinnedCheckpoints.collectGarbage(store);
   }
 
   private void deletePrefix(String prefix) throws IOException {

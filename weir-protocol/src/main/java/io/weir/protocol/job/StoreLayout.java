@@ -1,7 +1,6 @@
 package io.weir.protocol.job;
 
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Object names in the store. A checkpoint is durable once its objects with indexes below {@link
@@ -12,9 +11,9 @@ public final class StoreLayout {
   /** Follows the job's prefix in the name of a state file. */
   static final String STATE_FILE_PREFIX = "files/";
 
-  static final String JOBS_PREFIX = "jobs/";
-  static final String CHECKPOINT_PREFIX = "checkpoints/";
-  static final String PIN_PREFIX = "pins/";
+  private static final String JOBS_PREFIX = "jobs/";
+  private static final String CHECKPOINT_PREFIX = "checkpoints/";
+  private static final String PIN_PREFIX = "pins/";
 
   private static final int ID_DIGIT_COUNT = 19;
   private static final Pattern NAME_WITH_ID =
@@ -47,14 +46,6 @@ public final class StoreLayout {
    */
   public static String getStateFilePrefix(long checkpointId) {
     return STATE_FILE_PREFIX + formatId(checkpointId) + "-";
-  }
-
-  /** Returns the job prefix in the name of a state file, or null for another object. */
-  static @Nullable String findStateFileOwner(String objectName) {
-    int start = objectName.lastIndexOf('/') + 1 - STATE_FILE_PREFIX.length();
-    return hasCheckpointId(objectName) && objectName.startsWith(STATE_FILE_PREFIX, start)
-        ? objectName.substring(0, start)
-        : null;
   }
 
   static String getSavepointLinkObject(String jobId) {

@@ -8,7 +8,6 @@ import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.KeyGroupRange;
-import io.weir.protocol.job.PinnedFiles;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.Blob;
 import io.weir.state.CheckpointPart;
@@ -208,7 +207,7 @@ public final class CheckpointStorage implements JobStorage {
     for (ObjectInfo pin : store.listObjects(StoreLayout.getPinPrefix(jobId), "")) {
       addPinnedNames(pin.name(), referenced);
     }
-    PinnedFiles.visitNames(store, StoreLayout.getJobPrefix(jobId), referenced::addName);
+    PinnedCheckpoints.visitNames(store, StoreLayout.getJobPrefix(jobId), referenced::addName);
     var garbage = new ArrayList<String>();
     store.scanObjects(
         StoreLayout.getJobPrefix(jobId),

@@ -1,10 +1,13 @@
-package io.weir.protocol.job;
+package io.weir.state.checkpoint;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
+import io.weir.protocol.job.SavepointLink;
+import io.weir.protocol.job.StoreLayout;
+import io.weir.protocol.job.StoredFormat;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -13,33 +16,71 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The state files that a savepoint refers to instead of holding copies. This list is an object of
+ * The checkpoints that a savepoint refers to instead of holding copies. This list is an object of
  * the savepoint. An empty <i>reference</i> in the cluster's store leads from each job to it, and
- * the job's files are spared for as long as the list exists.
+ * what the checkpoints depend on is spared for as long as the list exists.
  */
-public record PinnedFiles(List<PinnedFile> files) {
-  public static final String OBJECT_NAME = "pinned-files";
+public record PinnedCheckpoints(List<PinnedCheckpoint> checkpoints) {
+  public static final String OBJECT_NAME = "pinned-checkpoints";
   private static final String REFERENCE_PREFIX = "savepoint-references/";
 
   /** Follows the prefix of a cancelled job whose pinned files remain. */
   private static final String TOMBSTONE_NAME = "cancelled";
 
   /**
-   * One file.
+   * The checkpoint of one region.
    *
-   * @param name in the savepoint
-   * @param storedName in the cluster's store
+   * @param regionId in the savepoint
+   * @param jobId in the cluster's store
    */
-  public record PinnedFile(String name, String storedName, long sizeBytes) {}
+  public record PinnedCheckpoint(
+      String regionId,
+      String jobId,
+      long checkpointId,
+      int objectCount,
+      @Nullable SavepointLink link) {
+    /** Returns the prefixes, in the cluster's store, under which it has objects. */
+    List<String> listStoredPrefixes() {
+      String jobPrefix = StoreLayout.getJobPrefix(jobId);
+      return link == null ? List.of(jobPrefix) : List.of(jobPrefix, link.getJobPrefix());
+    }
 
-  /** Returns an empty list if the savepoint at {@code prefix} pins no files or has been deleted. */
-  public static PinnedFiles readFrom(ObjectStore store, String prefix) throws IOException {
+    /**
+     * Returns the name in the cluster's store, or null if {@code name} is not of this checkpoint's
+     * region.
+     */
+    @Nullable String findStoredName(String name) {
+      String regionPrefix = StoreLayout.getJobPrefix(regionId);
+      if (!name.startsWith(regionPrefix) || !StoreLayout.hasCheckpointId(name)) {
+        return null;
+      }
+      String relativeName = name.substring(regionPrefix.length());
+      return (link != null && link.containsFile(relativeName)
+              ? link.getJobPrefix()
+              : StoreLayout.getJobPrefix(jobId))
+          + relativeName;
+    }
+
+    private void visitNames(ObjectStore store, Consumer<String> visitor) throws IOException {
+      try {
+        new CheckpointReferences(store, jobId, checkpointId, objectCount)
+            .visitNames(visitor, _ -> {});
+      } catch (NoSuchFileException _) {
+        // The checkpoint was released before its reference existed, so the savepoint is unfinished.
+      }
+    }
+  }
+
+  /** Returns an empty list if the savepoint at {@code prefix} pins nothing or has been deleted. */
+  public static PinnedCheckpoints readFrom(ObjectStore store, String prefix) throws IOException {
     try {
-      return StoredFormat.decodeValue(PinnedFiles.class, store.readObject(prefix + OBJECT_NAME));
+      return StoredFormat.decodeValue(
+          PinnedCheckpoints.class, store.readObject(prefix + OBJECT_NAME));
     } catch (NoSuchFileException _) {
-      return new PinnedFiles(List.of());
+      return new PinnedCheckpoints(List.of());
     } catch (IllegalStateException exception) {
       throw new IOException(
           "cannot read " + prefix + OBJECT_NAME + ": " + exception.getMessage(), exception);
@@ -48,7 +89,8 @@ public record PinnedFiles(List<PinnedFile> files) {
 
   public void writeTo(ObjectStore savepoint) throws IOException {
     savepoint.putObject(
-        OBJECT_NAME, ObjectContent.wrapBytes(StoredFormat.encodeValue(PinnedFiles.class, this)));
+        OBJECT_NAME,
+        ObjectContent.wrapBytes(StoredFormat.encodeValue(PinnedCheckpoints.class, this)));
   }
 
   /** The name is unique, so a delayed collection cannot delete that of a later savepoint. */
@@ -70,9 +112,12 @@ public record PinnedFiles(List<PinnedFile> files) {
   public static void visitNames(ObjectStore store, String jobPrefix, Consumer<String> visitor)
       throws IOException {
     for (ObjectInfo reference : store.listObjects(REFERENCE_PREFIX + jobPrefix, "")) {
-      readFrom(store, parseSavepointPrefix(reference.name()))
-          .files()
-          .forEach(file -> visitor.accept(file.storedName()));
+      for (PinnedCheckpoint checkpoint :
+          readFrom(store, parseSavepointPrefix(reference.name())).checkpoints()) {
+        if (StoreLayout.getJobPrefix(checkpoint.jobId()).equals(jobPrefix)) {
+          checkpoint.visitNames(store, visitor);
+        }
+      }
     }
   }
 
@@ -84,12 +129,12 @@ public record PinnedFiles(List<PinnedFile> files) {
     boolean hasTombstone = names.remove(tombstone);
     int objectCount = names.size();
     visitNames(store, jobPrefix, names::remove);
-    boolean hasPinnedFiles = names.size() < objectCount;
-    if (hasPinnedFiles && !hasTombstone) {
+    boolean hasPinnedCheckpoints = names.size() < objectCount;
+    if (hasPinnedCheckpoints && !hasTombstone) {
       store.putObject(tombstone, ObjectContent.wrapBytes(new byte[0]));
     }
     store.deleteObjects(names);
-    if (hasTombstone && !hasPinnedFiles) {
+    if (hasTombstone && !hasPinnedCheckpoints) {
       store.deleteObjects(List.of(tombstone));
     }
   }

@@ -16,6 +16,9 @@ import java.util.concurrent.TimeUnit;
 final class BacklogAlignment {
   private static final long MIN_LEAD_MILLIS = TimeUnit.SECONDS.toMillis(30);
 
+  /** The lead until a task has measured its rate. A short one would pause equally fast tasks. */
+  private static final long INITIAL_LEAD_MILLIS = TimeUnit.MINUTES.toMillis(10);
+
   /** A limit holds until two checkpoint intervals after its snapshot. */
   private static final int LEAD_INTERVAL_COUNT = 4;
 
@@ -65,6 +68,7 @@ final class BacklogAlignment {
     if (backlogTime == Times.END && recordCount > 0) {
       caughtUpNanos = nowNanos;
     }
+    long minLeadMillis = previousBacklogTime == Times.END ? INITIAL_LEAD_MILLIS : MIN_LEAD_MILLIS;
     // A rate that a pause has lowered would let two equally fast tasks pause each other in turn.
     progressMillis =
         Math.max(
@@ -82,7 +86,7 @@ final class BacklogAlignment {
       return BacklogLimits.NONE;
     }
     long leadMillis =
-        Math.max(MIN_LEAD_MILLIS, (long) ((double) LEAD_INTERVAL_COUNT * progressMillis));
+        Math.max(minLeadMillis, (long) ((double) LEAD_INTERVAL_COUNT * progressMillis));
     reportedLimit = Times.addMillis(backlogTime, leadMillis);
     return new BacklogLimits(Map.of(group, reportedLimit));
   }

@@ -29,6 +29,13 @@ final class BacklogAlignmentTest {
   }
 
   @Test
+  void allowsLongLeadUntilItHasMeasuredItsRate() {
+    assertThat(alignment.reportLimit(1_000, 1_000, 1).getLimit(0)).isEqualTo(601_000);
+    assertThat(alignment.reportLimit(2_000, 2_000, 2).getLimit(0)).isEqualTo(32_000);
+    assertThat(alignment.reportLimit(72_000, 72_000, 3).getLimit(0)).isEqualTo(352_000);
+  }
+
+  @Test
   void resumesIfNoFurtherLimitArrives() {
     alignment.applyLimits(LIMITS);
     assertThat(alignment.mustPause(900_000)).isTrue();

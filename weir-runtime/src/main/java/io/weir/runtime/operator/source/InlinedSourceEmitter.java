@@ -42,6 +42,7 @@ final class InlinedSourceEmitter extends SourceEmitter {
   boolean emitRecords(
       SourcePartition partition, SourceCursor cursor, SourceRecord record, Decoder<Object> decoder)
       throws IOException {
+    partition.jumps.extendBypass();
     while (cursor.advanceRecord()) {
       if (!emitRecord(partition, record, decoder)) {
         return false;
@@ -58,10 +59,16 @@ final class InlinedSourceEmitter extends SourceEmitter {
     current.offset = partition.offsetBase + record.offset;
     if (record.valueLength > 0 || hasEmptyData(record)) {
       try {
-        acceptValue(
-            partition,
-            record,
-            decoder.decodeValue(record.array, record.valueOffset, record.valueLength));
+        // A value escapes in the filter, which a partition's first records pass. A second call site
+        // of the decoder lets the JIT compiler still remove the allocations of the other values.
+        if (partition.minFilteredTime == TimeJumpFilter.NO_TIME) {
+          filterValue(partition, record, decoder);
+        } else {
+          acceptValue(
+              partition,
+              record,
+              decoder.decodeValue(record.array, record.valueOffset, record.valueLength));
+        }
       } catch (MalformedRecordException exception) {
         acceptWithoutValue(partition, record, String.valueOf(exception.getMessage()));
       }
@@ -71,12 +78,21 @@ final class InlinedSourceEmitter extends SourceEmitter {
     return --remainingCount > 0 && !signals.mustYield();
   }
 
-  private void acceptValue(SourcePartition partition, SourceRecord record, Object value) {
+  private void filterValue(SourcePartition partition, SourceRecord record, Decoder<Object> decoder)
+      throws MalformedRecordException {
+    Object value = decoder.decodeValue(record.array, record.valueOffset, record.valueLength);
+    filterRecord(partition, record, extractTime(record, value), value, null);
+  }
+
+  private long extractTime(SourceRecord record, Object value) {
     requireNonNull(value, "result is null");
-    long time =
-        logTimeFromValues && timestampFunction != null
-            ? timestampFunction.applyAsLong(value)
-            : record.timestamp;
+    return logTimeFromValues && timestampFunction != null
+        ? timestampFunction.applyAsLong(value)
+        : record.timestamp;
+  }
+
+  private void acceptValue(SourcePartition partition, SourceRecord record, Object value) {
+    long time = extractTime(record, value);
     if (time < partition.minFilteredTime) {
       partition.advanceLogTime(time);
       emitValue(record, value, time, partition.logTime);

@@ -181,10 +181,21 @@ final class TimeJumpFilter {
         run.isEmpty()
                 && partition.logTime != Times.UNKNOWN
                 && (history.isComplete() || !isAdaptive())
-            ? Times.addMillis(
-                partition.logTime,
-                isAdaptive() ? StepHistory.getMinGap(settings) : settings.maxJumpMillis())
+            ? computeMinFilteredTime()
             : NO_TIME;
+  }
+
+  /** Lets the bypass follow the log time, so that dense input never reaches this filter. */
+  void extendBypass() {
+    if (partition.minFilteredTime != NO_TIME) {
+      partition.minFilteredTime = computeMinFilteredTime();
+    }
+  }
+
+  private long computeMinFilteredTime() {
+    return Times.addMillis(
+        partition.logTime,
+        isAdaptive() ? StepHistory.getMinGap(settings) : settings.maxJumpMillis());
   }
 
   /** Advances the log time to a {@code time} that needs no confirmation. */

@@ -34,12 +34,11 @@ final class ThreadRegions {
     throw new IllegalStateException("no frame refers to a job id: " + thread.frames());
   }
 
-  /** Searches the product's objects breadth-first. Returns null if none has a job id. */
+  /** Searches the engine's objects breadth-first. Returns null if none has a job id. */
   private static String findJobId(List<Value> values, int depth) {
     var referents = new ArrayList<Value>();
     for (Value value : values) {
-      if (!(value instanceof ObjectReference object)
-          || !object.type().name().startsWith("io.weir.")) {
+      if (!(value instanceof ObjectReference object) || !isEngineObject(object)) {
         continue;
       }
       if (object instanceof ArrayReference array) {
@@ -58,5 +57,10 @@ final class ThreadRegions {
       referents.addAll(object.getValues(fields).values());
     }
     return depth == MAX_REFERENCE_DEPTH ? null : findJobId(referents, depth + 1);
+  }
+
+  /** A connector has the job id of the main region in every region. */
+  private static boolean isEngineObject(ObjectReference object) {
+    return object.type().name().matches("io[.]weir[.](protocol|state|runtime|coordinator)[.].*");
   }
 }

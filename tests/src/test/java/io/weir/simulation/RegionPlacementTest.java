@@ -8,6 +8,7 @@ import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.store.MemoryStore;
@@ -221,6 +222,34 @@ final class RegionPlacementTest {
   }
 
   @Test
+  void scalesOutWhileIdleSourcesFallBehindAndKeepsThoseWorkers() {
+    startJob(12, 1, 88, 4);
+    for (ScriptedWorker worker : workers.values()) {
+      worker.nanosPerRecord = 100;
+      worker.minWorkerCountWithoutLag = 2;
+    }
+    advanceClock(40_000);
+    assertThat(getDeployment(true).placement().workers()).hasSize(2);
+    int attempt = getDeployment(true).attempt();
+    advanceClock(400_000);
+    assertThat(getDeployment(true).attempt()).isEqualTo(attempt);
+  }
+
+  @Test
+  void keepsTheConfiguredLeastWorkerCount() {
+    submitJob(
+        12,
+        1,
+        88,
+        Map.of(
+            ScriptedWorker.REGION_PARAMETER, "4", RuntimeParameters.SMALL_REGION_MIN_WORKERS, "3"));
+    workers.values().forEach(worker -> worker.nanosPerRecord = 100);
+    advanceClock(400_000);
+    assertThat(getDeployment(true).placement().workers()).hasSize(3);
+    assertThat(listAttempts()).containsExactly(1, 1);
+  }
+
+  @Test
   void scalesWithinOneMachineOnlyWhileItsThreadsGetCpuTime() {
     tcpHosts = _ -> "127.0.0.1";
     startJob(6, 1, 60, 2);
@@ -260,7 +289,8 @@ final class RegionPlacementTest {
     assertThat(getDeployment(false).attempt()).isEqualTo(attempt + 1);
   }
 
-  private void startJob(int hostCount, int workersPerHost, int parallelism, int smallParallelism) {
+  private void submitJob(
+      int hostCount, int workersPerHost, int parallelism, Map<String, String> parameters) {
     for (String id : SimulatedCluster.COORDINATOR_IDS) {
       var node = new SimulatedNode(queue, nodes, new CreditLedger(queue), id, id);
       var replica = new ReplicatedState();
@@ -274,17 +304,17 @@ final class RegionPlacementTest {
       startWorker("worker-" + index, "host-" + index / workersPerHost);
     }
     advanceClock(1000);
-    var spec =
-        new JobSpec(
-            "",
-            0,
-            "job",
-            "",
-            Map.of(ScriptedWorker.REGION_PARAMETER, Integer.toString(smallParallelism)),
-            List.of(),
-            parallelism);
+    var spec = new JobSpec("", 0, "job", "", parameters, List.of(), parallelism);
     var _ = coordinators.get(raft.getLeaderId()).callLeader(leader -> leader.submitJob(spec));
     advanceClock(2000);
+  }
+
+  private void startJob(int hostCount, int workersPerHost, int parallelism, int smallParallelism) {
+    submitJob(
+        hostCount,
+        workersPerHost,
+        parallelism,
+        Map.of(ScriptedWorker.REGION_PARAMETER, Integer.toString(smallParallelism)));
     try {
       store.putObject(
           StoreLayout.getCheckpointObject(getDeployment(true).job().id(), 1, 0),

@@ -36,6 +36,9 @@ final class ScriptedWorker implements JobHost {
   /** The time per record of each task. Above 4,000, a task is saturated. */
   long nanosPerRecord = 1000;
 
+  /** The source lag grows in a region with fewer workers. */
+  int minWorkerCountWithoutLag = 1;
+
   boolean reachesStore = true;
   boolean halted;
 
@@ -117,7 +120,9 @@ final class ScriptedWorker implements JobHost {
                 List.of(
                     new JobPlan.Vertex(
                         "vertex",
-                        JobPlan.VertexKind.KEYED,
+                        job.region().isDeclared()
+                            ? JobPlan.VertexKind.SOURCE
+                            : JobPlan.VertexKind.KEYED,
                         job.region().isDeclared()
                             ? Integer.parseInt(regionParallelism)
                             : job.parallelism(),
@@ -201,7 +206,9 @@ final class ScriptedWorker implements JobHost {
                         0,
                         node.getNanoTime(),
                         0,
-                        0,
+                        deployment.placement().workers().size() < minWorkerCountWithoutLag
+                            ? reportCount * RECORDS_PER_SECOND
+                            : 0,
                         0,
                         0,
                         List.of(),

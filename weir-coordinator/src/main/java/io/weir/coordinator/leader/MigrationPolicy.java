@@ -60,7 +60,7 @@ final class MigrationPolicy {
     this.deployment = deployment;
     this.members = deployment.placement().workers();
     requestedWorkerCount = members.size();
-    scaler = new RegionScaler(workers, deployment);
+    scaler = new RegionScaler(workers, context.placer, deployment);
     startMillis = workers.getMillis();
     if (RegionPlacer.isSmall(deployment)) {
       context.placer.recordSmallStart(deployment.job());

@@ -6,6 +6,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.WriteGroups;
 import io.weir.protocol.net.NodeAddress;
 import java.util.ArrayList;
@@ -40,6 +41,9 @@ final class RegionPlacer {
   /** By job name: when an attempt of one of its small regions last started. */
   private final Map<String, Long> smallStartMillis = new HashMap<>();
 
+  /** By region id: the records per second that one worker read while the source lag grew. */
+  private final Map<String, Double> maxReadRates = new HashMap<>();
+
   RegionPlacer(LeaderContext context) {
     this.context = context;
   }
@@ -69,6 +73,14 @@ final class RegionPlacer {
   boolean hasSmallStartWithin(JobSpec spec, long durationMillis) {
     Long startMillis = smallStartMillis.get(spec.name());
     return startMillis != null && context.workers.getMillis() - startMillis < durationMillis;
+  }
+
+  void recordMaxReadRate(JobSpec spec, double recordsPerSecond) {
+    maxReadRates.put(spec.id(), recordsPerSecond);
+  }
+
+  double getMaxReadRate(JobSpec spec) {
+    return maxReadRates.getOrDefault(spec.id(), Double.POSITIVE_INFINITY);
   }
 
   void requestWorkerCount(JobSpec spec, int workerCount) {
@@ -161,6 +173,7 @@ final class RegionPlacer {
     int parallelism = getParallelism(target.plan());
     int workerCount =
         limitWorkerCount(
+            target.spec(),
             Objects.requireNonNullElse(
                 requestedWorkerCounts.remove(target.spec().id()), members.size()),
             parallelism,
@@ -176,9 +189,10 @@ final class RegionPlacer {
   }
 
   /** Returns the nearest count that gives each thread from one to four tasks of an operator. */
-  static int limitWorkerCount(int workerCount, int parallelism, int threadsPerWorker) {
+  static int limitWorkerCount(
+      JobSpec spec, int workerCount, int parallelism, int threadsPerWorker) {
     return Math.clamp(
-        workerCount,
+        Math.max(workerCount, RuntimeParameters.readSmallRegionMinWorkers(spec.parameters())),
         Math.ceilDiv(parallelism, MAX_TASKS_PER_THREAD * threadsPerWorker),
         Math.ceilDiv(parallelism, threadsPerWorker));
   }

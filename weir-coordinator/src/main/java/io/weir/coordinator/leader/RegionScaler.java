@@ -2,13 +2,14 @@ package io.weir.coordinator.leader;
 
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.net.NodeAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Derives the worker count of a small region from the busy time of one attempt's tasks. */
+/** Derives the worker count of a small region from one attempt's busy time and source lag. */
 final class RegionScaler {
   private static final long WINDOW_MILLIS = 2000;
   private static final double SATURATION_RATIO = 0.75;
@@ -24,18 +25,27 @@ final class RegionScaler {
 
   private static final int UNDERUSED_WINDOW_COUNT = 150;
 
-  /** The tasks' work in one window. */
-  private record Load(double busyThreads, long busyNanos) {}
+  /**
+   * The tasks' work in one window.
+   *
+   * @param readRate in records per second
+   * @param lagGrowth of the sources that are neither busy nor backpressured, and so are limited by
+   *     what their machine receives
+   */
+  private record Load(double busyThreads, long busyNanos, double readRate, long lagGrowth) {}
 
   private final Map<List<Integer>, AttemptReport.TaskReport> previousReports = new HashMap<>();
   private final WorkerTable workers;
+  private final RegionPlacer placer;
   private final Deployment deployment;
   private long windowStartMillis;
   private long previousCpuNanos;
   private int saturatedCount;
+  private int readLimitedCount;
   private int underusedCount;
 
-  RegionScaler(WorkerTable workers, Deployment deployment) {
+  RegionScaler(WorkerTable workers, RegionPlacer placer, Deployment deployment) {
+    this.placer = placer;
     this.workers = workers;
     this.deployment = deployment;
     windowStartMillis = workers.getMillis();
@@ -53,10 +63,20 @@ final class RegionScaler {
       double busyRatio =
           load.busyThreads() / members.stream().mapToInt(workers::getThreadCount).sum();
       saturatedCount = scalable && busyRatio >= SATURATION_RATIO ? saturatedCount + 1 : 0;
-      underusedCount = busyRatio <= UNDERUSE_RATIO ? underusedCount + 1 : 0;
+      readLimitedCount =
+          load.lagGrowth() > 0 && load.readRate() > 0 && hasOtherMachine(members.getFirst())
+              ? readLimitedCount + 1
+              : 0;
+      if (readLimitedCount >= SATURATED_WINDOW_COUNT) {
+        placer.recordMaxReadRate(deployment.job(), load.readRate() / members.size());
+      }
+      boolean halfCanRead =
+          load.readRate() / Math.ceilDiv(members.size(), 2)
+              < SATURATION_RATIO * placer.getMaxReadRate(deployment.job());
+      underusedCount = busyRatio <= UNDERUSE_RATIO && halfCanRead ? underusedCount + 1 : 0;
     }
     int workerCount;
-    if (saturatedCount >= SATURATED_WINDOW_COUNT) {
+    if (Math.max(saturatedCount, readLimitedCount) >= SATURATED_WINDOW_COUNT) {
       workerCount = 2 * members.size();
     } else if (underusedCount >= UNDERUSED_WINDOW_COUNT && members.size() > 1) {
       workerCount = Math.ceilDiv(members.size(), 2);
@@ -70,6 +90,7 @@ final class RegionScaler {
             .size(),
         1,
         RegionPlacer.limitWorkerCount(
+            deployment.job(),
             workerCount,
             RegionPlacer.getParallelism(deployment.plan()),
             workers.getThreadCount(members.getFirst())));
@@ -94,6 +115,8 @@ final class RegionScaler {
   private Load measureLoad() {
     long busyNanos = 0;
     double busyThreads = 0;
+    double readRate = 0;
+    long lagGrowth = 0;
     for (AttemptReport report : workers.listReports(deployment)) {
       for (AttemptReport.TaskReport task :
           report == null ? List.<AttemptReport.TaskReport>of() : report.tasks()) {
@@ -101,12 +124,23 @@ final class RegionScaler {
             previousReports.put(List.of(task.vertexIndex(), task.taskIndex()), task);
         if (previous != null && task.elapsedNanos() > previous.elapsedNanos()) {
           busyNanos += task.busyNanos() - previous.busyNanos();
-          busyThreads +=
-              (double) (task.busyNanos() - previous.busyNanos())
-                  / (task.elapsedNanos() - previous.elapsedNanos());
+          var elapsedNanos = (double) (task.elapsedNanos() - previous.elapsedNanos());
+          busyThreads += (task.busyNanos() - previous.busyNanos()) / elapsedNanos;
+          if (deployment.plan().vertices().get(task.vertexIndex()).kind()
+              == JobPlan.VertexKind.SOURCE) {
+            long occupiedNanos =
+                task.busyNanos()
+                    - previous.busyNanos()
+                    + task.backpressuredNanos()
+                    - previous.backpressuredNanos();
+            readRate += (task.recordsIn() - previous.recordsIn()) * 1e9 / elapsedNanos;
+            if (occupiedNanos < SATURATION_RATIO * elapsedNanos) {
+              lagGrowth += task.sourceLag() - previous.sourceLag();
+            }
+          }
         }
       }
     }
-    return new Load(busyThreads, busyNanos);
+    return new Load(busyThreads, busyNanos, readRate, lagGrowth);
   }
 }

@@ -1,9 +1,11 @@
 package io.weir.protocol.job;
 
 import io.weir.api.ParameterNames;
+import io.weir.api.Parameters;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 
 /** The job parameters that Weir itself reads, and the checks of the names that a user gives. */
 public final class RuntimeParameters {
@@ -47,6 +49,9 @@ public final class RuntimeParameters {
   /** The number of workers from which a vertex counts as wide. */
   public static final String RELAY_MIN_WORKERS = "weir.relay-min-workers";
 
+  /** The least worker count of each small region, for an input that one machine cannot receive. */
+  public static final String SMALL_REGION_MIN_WORKERS = "weir.small-region-min-workers";
+
   public static final String STORE_READ_MEGABYTES = "weir.store-read-megabytes-per-second";
   public static final String STORE_READ_REQUESTS = "weir.store-read-requests-per-second";
 
@@ -68,6 +73,7 @@ public final class RuntimeParameters {
           NARROW_PARALLELISM,
           PREVIOUS_LATENESS,
           RELAY_MIN_WORKERS,
+          SMALL_REGION_MIN_WORKERS,
           STORE_READ_MEGABYTES,
           STORE_READ_REQUESTS,
           WRITE_GROUP_MIN_WORKERS);
@@ -102,6 +108,10 @@ public final class RuntimeParameters {
                     + name
                     + suggestName(name, knownNames))
         .toList();
+  }
+
+  public static int readSmallRegionMinWorkers(Map<String, String> jobParameters) {
+    return new Parameters(jobParameters).getInt(SMALL_REGION_MIN_WORKERS, 1, 1);
   }
 
   static boolean affectsResults(String name) {

@@ -15,6 +15,7 @@ import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RelayTable;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.SourceDirective;
 import io.weir.protocol.job.WriteGroups;
 import io.weir.protocol.net.Link;
@@ -120,6 +121,7 @@ public final class WorkerRuntime implements JobHost {
                 // Refuses an invalid value before a deployment reads it.
                 RelayTable.readMinWorkerCount(job.parameters());
                 WriteGroups.readMinWorkerCount(job.parameters());
+                RuntimeParameters.readSmallRegionMinWorkers(job.parameters());
                 if (CheckpointLogs.isSelected(job)) {
                   CheckpointLogs.openLog(services.logTransports().values(), job).close();
                 }

@@ -1,2 +1,2 @@
-/** Byte buffers, and the interfaces that encode and decode records. */
+/** Byte buffers, the interfaces that encode and decode records, and the backoff of retries. */
 package io.weir.api.io;

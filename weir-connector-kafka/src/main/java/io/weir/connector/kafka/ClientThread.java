@@ -1,5 +1,6 @@
 package io.weir.connector.kafka;
 
+import io.weir.api.io.Backoff;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,8 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ClientThread {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientThread.class);
-  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final Backoff BACKOFF = new Backoff(5, 250);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   interface Session {
@@ -71,7 +71,7 @@ final class ClientThread {
 
   private void runSessions() {
     long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
-    long backoffNanos = 0;
+    int failureCount = 0;
     while (!stopped) {
       long startNanos = System.nanoTime();
       try (var client = new BrokerClient(settings, responseBuffers)) {
@@ -83,11 +83,11 @@ final class ClientThread {
           lastWarningNanos = nowNanos;
           LOGGER.warn("{} retries: {}", name, exception.getMessage());
         }
-        backoffNanos =
-            nowNanos - startNanos > MAX_BACKOFF_NANOS
-                ? MIN_BACKOFF_NANOS
-                : Math.clamp(backoffNanos * 2, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
-        LockSupport.parkNanos(backoffNanos);
+        if (TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos) > BACKOFF.maxMillis()) {
+          failureCount = 0;
+        }
+        LockSupport.parkNanos(
+            TimeUnit.MILLISECONDS.toNanos(BACKOFF.computeDelayMillis(failureCount++)));
       } catch (RuntimeException exception) {
         failureHandler.accept(exception);
         return;

@@ -4,9 +4,9 @@ import static io.weir.coordinator.leader.WorkerTable.MAX_MISSED_PROBE_COUNT;
 import static io.weir.coordinator.leader.WorkerTable.MAX_REGULAR_GAP_MILLIS;
 import static io.weir.coordinator.leader.WorkerTable.SILENCE_MILLIS;
 
+import io.weir.api.io.Backoff;
 import io.weir.coordinator.leader.WorkerTable.Worker;
 import io.weir.coordinator.session.ControlMessage;
-import io.weir.protocol.concurrent.Backoff;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.net.NodeAddress;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package io.weir.coordinator.leader;
 
-import io.weir.protocol.concurrent.Backoff;
+import io.weir.api.io.Backoff;
 
 /** Computes the delay between a job's failure and its next attempt. */
 final class RestartBackoff {

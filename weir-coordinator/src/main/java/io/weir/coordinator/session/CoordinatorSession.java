@@ -2,9 +2,9 @@ package io.weir.coordinator.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.api.io.Backoff;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
-import io.weir.protocol.concurrent.Backoff;
 import io.weir.protocol.concurrent.Mailbox;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.AttemptReport;

@@ -2,6 +2,7 @@ package io.weir.protocol.concurrent;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.weir.api.io.Backoff;
 import org.junit.jupiter.api.Test;
 
 class BackoffTest {

@@ -1,6 +1,6 @@
 package io.weir.runtime.checkpoint;
 
-import io.weir.protocol.concurrent.Backoff;
+import io.weir.api.io.Backoff;
 import io.weir.protocol.concurrent.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;

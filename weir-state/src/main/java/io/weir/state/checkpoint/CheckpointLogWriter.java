@@ -1,9 +1,9 @@
 package io.weir.state.checkpoint;
 
+import io.weir.api.io.Backoff;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
 import io.weir.api.transport.CheckpointLog;
-import io.weir.protocol.concurrent.Backoff;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.JobSpec;

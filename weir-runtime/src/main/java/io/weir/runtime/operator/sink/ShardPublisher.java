@@ -7,7 +7,7 @@ import io.weir.api.connector.PipelinedWriter;
 import io.weir.api.connector.RecordRefusedException;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkWriter;
-import io.weir.protocol.concurrent.Backoff;
+import io.weir.api.io.Backoff;
 import io.weir.protocol.concurrent.Mailbox;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.SecretMask;

@@ -1,4 +1,4 @@
-package io.weir.protocol.concurrent;
+package io.weir.api.io;
 
 /**
  * A delay that starts at {@code firstMillis} and doubles with each failure, up to {@code

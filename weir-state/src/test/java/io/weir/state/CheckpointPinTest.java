@@ -100,6 +100,23 @@ final class CheckpointPinTest {
     }
   }
 
+  @Test
+  void deletesNothingWhileAFinishedSavepointLacksAnObject() throws IOException {
+    try (var cluster = new DirectoryStore(directory)) {
+      finishSavepoint(pinFile(cluster, "first"));
+      cluster.deleteObjects(List.of(PIN, CHECKPOINT));
+      String jobPrefix = StoreLayout.getJobPrefix(JOB_ID);
+      assertThatIOException()
+          .isThrownBy(() -> PinnedCheckpoints.deleteUnpinned(cluster, jobPrefix))
+          .withMessageContaining("prefix=first/");
+      assertThat(listNames(cluster, "")).contains(FILE);
+
+      cluster.deleteObjects(List.of("first/savepoint"));
+      PinnedCheckpoints.deleteUnpinned(cluster, jobPrefix);
+      assertThat(listNames(cluster, jobPrefix)).isEmpty();
+    }
+  }
+
   /** A slow listing misses each checkpoint of a job that replaces them meanwhile. */
   @Test
   void keepsTheFilesOfARunningJobWhoseListingHasNoCheckpoint() throws IOException {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
+import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.SavepointLink;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.protocol.job.StoredFormat;
@@ -64,12 +65,21 @@ public record PinnedCheckpoints(List<PinnedCheckpoint> checkpoints) {
           + relativeName;
     }
 
-    private void visitNames(ObjectStore store, Consumer<String> visitor) throws IOException {
+    private void visitNames(ObjectStore store, String savepointPrefix, Consumer<String> visitor)
+        throws IOException {
       try {
         new CheckpointReferences(store, jobId, checkpointId, objectCount)
             .visitNames(visitor, _ -> {});
-      } catch (NoSuchFileException _) {
-        // The checkpoint was released before its reference existed, so the savepoint is unfinished.
+      } catch (NoSuchFileException exception) {
+        // Only an unfinished savepoint's checkpoint can be released before its reference exists.
+        String description = savepointPrefix + Savepoint.JOB_ID;
+        if (store.listObjects(description, "").stream()
+            .anyMatch(object -> object.name().equals(description))) {
+          throw new IOException(
+              "the pinned savepoint at prefix=%s lacks object=%s: restore the object or delete the savepoint"
+                  .formatted(savepointPrefix, exception.getFile()),
+              exception);
+        }
       }
     }
   }
@@ -112,10 +122,10 @@ public record PinnedCheckpoints(List<PinnedCheckpoint> checkpoints) {
   public static void visitNames(ObjectStore store, String jobPrefix, Consumer<String> visitor)
       throws IOException {
     for (ObjectInfo reference : store.listObjects(REFERENCE_PREFIX + jobPrefix, "")) {
-      for (PinnedCheckpoint checkpoint :
-          readFrom(store, parseSavepointPrefix(reference.name())).checkpoints()) {
+      String savepointPrefix = parseSavepointPrefix(reference.name());
+      for (PinnedCheckpoint checkpoint : readFrom(store, savepointPrefix).checkpoints()) {
         if (StoreLayout.getJobPrefix(checkpoint.jobId()).equals(jobPrefix)) {
-          checkpoint.visitNames(store, visitor);
+          checkpoint.visitNames(store, savepointPrefix, visitor);
         }
       }
     }

@@ -1,6 +1,5 @@
 package io.weir.state.checkpoint;
 
-
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
@@ -161,10 +160,13 @@ public final class PinningStore implements ObjectStore {
         throw abortSavepoint(
             "a cancellation or a change of leader released the checkpoint under " + jobPrefix);
       }
-      int objectCount =
+      long objectCount =
           cluster
               .listObjects(StoreLayout.getCheckpointPrefix(checkpoint.jobId()) + formattedId, "")
-              .size();
+              .stream()
+              .filter(
+                  object -> StoreLayout.parseLastNumber(object.name()) < checkpoint.objectCount())
+              .count();
       if (objectCount < checkpoint.objectCount()) {
         throw abortSavepoint("the store has only objectCount=" + objectCount + " of " + checkpoint);
       }

@@ -20,6 +20,16 @@ And a source sent its versions and progress at most four times per checkpoint in
   | decoding again | 34 to 54 | 56 to 87 | 107 to 117 | 211 to 246 |
   | retaining the rest | 34 to 55 | 50 to 64 | 44 to 46 | 49 to 62 |
 
+## The memory for deferred batches
+
+On 400 workers of 1,500 MiB, alerts took 620 to 850 ms in each close, while the input's acknowledgment took at most 280. The first guess was the 15 other workers of the alert region's machine.
+But that machine mostly used under 5 of its 8 cores, and the region's checkpoints grew from 28 kB to 17 MB, whose write took 240 ms.
+
+The region's 32 tasks had equal shares of the buffer memory, and a reader could defer a third of its share: 650 kB, or about 65 ms of readings. Each later heartbeat moved the rest into the join's state.
+A joining source of a declared region now has eight times the share of another task, and may defer all of it: 5.7 MB there.
+
+Not built: pausing the fetches at the limit. The readings would then cross the network only after the heartbeat, and one partition's deferred batches could block another's readable ones.
+
 ## A failed comparison
 
 Four builds ran at once on one machine at 50,000 readings/s each, three times: no change, the flush, the flush with deferral of whole batches, and those with a join that snapshots

@@ -54,3 +54,24 @@ a checkpoint every 25 ms, so the coordinator now suspends checkpoints first. Hol
 
 The 20-minute run passed at the first try. It showed that the store grows by 138 bytes per reading meanwhile (163 in a second run, on the later state backend). The root could collect garbage without a commit if the coordinator also fenced attempts in the store,
 but that would free only the state files, a fifth of the growth: every checkpoint object holds some pending output, and so stays referenced. It was not built.
+
+## A killed alert worker
+
+On real machines, the largest alert delay was 1,530 ms. The phases ended at these times after the kill, in ms:
+
+| verdict | deployment | tasks created | versions read | writers open | markers under 10 ms again |
+| --- | --- | --- | --- | --- | --- |
+| 133 | 292 | 483 | 616 | 810 | 1,720 |
+
+The successor already ran the same parser and join for the main region, so its code was assumed to be compiled. A compiler log of a kill on one machine showed that the JVM discarded both loops at the first record.
+
+| cause | change |
+| --- | --- |
+| A restored offset lies inside a batch, and no earlier record had been skipped. | The decoder skips when it opens the batch. |
+| The first forced read of a deferred record takes a new branch. | That check is not inlined. |
+| The join's output has another consumer class in each region. | The lookups are not inlined, so only the join's short loop is compiled again. |
+
+Before, the parse loop had no optimized code for 590 ms. After the changes it kept its code. Each is one run at a million readings/s on a shared machine, whose fault delays, 934 and 1,023 ms, show only its load.
+
+A Kafka writer now finds its five transaction coordinators with one request, and connects to them in parallel. By count, that saves about 14 round trips; it was not timed.
+The restore still reads the versions with about 12 dependent GETs.

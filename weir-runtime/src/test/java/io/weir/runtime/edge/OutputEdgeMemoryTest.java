@@ -67,19 +67,18 @@ final class OutputEdgeMemoryTest {
   }
 
   @Test
-  void buffersSinkRecordsOnlyUntilAnIntervalWithoutABurst() {
+  void sendsBufferedSinkRecordsAtASnapshotAndPacksOnlyLargeBuffers() {
     OutputEdge edge = createEdge(SINK_EDGE);
-    edge.accept("x".repeat(MEMORY_BYTES));
+    edge.accept("x".repeat(4000));
+    assertThat(edge.channels[0].hasRecords() || edge.channels[0].hasUnsentFrames()).isFalse();
     edge.prepareSnapshot(false);
     edge.flushChannels(true);
+    assertThat(edge.channels[0].hasUnsentFrames()).isTrue();
+    assertThat(bufferLengths).isEmpty();
 
-    edge.accept("x");
-    assertThat(edge.channels[0].hasRecords()).isFalse();
-
+    edge.accept("x".repeat(4096));
     edge.prepareSnapshot(false);
-    edge.flushChannels(true);
-    edge.accept("x");
-    assertThat(edge.channels[0].hasRecords()).isTrue();
+    assertThat(bufferLengths).hasSize(1);
   }
 
   @Test

@@ -35,7 +35,7 @@ class ModuleDependencyTest {
     "state, api codec protocol",
     "runtime, api codec protocol state",
     "coordinator, api codec protocol state",
-    "http, api store protocol network coordinator",
+    "http, api store protocol network state coordinator",
     "testing, api store protocol state runtime",
     "cli, api codec store protocol network state runtime coordinator http",
   })

@@ -40,7 +40,7 @@ final class RegionJob extends CheckedJob {
   private final SimulatedSource<Event> dividedSource;
   private final List<Release> releases = new ArrayList<>();
   private final Map<String, SimulatedSink> sinks = new HashMap<>();
-  private int maxRegionParallelism = 2;
+  int maxRegionParallelism = 2;
 
   /** The lateness of the divided source, by release index. */
   private IntUnaryOperator dividedLatenessMillis = _ -> LATENESS_MILLIS;

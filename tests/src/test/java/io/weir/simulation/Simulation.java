@@ -98,6 +98,12 @@ final class Simulation {
       parameters.put("weir.write-group-min-workers", "1");
     }
     var spec = new JobSpec("", 0, "job", "", parameters, transports, queue.random.nextInt(4));
+    if (usesCheckpointLog() && seed % 2 == 1 && cluster.job instanceof RegionJob job) {
+      // With five tasks, a small region needs two workers.
+      job.maxRegionParallelism = 5;
+      requireOperation(leader -> leader.submitJob(spec.withParallelism(5)));
+      return;
+    }
     requireOperation(leader -> leader.submitJob(spec));
   }
 

@@ -443,17 +443,27 @@ final class JobSupervisor {
     if (record.state() == JobRecord.State.RUNNING) {
       deployer.startDeployment();
     } else if (!record.isActive()) {
-      context
-          .services
-          .scheduler()
-          .scheduleAction(
-              DELETION_DELAY_NANOS,
-              () -> {
-                var _ = context.runInStore(() -> context.services.store().deleteState(jobId));
-                if (wasActive) {
-                  new LogRecovery(context, next.deployment()).deleteLog();
-                }
-              });
+      scheduleDeletion(wasActive);
+    }
+  }
+
+  private void scheduleDeletion(boolean includeLog) {
+    context
+        .services
+        .scheduler()
+        .scheduleAction(DELETION_DELAY_NANOS, () -> context.execute(() -> deleteState(includeLog)));
+  }
+
+  /** The main region's deletion includes the other regions, whose records may end later. */
+  private void deleteState(boolean includeLog) {
+    if (!getRole().isDeclared()
+        && group.listRegions().stream().anyMatch(region -> region.record.isActive())) {
+      scheduleDeletion(includeLog);
+      return;
+    }
+    var _ = context.runInStore(() -> context.services.store().deleteState(jobId));
+    if (includeLog) {
+      new LogRecovery(context, record.deployment()).deleteLog();
     }
   }
 

@@ -6,8 +6,8 @@ import java.util.stream.Stream;
 
 /**
  * The JIT compiler's options for a worker of ordinary size. Threads contend for the counters of
- * profiled code, so combiners and window closes are optimized early. Other code is optimized late,
- * which gives it longer profiles and saves compile time. See journal/efficiency.md.
+ * profiled code, so window closes are optimized early. Other code is optimized late, which gives it
+ * longer profiles and saves compile time. See journal/efficiency.md.
  */
 final class CompilerOptions {
   /** The thresholds of all classes that no prefix below matches, and the limits of inlining. */
@@ -21,10 +21,6 @@ final class CompilerOptions {
           "-XX:FreqInlineSize=600",
           "-XX:MaxInlineLevel=30",
           "-XX:CompileCommand=quiet");
-
-  /** Classes with many counters per record. Still earlier, their profiles would be too short. */
-  private static final List<String> RECORD_CLASS_PREFIXES =
-      List.of("codec.GeneratedInPlaceMerger", "runtime.combine.");
 
   /** The code of a window close, whose first run must be quick too. */
   private static final List<String> BURST_CLASS_PREFIXES =
@@ -88,15 +84,13 @@ final class CompilerOptions {
 
   static List<String> listOptions() {
     var options = new ArrayList<>(GLOBAL_OPTIONS);
-    // The last command that matches a method applies.
-    RECORD_CLASS_PREFIXES.forEach(prefix -> options.add(formatScaling(prefix, "0.25")));
-    BURST_CLASS_PREFIXES.forEach(prefix -> options.add(formatScaling(prefix, "0.05")));
+    BURST_CLASS_PREFIXES.forEach(prefix -> options.add(formatScaling(prefix)));
     Stream.concat(BATCH_METHODS.stream().map(name -> "*::" + name), LARGE_METHODS.stream())
         .forEach(pattern -> options.add("-XX:CompileCommand=dontinline,io.weir." + pattern));
     return options;
   }
 
-  private static String formatScaling(String classPrefix, String factor) {
-    return "-XX:CompileCommand=CompileThresholdScaling,io.weir." + classPrefix + "*::*," + factor;
+  private static String formatScaling(String classPrefix) {
+    return "-XX:CompileCommand=CompileThresholdScaling,io.weir." + classPrefix + "*::*,0.05";
   }
 }

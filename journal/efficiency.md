@@ -79,6 +79,35 @@ The keyed join had 899 ns. Its shuffle adds 102 to encode, 52 to decode and hash
 **Profiled code can be hundreds of times slower than optimized code.** After a deoptimization, the generated merger needed 1.5 s for its next 100,000 calls, and took 188 ns per reading of a whole cold drain.
 The likely cause is that each `VarHandle` access has dozens of counters, which four threads share. High thresholds therefore cost more than compile time. Low ones leave the profiles of inlined methods too short to be used.
 
+## Regions
+
+The second region repeats the fetch, decompression, JSON, lookup and user code, which raises the floor from 245 to 390 ns. A warm drain takes about 970 ns, and 684 with one region.
+Shares of the workers' CPU time in percent, from one profile each on a shared machine:
+
+| term | warm backlog | live, 1 million readings/s |
+| --- | --- | --- |
+| event loops of the windows' region | 55 | 44, of which sources 16, window tables 12, snapshots 4 and firing 4 |
+| event loops of the alerts' region | 23 | 13 |
+| its checkpoint writes and transactions | 1 | 7 |
+| fetch threads | 7 | 17 |
+| network threads | 2 | 5 |
+| JIT compiler | 5 | 9 |
+| collector | 4 | 2 |
+
+A live load pays per request: `read` is only a fifth of the time that fetches readings. None of these terms was reduced.
+A worker with 4 event loops used 15 to 23 threads for them in 30 s, since the pool grows for each overrun and later ends any idle thread. That rate is too low to matter, but sums over living threads miss most of the loops' time.
+
+JIT options, in thousand readings per CPU-second of the default plan, on an idle machine with unverified output:
+
+| options | cold | warm |
+| --- | --- | --- |
+| all | 561, 561, 567 | 1,031, 949, 1,086 |
+| without the combiners' lower thresholds (chosen) | 588, 597 | 988, 1,066 |
+| without the `dontinline` commands | 574 | 956 |
+| without any option that names a class or method | 546 | 1,059 |
+
+No group gains on a backlog. The others stay for a job's first close (`alert-delay.md`), which was not timed again without them.
+
 ## What failed
 
 | attempt | result |

@@ -88,3 +88,15 @@ and the merged window's state was then lost. A window subclass that never equals
 - Query 4 shuffles every bid and decodes the auction for each. A cache of decoded values for hot keys has not been tried.
 - A combiner of 16 MiB still spills when it is emptied at once, if its keys do repeat behind the cache.
 - Firing a sliding window reads each pane once for each of its windows, with a cache miss for each entry: 19% of query 5.
+
+## Regressions after 0.1.0
+
+Medians of three warm runs on 4 cores. Both changes were timed in one build.
+
+| symptom | cause | change | result |
+| --- | --- | --- | --- |
+| Generator q7 read 47 million events/s instead of 120, with half of its cores idle. | A source task's first alignment limit had no measured rate, so its lead was 30 s. Tasks that read 70 s per interval all paused. | The lead is 10 minutes until the rate is known. | 107, as for 0.1.0 beside it, with all cores busy |
+| Generator q1, q3 and q7 read 19.5, 16.3 and 22.2 million events per CPU-second, 66 to 72% of 0.1.0. | Presumably lost escape analysis: a few values pass the time-jump filter. Allocations were not counted. | A partition's first records are decoded at another call site, and each poll extends the bypass. | 19.1, 18.4 and 28.1: 73, 96 and 94% |
+| Kafka q0 reaches 79%. | zstd output takes 12% of a profile, and frame compression at least 3%. | None: both save bytes between machines. | |
+
+The remaining losses, such as those of the generator's q0 and q1 and of Kafka's q3, are not explained. On a busy machine, neither the JVM's default thresholds nor removing the per-class options recovered q1.

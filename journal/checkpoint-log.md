@@ -37,3 +37,4 @@ One run each, of the grid job on four workers, one broker and a directory store.
 | 50,000 readings/s; topic deleted while its worker was paused, then that worker killed | The region stopped with the cause, and `main` continued. After `reset-sink`, no output was missing, and 40 alerts and 4 rejects were repeated. |
 
 The simulator at first missed a planted bug that trims too much: its attempts rarely reach the 65 checkpoints after which trimming begins. That made the interval a parameter, which it sets to 2 to 8.
+It still missed the bug, since its small regions ran on one worker. With two workers in half of the seeds, it finds it at seed 935.

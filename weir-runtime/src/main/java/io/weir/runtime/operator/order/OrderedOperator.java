@@ -288,10 +288,12 @@ public final class OrderedOperator implements Operator {
       }
       output.setPosition(0);
     }
-    if (canReleaseSpilledRecords()) {
+    // The frontier of the offsets may also have passed records that are still to be moved.
+    boolean moving = awaitsOffsets && canReleaseStampedRecords();
+    if (!moving && canReleaseSpilledRecords()) {
       awaitedOrigins = spilled.releaseRecords(inputFrontier, buffer, output);
     }
-    if (spilled.isEmpty()) {
+    if (!moving && spilled.isEmpty()) {
       awaitedOrigins = buffer.releaseRecords(inputFrontier, output);
       if (inputStamp != null && !awaitsOffsets) {
         stamped.releaseRecords(inputStamp.get(), output);

@@ -19,6 +19,7 @@ import io.weir.runtime.operator.order.TestRecords.Input;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Records;
+import io.weir.runtime.record.Stamp;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,7 +47,7 @@ final class OrderedOperatorTest {
           createStorage(),
           TestTasks.createStub(Scheduler.class, Map.of()),
           2 * CHUNK_BYTES);
-  private final OrderedOperator operator =
+  private OrderedOperator operator =
       new OrderedOperator(context, new RecordingOperator(), origin -> frontier[origin]);
 
   private final class RecordingOperator implements Operator {
@@ -104,6 +106,37 @@ final class OrderedOperatorTest {
     assertThat(decodeRecords(output)).hasSameSizeAs(arrivals);
     assertOffsetOrder(decodeRecords(output));
     assertThat(operator.getBufferedBytes()).isZero();
+  }
+
+  /** The first path's records wait for the offsets, and the second's take several chunks. */
+  @Test
+  void keepsOffsetOrderWhileStampedRecordsMoveInChunks() {
+    operator =
+        OrderedOperator.orderByStamp(
+            context,
+            new RecordingOperator(),
+            () -> new Stamp(2, 0),
+            origin -> frontier[origin],
+            false);
+    int recordCount = 12;
+    for (int path = 0; path < 2; path++) {
+      var frame = new ByteWriter();
+      for (int offset = path; offset < recordCount; offset += 2) {
+        int start = frame.getPosition();
+        frame.writeBytes(encodeRecord(new Input(0, offset, (byte) 0, 0)));
+        Records.finishStampedRecord(frame, start, new Stamp(1, offset));
+      }
+      var cursor = new RecordCursor(context.record());
+      cursor.wrapRange(frame.getArray(), 0, frame.getPosition());
+      operator.processRecords(0, cursor);
+      frontier[0] = path == 0 ? 0 : recordCount;
+      while (operator.runPendingWork()) {
+        assertOffsetOrder(decodeRecords(output));
+      }
+    }
+
+    assertThat(drainOperator()).hasSize(recordCount);
+    assertOffsetOrder(decodeRecords(output));
   }
 
   private boolean isWaiting(Input input) {

@@ -24,8 +24,18 @@ It may still pay at the full shape, where a task has only 89 windows per shard a
 
 ## Packing
 
-There is one sink edge. It streams records until a task has written 32 KiB per shard within one checkpoint interval, and then packs until an interval has less.
-That replaces the limit on the channel count: output that is too small for chunks no longer waits for the marker. Buffered records count toward the firing budget, since 32 buffers hold 16 MiB.
+There is one sink edge. A keyed task buffers the records of each shard, and packs a buffer of at least 32 KiB. Buffered records count toward the firing budget.
+
+At the full shape, a shard with 2,800 channels grants about 11 kB to each, so a task's 89 windows of 20 kB left as about 8 frames and waited for grants.
+The threshold is therefore half of the channel's window, down to 4 KiB, and the Kafka sink merges those small batches again when it publishes them.
+One pair of runs, with 1,400 window tasks on 16 workers, 16 shards and a load average above 200; both were exact:
+
+| | window p99, ms | CPU-seconds in the 6 s of the second close: event loops | network | writing and publishing |
+| --- | --- | --- | --- | --- |
+| records | 4,608 | 13.5 | 5.3 | 1.9 |
+| chunks, with the slow start below | 3,498 | 14.6 | 4.6 | 4.7 |
+
+So it costs CPU time on one machine, since the records are compressed twice. It stays because a message costs more between machines; that was not timed by itself.
 
 ## Shards
 
@@ -46,3 +56,58 @@ The machine had up to seven runnable threads per core, so CPU time probably set 
 | 40 MB | 1,113, 833, 991 | 1,143, 633, 753 |
 | 100 MB | 2,081, 1,898, 2,216 | 1,674, 1,922, 1,842 |
 | 100 MB again | 1,449, 1,676, 1,663 | 1,164, 1,669, 1,264 |
+
+## A close on the reference deployment
+
+**Problem.** Window p99 was 6.1 to 7.8 s at the small shape and 11.4 s at the full shape; the floor's was 3.6 s.
+At the small shape, a close wrote about 430 MB for 270 MB of output, at about 50 MB/s per worker. Its first checkpoint had almost no output, and its second 190 MB.
+At the full shape, the first close took about 660 CPU-seconds and the second 210.
+
+Single runs. The changes of one row were not timed separately.
+
+| build | shape | all output committed after, s | window p99, s | limit |
+| --- | --- | --- | --- | --- |
+| stripes, slow start from 200 ms, longer preparation | small | 2.3 to 3.0 | 5.4 | publication: 600 to 1,200 ms for 8 MB |
+| all changes below | full | 1.9 to 3.4 | 5.0 | markers of 0.6 to 1.2 s and a write of 1 s; four shards then published for 1.9 s |
+| all but the checkpoint at 6 s | 40 million windows on 20 machines | 4.6 to 5.8 | 7.4 | checkpoints |
+
+### Stripes
+
+A PUT of 6 MB took 330 ms. Parts cannot be smaller than 5 MiB, and need a temporary file and two more requests. So a large checkpoint's blobs now go to several objects at once, and its index follows.
+That needs no new format, since a blob's location names its object. With `curl` on four machines at once, every size from 512 KiB to 4 MiB reached about 100 MB/s per machine, and 32 connections were slower than 16.
+
+| write of a checkpoint on 4 workers, ms | before | stripes |
+| --- | --- | --- |
+| 30 to 60 MB | 240 to 730 | 170 to 280 |
+| 100 to 140 MB | 600 to 850 | 370 to 660 |
+| 200 to 270 MB | 860 to 1,380 | 710 to 790 |
+
+The runs were on different machines. At 10 million readings/s, the collector's requests then exceeded the socket timeout, probably because SeaweedFS deletes 1,000 keys one by one. They now have 64.
+
+### Pacing
+
+| change | evidence |
+| --- | --- |
+| The budget starts at 300 ms and grows by half. | With 200 ms, the first output committed after 0.31 and 0.44 s, but the first second carried too little. 300 ms was not timed by itself. It does not limit the full shape, whose 25 uploads raise the lowest budget. |
+| Checkpoints start 6, 1.5 and 0.3 s before a close. | A single one at 1.5 s had 200 to 260 MB, and on a slow store ended up to 3 s after the close. |
+| A sink waits for its last marker. | In the runs on 16 workers, up to 22 of 58 MB were output in channel state, which is stored again and published a checkpoint later. At the full shape it was then 2 to 20 of 230 to 390 MB. |
+
+### Publication
+
+A shard writes up to 8 MiB of a checkpoint into its transaction while that checkpoint uploads. It did so only if it held less than 8 MiB in all. Such a publication takes 6 to 50 ms after the commit.
+
+| bytes between two replicated writes | 8 MB, ms | alert delay, ms |
+| --- | --- | --- |
+| 256 KiB | 530 | |
+| 1 MiB (chosen) | 340 | 330 |
+| no limit | as with 1 MiB | 690 |
+
+Four further changes were not timed by themselves. Two writes are in flight. Batches have 125 kB instead of 75. A transaction of committed chunks ends after 120 ms, since a consumer needs 0.2 to 0.4 s for 8 MB.
+The write size grows within a writer's first transaction, which otherwise sent one batch per round trip for a second.
+
+### What failed, and what remains
+
+- **No checkpoints between publications.** About 15 small checkpoints follow a close only to record its progress. Without them, the simulator published duplicates after a reset of lost progress.
+- **The JIT compiler.** With 16 workers on 8 cores and 20,000 windows each, the first close cost a worker about 750 ms of CPU time and the second 430. With only C1 they cost 385 and 230, but sources need C2.
+  Without the lower thresholds for the classes of a close, the total was within the noise. Each is one run on a shared machine. A first close is still cold at both shapes.
+- **Pausing the sources during a close** was not built. The deltas of open windows are an estimated fifth to third of a close's bytes, but the pause would delay unrelated operators, and look like a backlog.

@@ -28,6 +28,15 @@ Only the last was built. The others were rejected by reasoning.
 
 ## Measurements
 
+`benchmarks/deployment/local --rate 100000 --duration 40 --faults kill:alerts@30` has three brokers and the delays of S3. It ran once for each design on a shared machine, with exact output and no window close. In ms:
+
+| durable write | write p50, p90, p99 | alert p50 | input acknowledgment p50 | verdict to deployment | largest alert delay |
+| --- | --- | --- | --- | --- | --- |
+| store | 57, 115, 152 | 179 | 14 | 233 | 1,157 |
+| log | 8, 17, 42 | 55 | 8 | 343 | 1,070 |
+
+## Faults
+
 One run each, of the grid job on four workers, one broker and a directory store. The machine was shared and overloaded, so these runs do not compare the delay with that of the store.
 
 | run | result |

@@ -20,6 +20,22 @@ A backlog keeps 700 ms instead of a share of the time, because checkpoints carry
 The bound of 30 s could hide a missing request. With that bound at 8 hours, the simulator's seeds 1 to 1,000 all finished.
 One first reported a P4 violation, because the simulator's ledger added up the channels of two jobs with the same attempt number.
 
+## The alert region's shortest interval
+
+Heartbeats release the readings every 20 ms, so with 25 ms between checkpoints a release often just misses one. The grid job now asks for 10 ms, which also puts its fetches 4 ms apart instead of 8.
+These are single runs of `benchmarks/grid delay --duration 65` on an otherwise idle machine, with unverified output. Delays are in ms.
+
+| interval | alert p50, p99 | acknowledgment p50, p99 | closes | steal time, s |
+| --- | --- | --- | --- | --- |
+| 25 | 49, 126 | 6, 34 | 2 | 46 |
+| 10 | 37, 85 | 5, 13 | 1 | 3 |
+
+The closes and the steal time differ, so only the medians are comparable. At 10 ms, the markers took 1 ms at the median, the write 4, Raft 6 and the publication 1.
+In a third run, 5% of the readings raised an alert. The largest delay was 128 ms in the 49 s until the alert worker was killed, and then 1,109 ms.
+
+Not built: answering a proposal once a majority has confirmed the leader's term, before the entry is synced. It would take the sync off the path,
+but recovery compares its base with the log's committed checkpoint to detect a store or a checkpoint log that has lost data.
+
 ## The budget
 
 | option | result |

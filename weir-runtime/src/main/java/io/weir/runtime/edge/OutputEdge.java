@@ -84,7 +84,10 @@ public abstract class OutputEdge implements Consumer<Object> {
 
   public static OutputEdge createEdge(EdgeSetup setup, ProgressSource progress) {
     return switch (setup.getEdge().consumer().operation()) {
-      case Operation.Write<?> write -> new SinkEdge(setup, progress, write.sink());
+      case Operation.Write<?> write ->
+          write.sink().isKeyed()
+              ? new SinkEdge(setup, progress, write.sink())
+              : new UnkeyedSinkEdge(setup, progress, write.sink());
       case Operation.AggregateWindows<?, ?, ?> windows -> new WindowEdge(setup, progress, windows);
       default -> new KeyedEdge(setup, progress);
     };

@@ -13,14 +13,11 @@ import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Records;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes each record for a sink and sends it to its shard. Where it can, it packs records into the
- * sink's chunks, so that the shard visits none of them.
+ * Encodes each record for a keyed sink and sends it to its shard. Where it can, it packs records
+ * into the sink's chunks, so that the shard visits none of them.
  */
 final class SinkEdge extends OutputEdge {
   /** The destination needs more requests for smaller chunks, or the shard merges them again. */
@@ -32,9 +29,6 @@ final class SinkEdge extends OutputEdge {
   /** Fits one request within Kafka's default limit of 1 MB, which a broker serves one at a time. */
   private static final int MAX_CHUNK_INPUT_BYTES = 832 * 1024;
 
-  /** Keeps most uncompressed chunks below half of the largest credit window, so in one frame. */
-  private static final int MAX_UNKEYED_INPUT_BYTES = 192 * 1024;
-
   /** The form in which records leave. */
   private enum Mode {
     /** For a shard that reorders. The sink's hash serves as the key. */
@@ -42,9 +36,7 @@ final class SinkEdge extends OutputEdge {
     /** The shard packs them. */
     BARE_RECORDS,
     /** Each shard has a buffer, which leaves as a chunk if it is large. */
-    CHUNKS_OR_BARE_RECORDS,
-    /** To one shard of an unkeyed sink. */
-    CHUNKS
+    CHUNKS_OR_BARE_RECORDS
   }
 
   private final SinkEncoder<Object> encoder;
@@ -60,8 +52,6 @@ final class SinkEdge extends OutputEdge {
   private final ByteWriter encoded = new ByteWriter();
 
   private final Mode mode;
-  private int builderBytes;
-  private int builderRecordCount;
 
   /** The size of the latest chunk, divided by that of its records. */
   private double packingRatio = 1;
@@ -71,43 +61,15 @@ final class SinkEdge extends OutputEdge {
     super(setup, progress);
     encoder = ((Sink<Object>) sink).createEncoder();
     record = setup.context().record();
-    JobPlan.Edge edge = setup.getPlannedEdge();
-    if (sink.isKeyed()) {
-      maxInputBytes =
-          Math.min(MAX_CHUNK_INPUT_BYTES, setup.context().memoryBytes() / channels.length);
-      mode = selectKeyedMode(setup);
-      fixedShard = edge.routing() == JobPlan.Routing.FIRST_SHARD ? 0 : -1;
-    } else {
-      maxInputBytes = Math.min(MAX_UNKEYED_INPUT_BYTES, setup.channelMemoryBytes() / 4);
-      mode = Mode.CHUNKS;
-      var workerIndexes = setup.context().deployment().placement().workerIndexes();
-      fixedShard =
-          selectLocalShard(
-              workerIndexes.get(edge.sourceVertex()),
-              setup.context().getTaskIndex(),
-              workerIndexes.get(edge.targetVertex()));
-    }
+    maxInputBytes =
+        Math.min(MAX_CHUNK_INPUT_BYTES, setup.context().memoryBytes() / channels.length);
+    mode = selectMode(setup);
+    fixedShard = setup.getPlannedEdge().routing() == JobPlan.Routing.FIRST_SHARD ? 0 : -1;
     boolean packsBursts = mode == Mode.CHUNKS_OR_BARE_RECORDS;
     buffers = new ByteWriter[packsBursts ? channels.length : 0];
     Arrays.setAll(buffers, _ -> new ByteWriter());
     builder =
-        mode == Mode.CHUNKS || packsBursts
-            ? sink.createChunkBuilder(setup.getTargetVertex().partitionCount())
-            : null;
-  }
-
-  /** Spreads a worker's tasks over its shards, or over all shards if it has none. */
-  static int selectLocalShard(
-      List<Integer> taskWorkers, int taskIndex, List<Integer> shardWorkers) {
-    int worker = taskWorkers.get(taskIndex);
-    int[] localShards =
-        IntStream.range(0, shardWorkers.size())
-            .filter(shard -> shardWorkers.get(shard) == worker)
-            .toArray();
-    int localRank = Collections.frequency(taskWorkers.subList(0, taskIndex), worker);
-    return localShards.length == 0
-        ? taskIndex % shardWorkers.size()
-        : localShards[localRank % localShards.length];
+        packsBursts ? sink.createChunkBuilder(setup.getTargetVertex().partitionCount()) : null;
   }
 
   @Override
@@ -127,18 +89,12 @@ final class SinkEdge extends OutputEdge {
           sendBuffer(shard);
         }
       }
-      case CHUNKS -> {
-        addToChunk(encoded.getArray(), 0, encoded.getPosition());
-        if (builderBytes >= maxInputBytes) {
-          sendChunk(channels[shard]);
-        }
-      }
     }
   }
 
   @Override
   public long estimateOutputBytes() {
-    long heldBytes = builderBytes;
+    long heldBytes = 0;
     for (ByteWriter buffer : buffers) {
       heldBytes += buffer.getPosition();
     }
@@ -148,9 +104,6 @@ final class SinkEdge extends OutputEdge {
   /** Progress leaves only behind all held records, so it never overtakes one. */
   @Override
   void prepareSnapshot(boolean emptyChannels) {
-    if (builderRecordCount > 0) {
-      sendChunk(channels[fixedShard]);
-    }
     for (int shard = 0; shard < buffers.length; shard++) {
       sendBuffer(shard);
     }
@@ -171,7 +124,7 @@ final class SinkEdge extends OutputEdge {
     return false;
   }
 
-  private Mode selectKeyedMode(EdgeSetup setup) {
+  private Mode selectMode(EdgeSetup setup) {
     if (carriesStamps || setup.graph().needsReordering(setup.getEdge().consumer())) {
       return Mode.RECORDS_WITH_HEADERS;
     }
@@ -218,11 +171,7 @@ final class SinkEdge extends OutputEdge {
       channel.getBatch().writeBytes(array, 0, end);
       finishRecord(channel);
     } else {
-      for (int start = 0; start < end; start += Records.getLength(array, start)) {
-        addToChunk(array, start + Integer.BYTES, Records.getLength(array, start) - Integer.BYTES);
-      }
-      channel.getBatch().writeInt(Records.CHUNK_PREFIX);
-      sendChunk(channel);
+      sendChunk(channel, array, end);
     }
     buffers[shard].setPosition(0);
     if (array.length > 2 * maxInputBytes) {
@@ -231,18 +180,20 @@ final class SinkEdge extends OutputEdge {
     }
   }
 
-  private void addToChunk(byte[] array, int offset, int length) {
-    requireNonNull(builder).addRecord(array, offset, length);
-    builderRecordCount++;
-    builderBytes += length + 1;
-  }
-
-  private void sendChunk(OutputChannel channel) {
-    byte[] chunk = requireNonNull(builder).finishChunk();
-    Records.writeChunk(channel.getBatch(), builderRecordCount, chunk);
-    packingRatio = (double) chunk.length / builderBytes;
-    builderBytes = 0;
-    builderRecordCount = 0;
+  private void sendChunk(OutputChannel channel, byte[] array, int end) {
+    ChunkBuilder chunkBuilder = requireNonNull(builder);
+    int recordCount = 0;
+    int inputBytes = 0;
+    for (int start = 0; start < end; start += Records.getLength(array, start)) {
+      int length = Records.getLength(array, start) - Integer.BYTES;
+      chunkBuilder.addRecord(array, start + Integer.BYTES, length);
+      recordCount++;
+      inputBytes += length + 1;
+    }
+    byte[] chunk = chunkBuilder.finishChunk();
+    channel.getBatch().writeInt(Records.CHUNK_PREFIX);
+    Records.writeChunk(channel.getBatch(), recordCount, chunk);
+    packingRatio = (double) chunk.length / inputBytes;
     finishRecord(channel);
   }
 }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class SinkEdgeTest {
+class UnkeyedSinkEdgeTest {
   @Test
   void spreadsTheTasksOfAWorkerOverItsShards() {
     assertThat(selectShards(List.of(0, 1, 0, 1, 0), List.of(1, 0, 1, 0)))
@@ -20,7 +20,7 @@ class SinkEdgeTest {
 
   private static int[] selectShards(List<Integer> taskWorkers, List<Integer> shardWorkers) {
     return IntStream.range(0, taskWorkers.size())
-        .map(taskIndex -> SinkEdge.selectLocalShard(taskWorkers, taskIndex, shardWorkers))
+        .map(taskIndex -> UnkeyedSinkEdge.selectLocalShard(taskWorkers, taskIndex, shardWorkers))
         .toArray();
   }
 }

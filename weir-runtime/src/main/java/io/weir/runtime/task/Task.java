@@ -28,9 +28,6 @@ public final class Task {
   /** Also bounds a slice under a simulated clock, which stands still. */
   private static final int MAX_STEPS_PER_SLICE = 256;
 
-  private static final int FLUSHES_PER_CHECKPOINT_INTERVAL = 4;
-  private static final long MAX_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
   private final TaskSetup setup;
   private final Scheduler scheduler;
   private final TaskSignals signals;
@@ -42,7 +39,6 @@ public final class Task {
   private Operator inputOperator;
   private final long startNanos;
   private long lastFlushNanos;
-  private final long flushIntervalNanos;
   private long sliceEndNanos;
   private boolean backpressured;
   private boolean inputWaited;
@@ -62,11 +58,6 @@ public final class Task {
     chain = new OperatorChain(setup, gate);
     pacer = new TaskPacer(setup, chain);
     checkpointer = new TaskCheckpointer(setup, gate, chain, pacer);
-    flushIntervalNanos =
-        Math.min(
-            MAX_FLUSH_INTERVAL_NANOS,
-            TimeUnit.MILLISECONDS.toNanos(setup.getPlan().checkpointIntervalMillis())
-                / FLUSHES_PER_CHECKPOINT_INTERVAL);
     startNanos = scheduler.getNanoTime();
     lastFlushNanos = startNanos;
     sliceEndNanos = startNanos;
@@ -266,7 +257,7 @@ public final class Task {
   }
 
   private void finishSlice(long sliceStartNanos, long backgroundStartNanos) {
-    if (sliceStartNanos - lastFlushNanos >= flushIntervalNanos) {
+    if (sliceStartNanos - lastFlushNanos >= pacer.getEagerFlushIntervalNanos()) {
       lastFlushNanos = sliceStartNanos;
       chain.outputEdges.values().forEach(edge -> edge.flushChannels(false));
     } else if (!checkpointer.isAligning()) {

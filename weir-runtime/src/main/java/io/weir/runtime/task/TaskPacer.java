@@ -23,6 +23,12 @@ import java.util.concurrent.TimeUnit;
  * limits the firing of windows.
  */
 final class TaskPacer {
+  private static final int FLUSHES_PER_CHECKPOINT_INTERVAL = 4;
+  private static final long MAX_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Bounds the records that a consumer buffers while it waits for a producer's progress. */
+  private static final long MAX_BACKLOG_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private record PacedEdge(OutputEdge edge, EdgeDemand demand, EdgeRule rule) {
     void updateRule() {
       rule.recordProgress(edge.getRecordCount(), edge.getProducerTime());
@@ -45,6 +51,7 @@ final class TaskPacer {
   private boolean replaying;
   private boolean hasFired;
   private long nextYieldNanos;
+  private long eagerFlushIntervalNanos;
 
   /** The result of {@link #countOutputBytes} at which firing waits for the next snapshot. */
   private long budgetEndBytes;
@@ -58,6 +65,7 @@ final class TaskPacer {
     scheduler = setup.context().scheduler();
     timerNanos = scheduler.getNanoTime();
     nextYieldNanos = timerNanos;
+    updateEagerFlushInterval(0);
     snapshotInputPosition = getInputPosition();
     requestRule = new RequestRule(timerNanos);
     chain.outputEdges.forEach(this::addEdge);
@@ -69,10 +77,16 @@ final class TaskPacer {
     return snapshotId;
   }
 
+  /** Returns the least time between a busy task's flushes of an edge that flushes eagerly. */
+  long getEagerFlushIntervalNanos() {
+    return eagerFlushIntervalNanos;
+  }
+
   /** Starts the interval after {@code marker}, and returns the load of the one before it. */
   Workload recordSnapshot(Marker marker) {
     long nowNanos = scheduler.getNanoTime();
     snapshotId = marker.checkpointId();
+    updateEagerFlushInterval(marker.minIntervalNanos());
     requestRule.recordSnapshot(getInputPosition(), nowNanos);
     for (PacedEdge paced : edges) {
       paced.updateRule();
@@ -190,6 +204,18 @@ final class TaskPacer {
       requestCheckpoint();
     }
     return rule.getFlushDelayNanos(nowNanos);
+  }
+
+  /** A backlog raises {@code minIntervalNanos} above the configured checkpoint interval. */
+  private void updateEagerFlushInterval(long minIntervalNanos) {
+    long configuredNanos =
+        TimeUnit.MILLISECONDS.toNanos(setup.getPlan().checkpointIntervalMillis());
+    eagerFlushIntervalNanos =
+        Math.max(
+            Math.min(MAX_FLUSH_INTERVAL_NANOS, configuredNanos / FLUSHES_PER_CHECKPOINT_INTERVAL),
+            Math.min(
+                MAX_BACKLOG_FLUSH_INTERVAL_NANOS,
+                minIntervalNanos / FLUSHES_PER_CHECKPOINT_INTERVAL));
   }
 
   private boolean hasRequested() {

@@ -88,7 +88,8 @@ final class SourcePartition {
 
   void advanceLogTime(long timestamp) {
     if (timestamp > logTime || logTime < 0) {
-      logTime = clampTime(timestamp);
+      // The JIT compiler would not inline a rare call of clampTime, and then allocate each value.
+      logTime = Math.max(0, Math.min(timestamp, MAX_LOG_TIME));
     }
   }
 

@@ -41,7 +41,7 @@ start_store() {
     start_process filer weed filer "${address[@]}" -port=5888 -master="$master" -defaultStoreDir="$directory/filer" -localSocket="$directory/filer.sock"
   fi
   if has_role volumes && { ! is_first volumes || (($(count_hosts volumes) == 1)); }; then
-    start_process volume weed volume "${address[@]}" -port=5080 -master="$master" -dir="$directory/volume" -max=64 -concurrentUploadLimitMB=1024
+    start_process volume weed volume "${address[@]}" -port=5080 -master="$master" -dir="$directory/volume" -max=64 -concurrentUploadLimitMB=256
   fi
   if is_first volumes || { [[ -z ${option[store]} ]] && { has_role workers || has_role coordinators; }; }; then
     start_process gateway weed s3 -ip.bind="$host" -port=5433 -filer="$filer" -port.iceberg=0 -iam=false -localSocket="$directory/gateway.sock"

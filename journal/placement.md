@@ -72,6 +72,7 @@ At 40,000 readings/s, with one broker and a local store (`benchmarks/grid delay 
 
 One machine of the reference deployment receives about 200 MB/s, which is 5 million readings/s. Its threads are then mostly idle, so busy time never asks for a second worker.
 The worker count therefore also doubles while the lag of idle sources grows. The leader keeps the rate at which that happened; without it, the low busy time would halve the count again after 5 minutes.
+On real machines that rule at first doubled the region for a load writer that started 6 s late: the readings were paused for its feeder events. So it counts only sources that are behind all others.
 
 A run at 10 million readings/s had reached 4 workers by using 128 source tasks. Its markers took 32 ms for 3,136 channels, against 1 ms for 256 channels on one worker, and the alert p99 was 461 ms.
 `weir.small-region-min-workers` gives a region those workers with a quarter of the tasks.

@@ -25,12 +25,15 @@ final class RegionScaler {
 
   private static final int UNDERUSED_WINDOW_COUNT = 150;
 
+  /** Exceeds the difference in age between the reports of two workers. */
+  private static final int MIN_TRAILING_MILLIS = 2000;
+
   /**
    * The tasks' work in one window.
    *
    * @param readRate in records per second
-   * @param lagGrowth of the sources that are neither busy nor backpressured, and so are limited by
-   *     what their machine receives
+   * @param lagGrowth of the sources that are not busy, backpressured or paused, and so are limited
+   *     by what their machine receives
    */
   private record Load(double busyThreads, long busyNanos, double readRate, long lagGrowth) {}
 
@@ -112,32 +115,48 @@ final class RegionScaler {
     return previousCpuNanos - startNanos;
   }
 
+  /** Returns false if {@code task} may be paused for the log time of another source. */
+  static boolean trailsOtherSources(
+      AttemptReport.TaskReport task, List<AttemptReport.TaskReport> tasks) {
+    var logTime =
+        (double)
+            task.partitions().stream()
+                .mapToLong(AttemptReport.PartitionReport::logTime)
+                .min()
+                .orElse(0);
+    return tasks.stream()
+        .filter(other -> other.vertexIndex() != task.vertexIndex())
+        .flatMap(other -> other.partitions().stream())
+        .allMatch(partition -> (double) partition.logTime() - logTime > MIN_TRAILING_MILLIS);
+  }
+
   private Load measureLoad() {
     long busyNanos = 0;
     double busyThreads = 0;
     double readRate = 0;
     long lagGrowth = 0;
-    for (AttemptReport report : workers.listReports(deployment)) {
-      for (AttemptReport.TaskReport task :
-          report == null ? List.<AttemptReport.TaskReport>of() : report.tasks()) {
-        AttemptReport.TaskReport previous =
-            previousReports.put(List.of(task.vertexIndex(), task.taskIndex()), task);
-        if (previous != null && task.elapsedNanos() > previous.elapsedNanos()) {
-          busyNanos += task.busyNanos() - previous.busyNanos();
-          var elapsedNanos = (double) (task.elapsedNanos() - previous.elapsedNanos());
-          busyThreads += (task.busyNanos() - previous.busyNanos()) / elapsedNanos;
-          if (deployment.plan().vertices().get(task.vertexIndex()).kind()
-              == JobPlan.VertexKind.SOURCE) {
-            long occupiedNanos =
-                task.busyNanos()
-                    - previous.busyNanos()
-                    + task.backpressuredNanos()
-                    - previous.backpressuredNanos();
-            readRate += (task.recordsIn() - previous.recordsIn()) * 1e9 / elapsedNanos;
-            if (occupiedNanos < SATURATION_RATIO * elapsedNanos) {
-              lagGrowth += task.sourceLag() - previous.sourceLag();
-            }
-          }
+    List<AttemptReport.TaskReport> tasks =
+        workers.listReports(deployment).stream()
+            .filter(Objects::nonNull)
+            .flatMap(report -> report.tasks().stream())
+            .toList();
+    for (AttemptReport.TaskReport task : tasks) {
+      AttemptReport.TaskReport previous =
+          previousReports.put(List.of(task.vertexIndex(), task.taskIndex()), task);
+      if (previous == null || task.elapsedNanos() <= previous.elapsedNanos()) {
+        continue;
+      }
+      long taskBusyNanos = task.busyNanos() - previous.busyNanos();
+      var elapsedNanos = (double) (task.elapsedNanos() - previous.elapsedNanos());
+      busyNanos += taskBusyNanos;
+      busyThreads += taskBusyNanos / elapsedNanos;
+      if (deployment.plan().vertices().get(task.vertexIndex()).kind()
+          == JobPlan.VertexKind.SOURCE) {
+        long occupiedNanos =
+            taskBusyNanos + task.backpressuredNanos() - previous.backpressuredNanos();
+        readRate += (task.recordsIn() - previous.recordsIn()) * 1e9 / elapsedNanos;
+        if (occupiedNanos < SATURATION_RATIO * elapsedNanos && trailsOtherSources(task, tasks)) {
+          lagGrowth += task.sourceLag() - previous.sourceLag();
         }
       }
     }

@@ -41,6 +41,8 @@ public final class LocalAudit implements Closeable {
   public final LocalProcesses processes;
   private final Trace trace;
   private final Recorder recorder;
+  private final List<String> jobParameters;
+  private int layoutIndex;
 
   /** The processes that a fault has killed or allows to end. */
   private final Set<String> affectedIds = new HashSet<>();
@@ -52,6 +54,7 @@ public final class LocalAudit implements Closeable {
   public LocalAudit(
       LocalProcesses.Settings settings, int recordsPerSecond, List<String> jobParameters)
       throws IOException {
+    this.jobParameters = jobParameters;
     trace = new Trace(settings.directory().resolve("trace"));
     processes = new LocalProcesses(settings);
     try {
@@ -123,6 +126,16 @@ public final class LocalAudit implements Closeable {
     }
   }
 
+  /** Replaces the store by a copy. {@link #endFaults} discards the copy and all writes to it. */
+  public void replaceStoreByCopy() throws IOException {
+    if (!Files.exists(getRemovedStore())) {
+      removeStore();
+      NodeDisk.deleteTree(getStoreCopy());
+      NodeDisk.copyTree(getRemovedStore(), getStoreCopy());
+      Files.move(getStoreCopy(), processes.resolvePath("store"));
+    }
+  }
+
   /**
    * Kills or pauses a majority of the coordinators, and traces the outage until {@code duration}
    * has passed.
@@ -151,6 +164,19 @@ public final class LocalAudit implements Closeable {
   public void regroupSinks(int layoutIndex) throws IOException {
     processes.runWeir(
         "job", "update", AuditJob.NAME, "--param", AuditJob.LAYOUT_PARAMETER + "=" + layoutIndex);
+    this.layoutIndex = layoutIndex;
+  }
+
+  /** Stops the job, pins a savepoint, cancels the job, and submits a new one from the savepoint. */
+  public void resubmitFromPinnedSavepoint(String savepointName) throws IOException {
+    String location = processes.resolvePath("store/" + savepointName).toString();
+    processes.runWeir("job", "stop", AuditJob.NAME);
+    processes.runWeir("savepoint", "create", AuditJob.NAME, "--pin", "--to", location);
+    processes.runWeir("job", "cancel", AuditJob.NAME);
+    var parameters = new ArrayList<>(jobParameters);
+    parameters.add(AuditJob.LAYOUT_PARAMETER + "=" + layoutIndex);
+    processes.submitJob(parameters, "--savepoint", location);
+    waitForFreshOutput();
   }
 
   /** Ends all faults, and waits until the job has caught up. */
@@ -170,6 +196,9 @@ public final class LocalAudit implements Closeable {
   /** Ends all faults, without waiting for the job. */
   public void endFaults() throws IOException {
     if (Files.exists(getRemovedStore())) {
+      if (Files.exists(processes.resolvePath("store"))) {
+        Files.move(processes.resolvePath("store"), getStoreCopy());
+      }
       Files.move(getRemovedStore(), processes.resolvePath("store"));
     }
     for (String id : PROCESS_IDS) {
@@ -265,5 +294,9 @@ public final class LocalAudit implements Closeable {
 
   private Path getRemovedStore() {
     return processes.resolvePath("removed-store");
+  }
+
+  private Path getStoreCopy() {
+    return processes.resolvePath("store-copy");
   }
 }

@@ -67,7 +67,7 @@ public final class LocalProcesses implements Closeable {
     }
   }
 
-  void submitJob(List<String> jobParameters) throws IOException {
+  void submitJob(List<String> jobParameters, String... options) throws IOException {
     var arguments =
         new ArrayList<>(
             List.of(
@@ -79,6 +79,7 @@ public final class LocalProcesses implements Closeable {
                 "--param",
                 "bootstrap-servers=" + getBootstrapServers()));
     jobParameters.forEach(parameter -> arguments.add("--param=" + parameter));
+    arguments.addAll(List.of(options));
     runWeir(arguments.toArray(String[]::new));
   }
 

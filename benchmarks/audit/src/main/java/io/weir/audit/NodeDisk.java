@@ -48,13 +48,13 @@ record NodeDisk(Path directory) {
     return directory.resolveSibling(directory.getFileName() + ".copy");
   }
 
-  private static void copyTree(Path source, Path target) throws IOException {
+  static void copyTree(Path source, Path target) throws IOException {
     for (Path path : listPaths(source)) {
       Files.copy(path, target.resolve(source.relativize(path)));
     }
   }
 
-  private static void deleteTree(Path root) throws IOException {
+  static void deleteTree(Path root) throws IOException {
     for (Path path : listPaths(root).reversed()) {
       Files.delete(path);
     }

@@ -29,6 +29,7 @@ final class RandomFaults {
     KILL_BROKER,
     PAUSE_BROKER,
     STORE_OUTAGE,
+    STORE_COPY,
     FULL_DISK,
     CORRUPT_FILES,
     KILL_ALL_NODES
@@ -66,6 +67,10 @@ final class RandomFaults {
       }
       if (++roundCount % 4 == 0) {
         regroupSinks(roundCount / 4 % AuditJob.LAYOUTS.size());
+      }
+      if (roundCount % 10 == 5) {
+        audit.resubmitFromPinnedSavepoint("savepoint-" + roundCount);
+        System.out.printf("%s resubmitted from a pinned savepoint%n", Instant.now());
       }
       sleepUpTo(1000);
     }
@@ -105,6 +110,7 @@ final class RandomFaults {
         }
       }
       case STORE_OUTAGE -> audit.removeStore();
+      case STORE_COPY -> audit.replaceStoreByCopy();
       case FULL_DISK -> audit.fillDisk(nodeId);
       case CORRUPT_FILES -> {
         audit.corruptFiles(nodeId, random);

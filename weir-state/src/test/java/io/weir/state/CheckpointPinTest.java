@@ -18,7 +18,13 @@ import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,6 +63,35 @@ final class CheckpointPinTest {
           StoreLayout.getPinObject(JOB_ID, 2, 1, 8), ObjectContent.wrapBytes(new byte[0]));
       storage.collectGarbage(5, 1);
       assertThat(listCheckpointIds()).containsExactly(5L);
+    }
+  }
+
+  @Test
+  void runsOneCollectionAtATime() throws Exception {
+    var activeCount = new AtomicInteger();
+    var maxActiveCount = new AtomicInteger();
+    var slowStore =
+        new MemoryStore(
+            () -> {
+              maxActiveCount.accumulateAndGet(activeCount.incrementAndGet(), Math::max);
+              LockSupport.parkNanos(5_000_000);
+              activeCount.decrementAndGet();
+            });
+    try (var scheduler = new ThreadScheduler("test", 1);
+        var executor = Executors.newCachedThreadPool()) {
+      JobStorage storage =
+          new StateBackend(slowStore, directory, 1 << 20, scheduler).openJob(JOB_ID);
+      storage.writeCheckpoint(1, 0, List.of());
+      maxActiveCount.set(0);
+      Callable<Object> collection =
+          () -> {
+            storage.collectGarbage(1, 1);
+            return null;
+          };
+      for (Future<Object> result : executor.invokeAll(Collections.nCopies(3, collection))) {
+        result.get();
+      }
+      assertThat(maxActiveCount).hasValue(1);
     }
   }
 

@@ -47,6 +47,9 @@ public final class CheckpointStorage implements JobStorage {
   private final SpillFiles spillFiles;
   private final Collection<LogTransportProvider> logProviders;
 
+  /** A collection holds the name of every state file, and can outlast several attempts. */
+  private final Object collectionLock = new Object();
+
   /**
    * By checkpoint id. A retry writes the same bytes, since the failed write may still take effect.
    * Built anew, the object would lack the blobs that an abandoned attempt has stored meanwhile.
@@ -201,6 +204,12 @@ public final class CheckpointStorage implements JobStorage {
    */
   @Override
   public void collectGarbage(long committedCheckpointId, int objectCount) throws IOException {
+    synchronized (collectionLock) {
+      deleteUnreferenced(committedCheckpointId, objectCount);
+    }
+  }
+
+  private void deleteUnreferenced(long committedCheckpointId, int objectCount) throws IOException {
     var referenced = new ObjectNameSet();
     new CheckpointReferences(store, jobId, committedCheckpointId, objectCount)
         .visitNames(referenced::addName, referenced::addName);

@@ -141,6 +141,21 @@ The store of seed 52 was sampled every second: 207 checkpoint objects of up to 1
 None of the 6 outages of the majority was both free of other faults and had tasks on all workers. So the checker skipped two rules of P5: that records keep flowing, and that the next leader
 adopts the attempt. `AuditTest.survivesOutagesOfTheMajorityTheBrokerAndTheStore`, which has an outage without other faults, passed on the same build.
 
+## The audit of 0.2.0
+
+These runs preceded those in [the manual](../docs/guarantees.md#results). The audit had no copied store and no savepoints then, so their seeds now draw other faults.
+
+| check | result |
+| --- | --- |
+| `audit local --faults 50 --seed 72 --rate 5000`: 3 rescalings, 9 moves of sinks between regions, 2.0 million input records | no violation; P5 was checked in 2 outages, and its flow and adoption in one of them |
+| `audit local --faults 35 --seed 73 --rate 2000`, modified to inject only broker kills: 5 rescalings, 8 moves, 1.0 million input records | no violation; P5 was not checked |
+| `audit local --faults 36 --seed 74 --rate 2000`, modified to inject only broker and worker kills: 4 [partial commits](../docs/kafka.md#partial-commits), 0.6 million input records | no violation; P5 was not checked |
+| `audit local --faults 50 --seed 81 --rate 5000`: 52 faults, 3 rescalings, 8 moves, 3.0 million input records | no violation; P5 was checked in 4 outages, and its flow and adoption in one of them |
+
+A recovery reads a checkpoint log without appending to it, so the stale high watermark that once [blocked a sink](deployment.md) might block it too. That did not reproduce.
+In 3 simultaneous kills of all brokers and workers, and in 5 kills of all brokers under 24 idle logs, `OFFSET_NOT_AVAILABLE` occurred and always ended without an append.
+A change of the topic's `min.insync.replicas`, which the sink's case involved, was not tried.
+
 ## Results of 0.1.0
 
 The last three rows are from earlier builds, and the one on virtual machines is from an earlier job without the joins, the unkeyed sink and the combined window.

@@ -37,7 +37,7 @@ The three changes of the seventh row were not timed separately, but they act on 
 The other two took the acknowledgment's p99 from 485 to 93 ms. A follower fetches all its partitions in one request, so unreplicated window output queues ahead of the readings, the heartbeats and the alerts.
 Two earlier guesses for that stall were not confirmed: the congestion control, and the broker's heap growth.
 
-This is a trade-off: the pacing limits a partition to about 13 MB/s, so the 34 MB of a close take 2.6 s or more. Alerts are the headline, so the pacing is the default.
+This was a trade-off, since [replaced](window-close.md) by a limit of 1 MiB: the pacing limits a partition to about 13 MB/s, so the 34 MB of a close take 2.6 s or more. Alerts are the headline, so the pacing is the default.
 A close now spends about 1.2 s until its first large commit and then 4 to 5 s in publication. More output partitions, or brokers of their own for them, were not tried.
 
 ## The alert path's roofline
@@ -78,7 +78,45 @@ A test then still hung once: a leader that is elected below `min.insync.replicas
 
 A worker of 512 MiB reached 571 MiB in an audit test. zstd's native contexts were the first guess. Native memory tracking showed up to 209 MiB of JIT arenas instead, so a compilation is now limited to an eighth of the budget. Which method needs that much is not known.
 
+## The machines
+
+| guess | measurement |
+| --- | --- |
+| Socket buffers limit a flow to 35 MB/s. | No. With BBR, CUBIC or initial buffers of 4 MiB, one pair of machines carried 120 to 135 MB/s in messages of 1 MiB, and another 44 to 47. |
+| The first use of a page is slow. | Yes. A write to the page cache ran at 190 to 340 MB/s on ten new machines, and at 820 to 4,400 once the cache had been filled. |
+
+With filled caches, 8 brokers, two replica fetchers and 4 readers, the floor's alert p99 fell from 1,010 to 360. These were not timed separately.
+
+One run with 30 s windows changed the sink's limit on unreplicated bytes from close to close. The store's writes bounded all those closes, so only the alerts differ:
+
+| limit | largest alert delay in each close | ms to publish 8 MB, roughly |
+| --- | --- | --- |
+| 256 KiB | 285 | 400 |
+| 512 KiB | 688 | 530 |
+| 1 MiB | 326, 380 | 340 |
+| none | 351 | 440 |
+
+The limit followed the wall clock, so the attribution to closes is approximate, and the run shows no order.
+
 ## The full shape
 
-One run was exact, with an alert p99 of 1,253 and 47 cores, against 36 in 0.1.0. For about 40 s the input's own acknowledgment took 400 to 700 ms, and one close delayed alerts by 1.9 s.
-Neither the cores nor that close were profiled. There, 32 shards pack the output of 2,800 tasks, and 15 other workers share the alert worker's machine.
+| build | alert p50, p99 | window p99 | cores | what it showed |
+| --- | --- | --- | --- | --- |
+| regions | 292, 1,253 | 11,395 | 47 | A machine used 0.5 cores without any load. |
+| [fewer wake-ups](light-workers.md), [stripes and packing](window-close.md); the better floor | 149, 550 | 4,973 | 26.5 | The alert region could defer only 65 ms of readings, and so stored 14 MB at a close. |
+| more deferral, a 10 ms interval, less inlining | 152, 325 | 5,521 | 23.4 | A close's first checkpoint has 330 MB and takes 2.4 s. Raft takes 23 ms, and the JIT compilers 4 cores. |
+
+Each row is one run, and its changes were timed together.
+
+## The full history
+
+- A volume server of 4 GiB was killed for its memory with 1 GiB of uploads in flight. The limit is now 256 MiB, which has not been tried.
+- The run has two closes instead of three, since one part had to be built again.
+- A load writer started 6 s late, which [doubled the alert region](placement.md).
+- The root exhausted its heap of 500 MiB after four attempts in 30 s, and later another worker did. No heap dump exists. By reading, each attempt started a garbage collection beside the previous one's,
+  and each holds 806,400 names, an estimated 150 MB. They now run one at a time. Ten times as many files would still not fit.
+- The first close took 7.5 s, with two checkpoints of 2.1 s each before its first large output. The second followed a destroyed machine by 16 s.
+
+## Jet
+
+One run had an alert p50 of 961 and a p99 of 3,068, with a sawtooth of 2 to 3 s also between closes. Its settings are those of one machine, and its cause was not examined, so tuning might lower it.

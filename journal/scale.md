@@ -72,7 +72,17 @@ The guess is that the JVM which receives such a task has never compiled its code
   The cause is unknown. A [silent bootstrap server](kafka.md#a-silent-bootstrap-server) did delay new sources and sinks, but on their own threads, for which no checkpoint waits.
 - The start timeout that one earlier run of 1,000 workers had did not recur in two more.
 
-## Cost model
+## Cost model with regions
+
+R is in million readings/s, and W counts workers. The terms are fitted to these runs, so they are no independent prediction. Delays have no model.
+
+| term | 5 workers, R = 2 | 400 workers, R = 2 | the same with 1.26 TB and faults | 20 workers, R = 10 |
+| --- | --- | --- | --- | --- |
+| cores: 3.7 × R + 0.04 × W | 7.6; measured 8.4 | 23.4; measured 23.4 | 23.4; measured 35 | 38; measured 36 |
+| store bytes per reading: 25 | 20 | 25 | 24 | 24 |
+| MB/s into the workers: 100 × R | 188 | 215 | 242 | 960 |
+
+## Cost model of release 0.1.0
 
 For W workers on H hosts, T wide tasks, N narrow tasks, f checkpoints/s and R readings/s. The middle column checks each term against the run in `docs/scaling.md`; the last extrapolates it.
 
@@ -90,4 +100,4 @@ For W workers on H hosts, T wide tasks, N narrow tasks, f checkpoints/s and R re
 but its sources then become the narrow side, and 16 of them cannot read 20 million/s. More of them multiply the markers, which already take up to 2 s. So the all-to-all edge into 28,000 tasks must go:
 fewer and larger tasks, or one marker per pair of hosts. The sink shards at a close come next.
 
-State size enters the running job only through the slot that a close reads. That is measured up to 212 GB, and assumed beyond.
+State size enters the running job only through the slot that a close reads. That was measured up to 212 GB. At 1.26 TB it proved wrong for the file count: see [the deployment](deployment.md#the-full-history).

@@ -75,6 +75,7 @@ public final class CheckpointStorage implements JobStorage {
             memory,
             scheduler,
             new BoundedExecutor(scheduler, COMPACTION_THREAD_COUNT),
+            caches.deltaExecutor,
             bytes -> new StoredBlob(this, bytes, true));
     this.spillFiles = new SpillFiles(caches.disk, spillReserve);
   }

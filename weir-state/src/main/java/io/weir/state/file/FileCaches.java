@@ -11,11 +11,19 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class FileCaches {
   private static final int DEMAND_THREAD_COUNT = 16;
   private static final int READ_AHEAD_THREAD_COUNT = 8;
+  private static final int MIN_DELTA_THREAD_COUNT = 32;
+
+  /** A thread's stack and socket buffers take about 150 KB, which no budget counts. */
+  private static final long MEMORY_BYTES_PER_DELTA_THREAD = 2 * 1024 * 1024;
 
   /** Identifies an extent across jobs. */
   record ExtentId(String objectName, long offset) {}
 
   public final DiskCache disk;
+
+  /** Prefetches the deltas of all restores. */
+  public final Executor deltaExecutor;
+
   final long memoryBytes;
   final LruCache<ExtentId, RunIndex> indexes;
   final LruCache<ExtentId, SegmentSummary> summaries;
@@ -33,5 +41,8 @@ public final class FileCaches {
     summaries = new LruCache<>(memoryBytes / 16, SegmentSummary::getHeapBytes);
     demandExecutor = new BoundedExecutor(scheduler, DEMAND_THREAD_COUNT);
     readAheadExecutor = new BoundedExecutor(scheduler, READ_AHEAD_THREAD_COUNT);
+    int deltaThreadCount = (int) (memoryBytes / MEMORY_BYTES_PER_DELTA_THREAD);
+    deltaExecutor =
+        new BoundedExecutor(scheduler, Math.max(MIN_DELTA_THREAD_COUNT, deltaThreadCount));
   }
 }

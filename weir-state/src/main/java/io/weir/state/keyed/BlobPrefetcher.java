@@ -44,7 +44,7 @@ final class BlobPrefetcher {
       var read = new FutureTask<>(blob::readBytes);
       requestedBytes += blob.getLength();
       reads.add(read);
-      resources.scheduler().executeBlocking(read);
+      resources.deltaExecutor().execute(read);
     }
     byte[] bytes = BlockingTasks.completeTask(reads.remove());
     requestedBytes -= bytes.length;

@@ -21,6 +21,7 @@ public record StateResources(
     NativeMemory memory,
     Scheduler scheduler,
     Executor compactionExecutor,
+    Executor deltaExecutor,
     Function<byte[], Blob> logBlobFactory) {
   /** Returns cursors over {@code runs} from {@code minOrder} on. See {@link RunReader}. */
   List<EntryCursor> openCursors(List<Run> runs, long minOrder, @Nullable PendingReads readAheads) {

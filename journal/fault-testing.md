@@ -156,6 +156,20 @@ A recovery reads a checkpoint log without appending to it, so the stale high wat
 In 3 simultaneous kills of all brokers and workers, and in 5 kills of all brokers under 24 idle logs, `OFFSET_NOT_AVAILABLE` occurred and always ended without an append.
 A change of the topic's `min.insync.replicas`, which the sink's case involved, was not tried.
 
+## Threads of a restore
+
+Seed 84 on SeaweedFS violated P4: a worker of 512m exceeded its memory when it took over all tasks. Each restoring task prefetched up to 16 deltas, each on its own thread.
+Native memory tracking showed 78 threads become 425, their stacks reach 46 MB, and the category of direct buffers reach 23 MB. A directory store is usually too fast to start the prefetch.
+The tasks of a worker now share one thread for each 2 MiB of state memory, and at least 32. The effect on recovery time was not measured.
+
+The audit starts nodes without `bin/weir`, and so without its `GLIBC_TUNABLES`, which limit the allocator to two arenas. That matters more than the threads do.
+Each figure is the peak resident memory of one run with seed 84 on a busy machine.
+
+| | without the tunables | with them |
+| --- | --- | --- |
+| before | 516 MiB; 558 MiB with native memory tracking | 452 MiB with native memory tracking |
+| shared threads | 504 MiB, with at most 226 threads in samples | 451 MiB |
+
 ## Results of 0.1.0
 
 The last three rows are from earlier builds, and the one on virtual machines is from an earlier job without the joins, the unkeyed sink and the combined window.

@@ -108,6 +108,9 @@ The limit followed the wall clock, so the attribution to closes is approximate, 
 
 Each row is one run, and its changes were timed together.
 
+On the small shape, stripes alone gave a window p99 of 5,394 in one run, and with the overlapped publication 3,889 to 4,669 in three.
+Its alert p99 did not improve: 238, 247 and 487 before, and 263, 392 and 397 after, on other machines. The quicker publication and the 10 ms interval may each cost alerts something, and neither was timed alone there.
+
 ## The full history
 
 - A volume server of 4 GiB was killed for its memory with 1 GiB of uploads in flight. The limit is now 256 MiB, which has not been tried.

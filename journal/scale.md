@@ -78,9 +78,9 @@ R is in million readings/s, and W counts workers. The terms are fitted to these 
 
 | term | 5 workers, R = 2 | 400 workers, R = 2 | the same with 1.26 TB and faults | 20 workers, R = 10 |
 | --- | --- | --- | --- | --- |
-| cores: 3.7 × R + 0.04 × W | 7.6; measured 8.4 | 23.4; measured 23.4 | 23.4; measured 35 | 38; measured 36 |
-| store bytes per reading: 25 | 20 | 25 | 24 | 24 |
-| MB/s into the workers: 100 × R | 188 | 215 | 242 | 960 |
+| cores: 3.7 × R + 0.04 × W | 7.6; measured 7.5 to 7.8 | 23.4; measured 23.4 | 23.4; measured 35 | 38; measured 36 |
+| store bytes per reading: 25 | 18 | 25 | 24 | 24 |
+| MB/s into the workers: 100 × R | 179 | 215 | 242 | 960 |
 
 ## Cost model of release 0.1.0
 

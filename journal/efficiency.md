@@ -108,6 +108,42 @@ JIT options, in thousand readings per CPU-second of the default plan, on an idle
 
 No group gains on a backlog. The others stay for a job's first close (`alert-delay.md`), which was not timed again without them.
 
+## One region beside 0.1.0
+
+Three alternating pairs on an idle machine gave medians of 699 against 854 thousand readings per CPU-second cold, and 1,534 against 1,772 warm.
+The cold drains took 9.0 to 9.7 s against 5.9 to 6.5, and the warm ones 2.2 to 5.3 s against 2.6 to 2.7. That is more than the CPU time explains, and the cause was not found.
+
+One pair of profiles on a busy machine, from the processes' start through two drains of 40 million readings, had 9% more samples. Compilation added 4 points, delta packing 1.5, and frame compression about 1.
+In the cold drain, more readings also waited in the join, and spilled. The warm drains of that pair were level.
+
+## The peers beside 0.1.0
+
+Alternating runs on one machine, all verified. Thousands of readings per CPU-second:
+
+| engine | warm | cold | warm median against Flink |
+| --- | --- | --- | --- |
+| Weir, broadcast join | 1,955, 1,875, 1,805 | 794, 817, 803 | 2.26 |
+| Weir, keyed join | 1,095, 1,127, 1,221 | 574, 638, 591 | 1.36 |
+| Flink, with a local join and heap state | 830, 997, 801 | 550, 574, 529 | |
+
+Delays in ms, live at 2 million readings/s for 110 s, with 30 s windows and the keyed join. Weir's runs started so that a small first close fell into the 20 s of warm-up.
+
+| pair | engine | alert p50 | alert p99 | alert p99.9 | window p99 | steal time, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | Weir | 375 | 1,623 | 2,550 | 6,898 | 1,886 |
+| | Jet | 5,091 | 10,174 | 11,592 | 19,874 | 2,591 |
+| 2 | Weir | 249 | 729 | 852 | 5,710 | 1,532 |
+| | Jet | 101 | 495 | 667 | 5,259 | 771 |
+| 3 | Weir | 69 | 217 | 266 | 2,451 | 184 |
+| | Jet | 94 | 455 | 616 | 5,935 | 385 |
+| 4 | Weir | 50 | 130 | 161 | 1,536 | 34 |
+| | Jet | 73 | 381 | 490 | 4,686 | 348 |
+| 5 | Weir | 52 | 134 | 164 | 1,639 | 46 |
+| | Jet | 99 | 475 | 739 | 5,951 | 673 |
+| | target | | 250 | 1,000 | 3,000 | |
+
+Under that load, the largest alert delay was 286, 425 and 327 ms when the leader was killed, and 859, 1,112 and 761 ms when one of four workers was killed during a close.
+
 ## What failed
 
 | attempt | result |

@@ -99,4 +99,16 @@ Medians of three warm runs on 4 cores. Both changes were timed in one build.
 | Generator q1, q3 and q7 read 19.5, 16.3 and 22.2 million events per CPU-second, 66 to 72% of 0.1.0. | Presumably lost escape analysis: a few values pass the time-jump filter. Allocations were not counted. | A partition's first records are decoded at another call site, and each poll extends the bypass. | 19.1, 18.4 and 28.1: 73, 96 and 94% |
 | Kafka q0 reaches 79%. | zstd output takes 12% of a profile, and frame compression at least 3%. | None: both save bytes between machines. | |
 
-The remaining losses, such as those of the generator's q0 and q1 and of Kafka's q3, are not explained. On a busy machine, neither the JVM's default thresholds nor removing the per-class options recovered q1.
+On a busy machine, neither the JVM's default thresholds nor removing the per-class options recovered q1. Counting young collections and reading `PrintInlining` then found two causes, and a difference of profiles a third.
+In each row, two builds ran at the same time on four cores of a busy machine, with a profiler attached.
+
+| cause | change | own gain |
+| --- | --- | --- |
+| The sink edges had become one class, so the `dontinline` command for a window close's `writeRecord` also applied to unkeyed sinks, and each result escaped. | `UnkeyedSinkEdge` is a class again. | generator q1: from 67% of 0.1.0 to 85 and 89% |
+| `advanceLogTime` called `clampTime` too rarely to be inlined. That call kept each `Event` allocated: 64 collections against 45. `Math.clamp` had done the same before. | The expression is written out. | 45 collections; generator q1: 105% |
+| An edge with stamps flushed four times per configured checkpoint interval, also in a backlog, whose checkpoints are much rarer. | The flushes follow the current interval, up to 20 ms. | Kafka q3: 6 to 19%; q8: none (-14 to 20%) |
+
+Moving the null check of a decoded value, and a `dontinline` command for `filterValue`, did not change the number of collections, and were not kept.
+
+On an idle machine, the warm ratios went from between 0.73 and 1.05 to between 0.83 and 1.17. Generator q4 is the lowest. From the workers' start through four short runs, it has 18% more samples than 0.1.0:
+11 points are compilation, about 4 frame compression and 2 delta packing. Compression stays on between host labels of one machine, since without it only a local cluster would gain, and would no longer model separate hosts.

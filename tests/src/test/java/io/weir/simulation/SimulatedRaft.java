@@ -51,6 +51,10 @@ final class SimulatedRaft {
     entries.subList(queue.random.nextInt(entries.size() + 1), entries.size()).clear();
   }
 
+  void clearLog() {
+    entries.clear();
+  }
+
   void startUncertainAppends(int durationMillis) {
     uncertainUntilMillis = queue.getMillis() + durationMillis;
   }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A store whose calls can fail. A failed write takes effect at once, seconds later or never, and a
@@ -35,6 +37,11 @@ final class SimulatedStore implements ObjectStore {
 
   /** The files that a compaction has written and the collector has deleted. */
   int collectedCompactionCount;
+
+  /** Selects the objects whose {@link #putIfAbsent} fails, and stays in {@link #delayedWrites}. */
+  Predicate<String> delayFilter = _ -> false;
+
+  final List<Runnable> delayedWrites = new ArrayList<>();
 
   int stripeBytes = ObjectStore.super.getStripeBytes();
 
@@ -87,6 +94,10 @@ final class SimulatedStore implements ObjectStore {
 
   @Override
   public boolean putIfAbsent(String name, byte[] content) throws IOException {
+    if (delayFilter.test(name)) {
+      delayedWrites.add(() -> objects.putIfAbsent(name, content));
+      throw new IOException("injected timeout");
+    }
     boolean absent = !objects.containsKey(name);
     applyWrite(() -> objects.putIfAbsent(name, content));
     return absent;

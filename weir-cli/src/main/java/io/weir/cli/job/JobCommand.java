@@ -154,10 +154,11 @@ public final class JobCommand {
       @Option(names = "--jar", paramLabel = "JAR", description = "The new JAR.") @Nullable Path jar)
       throws IOException {
     ApiClient client = target.createClient();
+    String jobId = resolveJobId(client, job);
     printWarnings(
         client.postBody(
-            getPath(job) + "/update", options.createRequest(client, null, jar, null), false));
-    waitUntilRunning(client, job);
+            getPath(jobId) + "/update", options.createRequest(client, null, jar, null), false));
+    waitUntilRunning(client, jobId);
   }
 
   @Command(
@@ -173,12 +174,13 @@ public final class JobCommand {
           @Nullable String savepoint)
       throws IOException {
     ApiClient client = target.createClient();
-    printWarnings(client.postBody(getPath(job) + "/stop", NO_BODY, false));
+    String jobId = resolveJobId(client, job);
+    printWarnings(client.postBody(getPath(jobId) + "/stop", NO_BODY, false));
     System.out.println("job " + job + " has stopped");
     if (savepoint != null) {
       System.out.println(
           SavepointCommand.formatSavepoint(
-              SavepointCommand.requestSavepoint(client, job, savepoint)));
+              SavepointCommand.requestSavepoint(client, jobId, savepoint)));
     }
   }
 
@@ -220,7 +222,9 @@ public final class JobCommand {
     byte[] request =
         JsonFormat.MAPPER.writeValueAsBytes(
             new RepairRequest(action, operator, partition, offset, time));
-    JsonNode repair = target.createClient().postBody(getPath(job) + "/repairs", request, false);
+    ApiClient client = target.createClient();
+    JsonNode repair =
+        client.postBody(getPath(resolveJobId(client, job)) + "/repairs", request, false);
     System.out.println(
         StatusText.formatRepair(JsonFormat.MAPPER.treeToValue(repair, JobStatus.Repair.class)));
   }
@@ -237,12 +241,13 @@ public final class JobCommand {
           boolean allowDroppedOutput)
       throws IOException {
     ApiClient client = target.createClient();
+    String jobId = resolveJobId(client, job);
     byte[] request =
         JsonFormat.MAPPER.writeValueAsBytes(Map.of("allow_dropped_output", allowDroppedOutput));
     Polling.waitUntil(
         TRANSITION_TIMEOUT,
         "job " + job + " has not ended",
-        () -> client.postBody(getPath(job) + "/cancel", request, true).path("done").asBoolean());
+        () -> client.postBody(getPath(jobId) + "/cancel", request, true).path("done").asBoolean());
     System.out.println("job " + job + " has ended");
   }
 
@@ -328,6 +333,11 @@ public final class JobCommand {
     } catch (ZipException exception) {
       throw new IllegalArgumentException(jar + " is not a JAR file", exception);
     }
+  }
+
+  /** A name can pass to another job between two requests of one command. */
+  static String resolveJobId(ApiClient client, String job) throws IOException {
+    return client.getJson(getPath(job)).path("id").asText();
   }
 
   private static JobStatus fetchStatus(ApiClient client, String job) throws IOException {

@@ -45,7 +45,9 @@ public final class SavepointCommand {
           boolean pinFiles,
       @Option(names = "--json", description = "Print JSON.") boolean json)
       throws IOException {
-    JsonNode savepoint = requestSavepoint(target.createClient(), job, location, pinFiles);
+    ApiClient client = target.createClient();
+    JsonNode savepoint =
+        requestSavepoint(client, JobCommand.resolveJobId(client, job), location, pinFiles);
     System.out.println(json ? savepoint : formatSavepoint(savepoint));
   }
 

@@ -46,6 +46,7 @@ final class JobLauncher {
         request.name(),
         () ->
             planJob(request, new RegionPlans(Map.of()))
+                .thenCompose(this::reserveId)
                 .thenCompose(planned -> addJob(planned, Map.of())));
   }
 
@@ -60,20 +61,28 @@ final class JobLauncher {
                 .thenCompose(regions -> startFromSavepoint(request, source, regions, linkPrefix)));
   }
 
+  /** Deletes the state that an aborted restore has copied, and prevents the reuse of its id. */
+  void discardSubmission(String jobId) {
+    jobs.raiseSequence(JobTable.parseSequence(jobId));
+    // A deposed leader's listing may have missed the versions that its successor wrote.
+    var _ =
+        context
+            .confirmPeriod()
+            .thenCompose(
+                _ -> context.runInStore(() -> context.services.store().deleteState(jobId)));
+  }
+
   /** A savepoint of format version 1 can be described only in the cluster that knows its job. */
   private CompletableFuture<Map<String, Savepoint>> describeSavepoint(
       Map<String, Savepoint> regions) {
     Savepoint main = requireNonNull(regions.get(RegionRole.MAIN.name()));
-    JobSupervisor origin = jobs.findRegion(createJobId(main.jobName(), main.jobSequence()));
+    JobSupervisor origin =
+        jobs.findRegion(JobTable.createJobId(main.jobName(), main.jobSequence()));
     return origin == null || regions.size() > 1
         ? CompletableFuture.completedFuture(regions)
         : planning
             .describePlan(main.plan(), origin.getRecord().deployment())
             .thenApply(plan -> Map.of(RegionRole.MAIN.name(), main.withPlan(plan)));
-  }
-
-  private static String createJobId(String name, long sequence) {
-    return name + "-" + sequence;
   }
 
   private CompletableFuture<PlannedJob> startFromSavepoint(
@@ -101,6 +110,7 @@ final class JobLauncher {
             .orElse(null);
     return planJob(applyChannelDefaults(request, channels), restore.getPlans())
         .thenApply(restore::adaptRegions)
+        .thenCompose(this::reserveId)
         .thenCompose(
             planned ->
                 restore
@@ -125,6 +135,7 @@ final class JobLauncher {
     if (!NAME_PATTERN.matcher(name).matches()) {
       throw new RefusalException("job name=\"" + name + "\" does not match " + NAME_PATTERN);
     }
+    jobs.checkName(name);
     if (jobs.hasActiveJob(name) || !reservedNames.add(name)) {
       throw new RefusalException(
           "a job named " + name + " exists: cancel it, or choose another name");
@@ -133,11 +144,11 @@ final class JobLauncher {
   }
 
   private CompletableFuture<PlannedRegions> planJob(JobSpec request, RegionPlans previous) {
-    long sequence = jobs.createSequence();
+    long sequence = jobs.createSequence(request.name());
     JobSpec spec =
         planning.resolveParallelism(
             new JobSpec(
-                createJobId(request.name(), sequence),
+                JobTable.createJobId(request.name(), sequence),
                 sequence,
                 request.name(),
                 request.jarObject(),
@@ -146,6 +157,19 @@ final class JobLauncher {
                 request.parallelism()));
     return PlannedRegions.planRegions(
         planning, spec, previous, name -> spec.createRegionId(name, 1));
+  }
+
+  /**
+   * The job's first record may reach the store after any delay. This period outlasts the write of
+   * the reservation, so every later one finds it, and then adopts or aborts the job before it
+   * answers.
+   */
+  private CompletableFuture<PlannedRegions> reserveId(PlannedRegions planned) {
+    String jobId = planned.regions().getFirst().spec().id();
+    return context
+        .runInStore(() -> context.services.store().putReservation(jobId))
+        .thenCompose(_ -> context.confirmPeriod())
+        .thenApply(_ -> planned);
   }
 
   /**
@@ -171,6 +195,8 @@ final class JobLauncher {
         context.saveRecords(records),
         _ -> {
           records.forEach(record -> jobs.addJob(record, 0));
+          String jobId = planned.describeJob().jobId();
+          var _ = context.runInStore(() -> context.services.store().deleteReservation(jobId));
           result.complete(planned.describeJob());
         });
     return result;

@@ -4,14 +4,23 @@ import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.JobSpec;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The jobs of one leadership period, in the order of their sequences. */
 final class JobTable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JobTable.class);
+
   private final LeaderContext context;
   private final JobPlanning planning;
   private final LinkedHashMap<String, RegionGroup> jobsById = new LinkedHashMap<>();
+  private final Map<String, String> errorsById = new TreeMap<>();
   private long lastSequence;
 
   JobTable(LeaderContext context, JobPlanning planning) {
@@ -25,6 +34,13 @@ final class JobTable {
         .computeIfAbsent(
             record.deployment().job().getSubmissionId(), _ -> new RegionGroup(context, planning))
         .addRegion(record, durableCheckpointId);
+  }
+
+  /** Keeps the name and the state of a job whose record this leader cannot use. */
+  void addUnusableJob(String jobId, String error) {
+    LOGGER.error("job={} is not adopted: {}", jobId, error);
+    raiseSequence(parseSequence(jobId));
+    errorsById.put(jobId, error);
   }
 
   Collection<RegionGroup> listJobs() {
@@ -43,21 +59,40 @@ final class JobTable {
             .orElse(null);
   }
 
-  /** Returns the job with this id, or the latest with this name. */
+  /** Returns the job with this id, or else the active or latest one with this name. */
   RegionGroup findJob(String nameOrId) {
-    return jobsById.sequencedValues().reversed().stream()
-        .filter(job -> job.getSpec().id().equals(nameOrId) || job.getName().equals(nameOrId))
-        .findFirst()
+    RegionGroup identified = jobsById.get(nameOrId);
+    if (identified != null) {
+      return identified;
+    }
+    checkUsable(nameOrId);
+    return listJobs().stream()
+        .filter(job -> job.getName().equals(nameOrId))
+        .reduce((earlier, later) -> isActive(earlier) && !isActive(later) ? earlier : later)
         .orElseThrow(() -> new RefusalException("there is no job " + nameOrId));
   }
 
   boolean hasActiveJob(String name) {
-    return listJobs().stream()
-        .anyMatch(
-            job ->
-                job.getName().equals(name)
-                    && job.listRegions().stream()
-                        .allMatch(region -> region.getRecord().isActive()));
+    return listJobs().stream().anyMatch(job -> job.getName().equals(name) && isActive(job));
+  }
+
+  /** Refuses a name under which {@link #findJob} would not find a new job. */
+  void checkName(String name) {
+    checkUsable(name);
+    if (jobsById.containsKey(name)) {
+      throw new RefusalException(
+          "job name=" + name + " is the id of another job: choose another name");
+    }
+  }
+
+  /** Returns the sequence of a new job named {@code name}, whose id is not another job's name. */
+  long createSequence(String name) {
+    Set<String> names = listJobs().stream().map(RegionGroup::getName).collect(Collectors.toSet());
+    long sequence = createSequence();
+    while (names.contains(createJobId(name, sequence))) {
+      sequence = createSequence();
+    }
+    return sequence;
   }
 
   long createSequence() {
@@ -68,5 +103,28 @@ final class JobTable {
   /** Makes all later sequences greater than {@code sequence}. */
   void raiseSequence(long sequence) {
     lastSequence = Math.max(lastSequence, sequence);
+  }
+
+  static String createJobId(String name, long sequence) {
+    return name + "-" + sequence;
+  }
+
+  static long parseSequence(String jobId) {
+    return Long.parseLong(jobId.substring(jobId.lastIndexOf('-') + 1));
+  }
+
+  private void checkUsable(String nameOrId) {
+    errorsById.forEach(
+        (jobId, error) -> {
+          if (jobId.equals(nameOrId) || jobId.equals(createJobId(nameOrId, parseSequence(jobId)))) {
+            throw new RefusalException(
+                "job %s does not run, since the leader %s. Restore that object, or delete its directory to abandon the job, and restart the leader"
+                    .formatted(jobId, error));
+          }
+        });
+  }
+
+  private static boolean isActive(RegionGroup job) {
+    return job.listRegions().stream().allMatch(region -> region.getRecord().isActive());
   }
 }

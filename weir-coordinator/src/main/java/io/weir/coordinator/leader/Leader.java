@@ -4,6 +4,7 @@ import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.session.ControlMessage;
 import io.weir.coordinator.session.Exclusion;
 import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.StoredJobs;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Repair;
@@ -50,7 +51,7 @@ public final class Leader {
     return context.listAvailableWorkers();
   }
 
-  /** Returns the job with this id, or the latest with this name. */
+  /** Returns the job with this id, or else the latest with this name. */
   public JobView getJob(String nameOrId) {
     return jobs.findJob(nameOrId).createView();
   }
@@ -165,7 +166,9 @@ public final class Leader {
     planning.handleResponse(response);
   }
 
-  private void startLeading(List<RecordAdoption.Adopted> adopted) {
+  private void startLeading(StoredJobs stored, List<RecordAdoption.Adopted> adopted) {
+    stored.abortedIds().forEach(launcher::discardSubmission);
+    stored.errorsById().forEach(jobs::addUnusableJob);
     adopted.forEach(job -> jobs.addJob(job.record(), job.durableCheckpointId()));
     adopted.stream()
         .map(RecordAdoption.Adopted::record)

@@ -82,6 +82,20 @@ final class LeaderContext implements Executor {
                     }));
   }
 
+  /** Completes in the mailbox if no later period had begun at this call, and fails otherwise. */
+  CompletableFuture<?> confirmPeriod() {
+    return services
+        .log()
+        .confirmLeadership(term)
+        .thenAcceptAsync(
+            confirmed -> {
+              if (!confirmed) {
+                throw new IllegalStateException("this replica no longer leads term=" + term);
+              }
+            },
+            this);
+  }
+
   <T> CompletableFuture<T> callStore(BlockingCall<T> call) {
     var result = new CompletableFuture<T>();
     services

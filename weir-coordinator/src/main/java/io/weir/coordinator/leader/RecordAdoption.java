@@ -3,10 +3,11 @@ package io.weir.coordinator.leader;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.ReplicatedState;
+import io.weir.coordinator.state.StoredJobs;
 import io.weir.protocol.job.Deployment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /** The start of a leadership period: brings the log up to date with the store's job records. */
@@ -24,21 +25,24 @@ final class RecordAdoption {
 
   /**
    * Adopts the store's records, and rewrites the active ones, so that no earlier leader can still
-   * write their next version. {@code listener} gets them in the order of their sequences.
+   * write their next version. {@code listener} gets them in the order of their sequences, after the
+   * store's listing.
    */
-  static void adoptRecords(LeaderContext context, Consumer<List<Adopted>> listener) {
+  static void adoptRecords(LeaderContext context, BiConsumer<StoredJobs, List<Adopted>> listener) {
     List<JobRecord> known =
         context.services.state().listJobs().stream().map(ReplicatedState.Job::record).toList();
     context.continueAfter(
         context.callStore(() -> context.services.store().readRecords(known)),
         stored -> {
           List<CompletableFuture<Adopted>> adoptions =
-              JobRecord.groupByJob(stored).stream()
+              JobRecord.groupByJob(stored.records()).stream()
                   .flatMap(regions -> adoptJob(context, regions))
                   .toList();
           context.continueAfter(
               CompletableFuture.allOf(adoptions.toArray(CompletableFuture<?>[]::new)),
-              _ -> listener.accept(adoptions.stream().map(CompletableFuture::join).toList()));
+              _ ->
+                  listener.accept(
+                      stored, adoptions.stream().map(CompletableFuture::join).toList()));
         });
   }
 

@@ -5,8 +5,8 @@ import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.Repair;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -61,10 +61,14 @@ public record JobRecord(
   /** Returns the records of each job's regions, in the order of the jobs' sequences. */
   public static Collection<List<JobRecord>> groupByJob(List<JobRecord> records) {
     return records.stream()
-        .sorted(Comparator.comparing(JobRecord::getJobId))
+        .sorted(
+            Comparator.comparingLong((JobRecord record) -> record.deployment.job().sequence())
+                .thenComparing(JobRecord::getJobId))
         .collect(
             Collectors.groupingBy(
-                record -> record.deployment.job().sequence(), TreeMap::new, Collectors.toList()))
+                record -> record.deployment.job().getSubmissionId(),
+                LinkedHashMap::new,
+                Collectors.toList()))
         .values();
   }
 

@@ -11,17 +11,14 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.StoreLayout;
-import io.weir.protocol.job.StoredFormat;
 import io.weir.state.checkpoint.PinnedCheckpoints;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,12 +29,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class JobStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobStore.class);
-  private static final String RECORD_PREFIX = "coordinator/jobs/";
-
-  /** The stored form of a job. Format version 1 has a single {@link JobRecord} instead. */
-  record StoredJob(List<JobRecord> regions) {}
 
   private final ObjectStore store;
+  private final RecordStore records;
   private final List<LogTransportProvider> logProviders = new ArrayList<>();
 
   /** Uses the checkpoint logs on the class path. */
@@ -47,6 +41,7 @@ public final class JobStore {
 
   public JobStore(ObjectStore store, Iterable<LogTransportProvider> logProviders) {
     this.store = store;
+    records = new RecordStore(store);
     logProviders.forEach(this.logProviders::add);
   }
 
@@ -61,17 +56,17 @@ public final class JobStore {
    * @return the objects of the earlier versions, for {@link #deleteVersions}
    */
   public List<String> putRecord(JobRecord... regions) throws IOException {
-    String name = getRecordName(List.of(regions));
-    String prefix = name.substring(0, name.lastIndexOf('/') + 1);
-    byte[] bytes = StoredFormat.encodeValue(StoredJob.class, new StoredJob(List.of(regions)));
-    if (!store.putIfAbsent(name, bytes) && !Arrays.equals(store.readObject(name), bytes)) {
-      throw new IOException("another leader has written " + name);
-    }
-    List<String> names = store.listObjects(prefix, "").stream().map(ObjectInfo::name).toList();
-    if (!names.getLast().equals(name)) {
-      throw new IOException("another leader has written " + names.getLast());
-    }
-    return names.subList(0, names.size() - 1);
+    return records.putRecord(List.of(regions));
+  }
+
+  /** Makes every later {@link #readRecords} either return the job or prevent its first version. */
+  public void putReservation(String jobId) throws IOException {
+    records.putReservation(jobId);
+  }
+
+  /** Requires that the job's first version is in the log. */
+  public void deleteReservation(String jobId) throws IOException {
+    records.deleteReservation(jobId);
   }
 
   /** Only logs a failure, since the deletion after the next version includes these objects. */
@@ -84,27 +79,11 @@ public final class JobStore {
   }
 
   /**
-   * Returns the latest version of every job's record. It reads only those that {@code known} lacks.
+   * Aborts the reserved submissions that have no record, and returns the latest version of every
+   * job's record. It reads only those that {@code known} lacks.
    */
-  public List<JobRecord> readRecords(List<JobRecord> known) throws IOException {
-    var latestNames = new TreeMap<String, String>();
-    store
-        .listObjects(RECORD_PREFIX, "")
-        .forEach(
-            object ->
-                latestNames.put(
-                    object.name().substring(0, object.name().lastIndexOf('/')), object.name()));
-    Map<String, List<JobRecord>> knownByName =
-        JobRecord.groupByJob(known).stream()
-            .collect(Collectors.toMap(JobStore::getRecordName, regions -> regions));
-    var records = new ArrayList<JobRecord>();
-    for (String name : latestNames.values()) {
-      records.addAll(
-          knownByName.containsKey(name)
-              ? knownByName.get(name)
-              : decodeRegions(store.readObject(name)));
-    }
-    return records;
+  public StoredJobs readRecords(List<JobRecord> known) throws IOException {
+    return records.readRecords(known);
   }
 
   /**
@@ -199,19 +178,6 @@ public final class JobStore {
 
   private void deletePrefix(String prefix) throws IOException {
     store.deleteObjects(store.listObjects(prefix, "").stream().map(ObjectInfo::name).toList());
-  }
-
-  private static List<JobRecord> decodeRegions(byte[] bytes) {
-    return StoredFormat.isVersion1(bytes)
-        ? List.of(StoredFormat.decodeValue(JobRecord.class, bytes))
-        : StoredFormat.decodeValue(StoredJob.class, bytes).regions();
-  }
-
-  private static String getRecordName(List<JobRecord> regions) {
-    return RECORD_PREFIX
-        + regions.getFirst().deployment().job().getSubmissionId()
-        + "/"
-        + StoreLayout.formatId(JobRecord.findMaxVersion(regions));
   }
 
   private static String getPinName(String jobId, Deployment.Base checkpoint, long pinId) {

@@ -4,6 +4,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** The log behind {@link ReplicatedState}. Thread-safe and non-blocking. */
 public interface ReplicatedLog {
+  /** The stored size of a job's record that always fits into an entry. */
+  int MAX_RECORD_BYTES = 12 << 20;
+
   /** Returns the term in which this replica leads and has applied all earlier entries, or 0. */
   long getLeaderTerm();
 

@@ -127,7 +127,7 @@ final class StoredFormatTest {
   @Test
   void readsJobRecordSavepointAndWitness() throws IOException {
     var store = new DirectoryStore(FIXTURES.resolve("store"));
-    assertThat(new JobStore(store).readRecords(List.of())).containsExactly(RECORD);
+    assertThat(new JobStore(store).readRecords(List.of()).records()).containsExactly(RECORD);
     assertThat(Savepoint.readFrom(store)).isEqualTo(SAVEPOINT);
     var witness = new LogWitness(store, REPLICA.id());
     assertThat(witness.getCurrentTerm()).isEqualTo(9);

@@ -1,0 +1,109 @@
+package io.weir.simulation;
+
+import io.weir.coordinator.leader.Coordinator;
+import io.weir.coordinator.leader.JobView;
+import io.weir.coordinator.leader.Leader;
+import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.ReplicatedState;
+import io.weir.protocol.job.JobSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Three real coordinators with {@link ScriptedWorker}s, for tests with several jobs. */
+final class ScriptedCluster {
+  final EventQueue queue = new EventQueue(1);
+  final Map<String, SimulatedNode> nodes = new TreeMap<>();
+  final List<ScriptedWorker> workers = new ArrayList<>();
+  final SimulatedStore store = new SimulatedStore(queue, new CommitHistory(queue));
+  final SimulatedRaft raft =
+      new SimulatedRaft(queue, SimulatedCluster.COORDINATOR_IDS, (_, _) -> {});
+
+  private final Map<String, Coordinator> coordinators = new TreeMap<>();
+
+  ScriptedCluster(int workerCount) {
+    SimulatedCluster.COORDINATOR_IDS.forEach(this::startCoordinator);
+    for (int index = 0; index < workerCount; index++) {
+      addWorker();
+    }
+    advanceClock(1000);
+  }
+
+  static JobSpec createSpec(String name, Map<String, String> parameters) {
+    return new JobSpec("", 0, name, "", parameters, List.of(), 0);
+  }
+
+  ScriptedWorker addWorker() {
+    workers.add(
+        new ScriptedWorker(
+            createNode("worker-" + workers.size()), SimulatedCluster.COORDINATOR_IDS));
+    return workers.getLast();
+  }
+
+  /** Returns the job's id. */
+  String submitJob(String name) {
+    return callLeader(leader -> leader.submitJob(createSpec(name, Map.of()))).jobId();
+  }
+
+  JobView getJob(String nameOrId) {
+    return queryLeader(leader -> leader.getJob(nameOrId));
+  }
+
+  List<String> listActiveIds() {
+    return queryLeader(Leader::listJobs).stream()
+        .filter(job -> job.record().isActive())
+        .map(job -> job.record().getJobId())
+        .toList();
+  }
+
+  <T> T queryLeader(Function<Leader, T> query) {
+    return callLeader(leader -> CompletableFuture.completedFuture(query.apply(leader)));
+  }
+
+  /** Returns the operation's result, or throws its failure or the absence of a leader. */
+  <T> T callLeader(Function<Leader, CompletableFuture<T>> operation) {
+    CompletableFuture<Optional<T>> result = startOperation(operation);
+    queue.runUntil(600_000, result::isDone);
+    return result.getNow(Optional.empty()).orElseThrow();
+  }
+
+  <T> CompletableFuture<Optional<T>> startOperation(
+      Function<Leader, CompletableFuture<T>> operation) {
+    return coordinators.get(raft.getLeaderId()).callLeader(operation);
+  }
+
+  void changeLeader() {
+    raft.electLeader();
+    advanceClock(2000);
+  }
+
+  /** Restarts all coordinators with empty logs. */
+  void discardLogs() {
+    SimulatedCluster.COORDINATOR_IDS.forEach(id -> nodes.get(id).killNode());
+    raft.clearLog();
+    SimulatedCluster.COORDINATOR_IDS.forEach(this::startCoordinator);
+    changeLeader();
+  }
+
+  void advanceClock(int durationMillis) {
+    queue.runUntil(durationMillis, () -> false);
+  }
+
+  private void startCoordinator(String id) {
+    SimulatedNode node = createNode(id);
+    var state = new ReplicatedState();
+    coordinators.put(
+        id,
+        new Coordinator(
+            new Coordinator.Services(
+                node, node, raft.openReplica(node, state), state, new JobStore(store))));
+  }
+
+  private SimulatedNode createNode(String id) {
+    return new SimulatedNode(queue, nodes, new CreditLedger(queue), id, "host");
+  }
+}

@@ -1,0 +1,61 @@
+package io.weir.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+final class JobCommandTest {
+  private final List<String> changedPaths = new CopyOnWriteArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "job cancel counts",
+        "job stop counts --savepoint /target",
+        "savepoint create counts"
+      })
+  void sendsTheIdThatItFirstResolved(String command, @TempDir Path directory) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", this::answerRequest);
+    server.start();
+    try {
+      var arguments = new ArrayList<>(List.of(command.split(" ")));
+      arguments.add("--coordinators=a=127.0.0.1:" + (server.getAddress().getPort() - 1));
+      arguments.add(
+          "--secret-file=" + Files.writeString(directory.resolve("secret"), "s".repeat(43)));
+      assertThat(new CommandLine(new Main()).execute(arguments.toArray(String[]::new))).isZero();
+    } finally {
+      server.stop(0);
+    }
+    assertThat(changedPaths).isNotEmpty().allMatch(path -> path.startsWith("/api/jobs/counts-1/"));
+  }
+
+  /** The name passes to another job at each change, and a cancellation needs two requests. */
+  private void answerRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      if (exchange.getRequestMethod().equals("POST")) {
+        changedPaths.add(exchange.getRequestURI().getPath());
+      }
+      byte[] body =
+          "{\"id\":\"counts-%d\",\"done\":%b}"
+              .formatted(changedPaths.size() + 1, changedPaths.size() > 1)
+              .getBytes(UTF_8);
+      exchange.sendResponseHeaders(200, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package io.weir.coordinator.state;
+
+import io.weir.api.store.ObjectContent;
+import io.weir.api.store.ObjectInfo;
+import io.weir.api.store.ObjectStore;
+import io.weir.protocol.job.StoreLayout;
+import io.weir.protocol.job.StoredFormat;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * The versions of the jobs' records in the store. A leader fences its predecessors by writing each
+ * job's next version. A job without a record has a <i>reservation</i>, so that it can be fenced
+ * too. Blocking.
+ */
+final class RecordStore {
+  private static final String RECORD_PREFIX = "coordinator/jobs/";
+  private static final String RESERVATION_PREFIX = "coordinator/submissions/";
+  private static final String JOB_ID_REGEX = "[^/]+-[0-9]{1,18}";
+  private static final Pattern RECORD_NAME =
+      Pattern.compile(RECORD_PREFIX + JOB_ID_REGEX + "/[0-9]{19}");
+
+  /**
+   * The stored form of a job. It has no regions if its submission was aborted. Format version 1 has
+   * a single {@link JobRecord} instead.
+   */
+  record StoredJob(List<JobRecord> regions) {}
+
+  private final ObjectStore store;
+
+  RecordStore(ObjectStore store) {
+    this.store = store;
+  }
+
+  void putReservation(String jobId) throws IOException {
+    store.putObject(RESERVATION_PREFIX + jobId, ObjectContent.wrapBytes(new byte[0]));
+  }
+
+  void deleteReservation(String jobId) throws IOException {
+    store.deleteObjects(List.of(RESERVATION_PREFIX + jobId));
+  }
+
+  List<String> putRecord(List<JobRecord> regions) throws IOException {
+    String name = getRecordName(regions);
+    byte[] bytes = encodeRegions(regions);
+    if (!store.putIfAbsent(name, bytes) && !Arrays.equals(store.readObject(name), bytes)) {
+      throw new IOException("another leader has written " + name);
+    }
+    List<String> names = listVersions(parseJobId(name) + "/");
+    if (!names.getLast().equals(name)) {
+      throw new IOException("another leader has written " + names.getLast());
+    }
+    return names.subList(0, names.size() - 1);
+  }
+
+  StoredJobs readRecords(List<JobRecord> known) throws IOException {
+    Map<String, List<JobRecord>> knownByName =
+        JobRecord.groupByJob(known).stream()
+            .collect(Collectors.toMap(RecordStore::getRecordName, regions -> regions));
+    Set<String> knownIds =
+        knownByName.keySet().stream().map(RecordStore::parseJobId).collect(Collectors.toSet());
+    abortSubmissions(knownIds);
+    var latestNames = new TreeMap<String, String>();
+    listVersions("").forEach(name -> latestNames.put(parseJobId(name), name));
+    for (String name : knownByName.keySet()) {
+      // A listing is not atomic, so it can miss both a deleted version and its successor.
+      if (latestNames.getOrDefault(parseJobId(name), "").compareTo(name) < 0) {
+        listVersions(parseJobId(name) + "/")
+            .forEach(version -> latestNames.put(parseJobId(version), version));
+      }
+    }
+    var jobs = new StoredJobs(new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
+    for (String name : latestNames.values()) {
+      try {
+        List<JobRecord> regions =
+            knownByName.containsKey(name) ? knownByName.get(name) : readRegions(name);
+        jobs.records().addAll(regions);
+        if (regions.isEmpty()) {
+          jobs.abortedIds().add(parseJobId(name));
+        }
+      } catch (IllegalStateException exception) {
+        jobs.errorsById()
+            .put(parseJobId(name), "cannot use object=" + name + ": " + exception.getMessage());
+      }
+    }
+    return jobs;
+  }
+
+  /** Takes the first version of each reserved job. It has no effect if the job has any version. */
+  private void abortSubmissions(Set<String> knownIds) throws IOException {
+    for (ObjectInfo reservation : store.listObjects(RESERVATION_PREFIX, "")) {
+      String jobId = reservation.name().substring(RESERVATION_PREFIX.length());
+      if (jobId.matches(JOB_ID_REGEX)) {
+        if (!knownIds.contains(jobId)) {
+          var _ = store.putIfAbsent(getRecordName(jobId, 1), encodeRegions(List.of()));
+        }
+        deleteReservation(jobId);
+      }
+    }
+  }
+
+  /** Ignores other objects, such as those of a savepoint. */
+  private List<String> listVersions(String jobIdPrefix) throws IOException {
+    return store.listObjects(RECORD_PREFIX + jobIdPrefix, "").stream()
+        .map(ObjectInfo::name)
+        .filter(RECORD_NAME.asMatchPredicate())
+        .toList();
+  }
+
+  private List<JobRecord> readRegions(String name) throws IOException {
+    byte[] bytes = store.readObject(name);
+    if (bytes.length > ReplicatedLog.MAX_RECORD_BYTES) {
+      throw new IllegalStateException(
+          "sizeBytes=%d exceeds the limit of %d"
+              .formatted(bytes.length, ReplicatedLog.MAX_RECORD_BYTES));
+    }
+    return StoredFormat.isVersion1(bytes)
+        ? List.of(StoredFormat.decodeValue(JobRecord.class, bytes))
+        : StoredFormat.decodeValue(StoredJob.class, bytes).regions();
+  }
+
+  private static byte[] encodeRegions(List<JobRecord> regions) {
+    return StoredFormat.encodeValue(StoredJob.class, new StoredJob(regions));
+  }
+
+  private static String parseJobId(String recordName) {
+    return recordName.substring(RECORD_PREFIX.length(), recordName.lastIndexOf('/'));
+  }
+
+  private static String getRecordName(List<JobRecord> regions) {
+    return getRecordName(
+        regions.getFirst().deployment().job().getSubmissionId(), JobRecord.findMaxVersion(regions));
+  }
+
+  private static String getRecordName(String jobId, long version) {
+    return RECORD_PREFIX + jobId + "/" + StoreLayout.formatId(version);
+  }
+}

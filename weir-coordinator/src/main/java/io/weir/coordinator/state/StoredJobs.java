@@ -1,0 +1,14 @@
+package io.weir.coordinator.state;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The jobs that a new leader finds in the store.
+ *
+ * @param records the latest version of each region
+ * @param abortedIds the submissions that can no longer start
+ * @param errorsById why the records of the other jobs are unusable
+ */
+public record StoredJobs(
+    List<JobRecord> records, List<String> abortedIds, Map<String, String> errorsById) {}

@@ -9,6 +9,7 @@ import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.leader.RefusalException;
 import io.weir.http.status.ClusterMonitor;
 import io.weir.http.status.JobStatus;
+import io.weir.protocol.job.JarObjects;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.SecretMask;
@@ -16,9 +17,6 @@ import java.io.ByteArrayInputStream;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.net.URI;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -209,14 +207,9 @@ final class ApiRoutes {
 
   private String storeJar(byte[] jar) throws IOException {
     checkZipFormat(jar);
-    try {
-      String name =
-          "jars/" + HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
-      store.putObject(name, ObjectContent.wrapBytes(jar));
-      return name;
-    } catch (NoSuchAlgorithmException exception) {
-      throw new IllegalStateException(exception);
-    }
+    String name = JarObjects.formatName(JarObjects.createDigest().digest(jar));
+    store.putObject(name, ObjectContent.wrapBytes(jar));
+    return name;
   }
 
   /** The worker that plans the job checks the manifest and the job class. */

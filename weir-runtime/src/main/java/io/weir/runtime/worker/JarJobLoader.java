@@ -1,11 +1,17 @@
 package io.weir.runtime.worker;
 
 import io.weir.api.Job;
+import io.weir.api.store.ObjectContent;
+import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
+import io.weir.protocol.job.JarObjects;
 import io.weir.protocol.job.JobSpec;
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.util.LinkedHashMap;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
@@ -17,6 +23,7 @@ import java.util.jar.Manifest;
 public final class JarJobLoader implements JobLoader {
   private static final String JOB_ATTRIBUTE = "Weir-Job";
   private static final int MAX_LOADED_JARS = 8;
+  private static final String UPLOAD_ADVICE = ". Upload the JAR again with job update --jar";
 
   private final ObjectStore store;
   private final Path directory;
@@ -64,20 +71,36 @@ public final class JarJobLoader implements JobLoader {
    * behind.
    */
   private Class<? extends Job> loadJobClass(String jarObject) throws IOException {
-    byte[] bytes = store.readObject(jarObject);
+    ObjectInfo jar =
+        store.listObjects(jarObject, "").stream()
+            .filter(object -> object.name().equals(jarObject))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IOException("the store lacks the JAR object=" + jarObject + UPLOAD_ADVICE));
     try {
-      return loadThroughFile(bytes, directory);
+      return loadThroughFile(jar, directory);
     } catch (IOException _) {
       // The data directory is full, or this attempt fails too and reports the cause.
-      return loadThroughFile(bytes, Path.of(System.getProperty("java.io.tmpdir")));
+      return loadThroughFile(jar, Path.of(System.getProperty("java.io.tmpdir")));
     }
   }
 
-  private static Class<? extends Job> loadThroughFile(byte[] bytes, Path parent)
-      throws IOException {
+  private Class<? extends Job> loadThroughFile(ObjectInfo jar, Path parent) throws IOException {
     Path file = Files.createTempFile(Files.createDirectories(parent), "job-", ".jar");
     try {
-      Files.write(file, bytes);
+      MessageDigest digest = JarObjects.createDigest();
+      try (var channel =
+          Channels.newChannel(new DigestOutputStream(Files.newOutputStream(file), digest))) {
+        ObjectContent.wrapObject(store, jar).writeTo(channel);
+      }
+      if (!JarObjects.formatName(digest.digest()).equals(jar.name())) {
+        throw new IOException(
+            "object "
+                + jar.name()
+                + " is corrupt: its bytes do not match the SHA-256 in its name"
+                + UPLOAD_ADVICE);
+      }
       return openJobClass(file);
     } finally {
       Files.deleteIfExists(file);

@@ -17,6 +17,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.HttpsURLConnection;
@@ -43,8 +45,12 @@ public final class ApiClient {
   public record LeaderStatus(String url, List<WorkerStatus> workers) {}
 
   private final List<String> urls;
+  private final ClusterSecret secret;
   private final String token;
   private final @Nullable SSLSocketFactory socketFactory;
+
+  /** The URLs that get no token until they have given a {@link PlaintextProof}. */
+  private final Set<String> unverifiedUrls = ConcurrentHashMap.newKeySet();
 
   /** Probed first. */
   private volatile int lastLeaderIndex;
@@ -58,6 +64,7 @@ public final class ApiClient {
 
   private ApiClient(List<String> urls, ClusterSecret secret, @Nullable SSLContext tlsContext) {
     this.urls = urls;
+    this.secret = secret;
     this.socketFactory = tlsContext == null ? null : tlsContext.getSocketFactory();
     this.token = secret.createProof(ApiServer.TOKEN_PURPOSE);
   }
@@ -69,12 +76,15 @@ public final class ApiClient {
   public static ApiClient forAddresses(
       Collection<String> addresses, ClusterSecret secret, @Nullable SSLContext tlsContext) {
     List<String> urls = getHttpUrls(addresses);
-    return new ApiClient(
-        tlsContext == null
-            ? urls
-            : urls.stream().map(url -> url.replaceFirst("^http", "https")).toList(),
-        secret,
-        tlsContext);
+    if (tlsContext != null) {
+      return new ApiClient(
+          urls.stream().map(url -> url.replaceFirst("^http", "https")).toList(),
+          secret,
+          tlsContext);
+    }
+    var client = new ApiClient(urls, secret);
+    client.unverifiedUrls.addAll(urls);
+    return client;
   }
 
   /** Returns the plaintext URLs of the coordinators with these {@code HOST:PORT} addresses. */
@@ -232,16 +242,10 @@ public final class ApiClient {
 
   private Response sendRequest(String url, String path, byte @Nullable [] body, int timeoutMillis)
       throws IOException {
-    var connection =
-        (HttpURLConnection) URI.create(url + path).toURL().openConnection(Proxy.NO_PROXY);
-    if (connection instanceof HttpsURLConnection secure && socketFactory != null) {
-      secure.setSSLSocketFactory(socketFactory);
-      // As between nodes, the identity is the cluster's certificate, the only trusted one.
-      secure.setHostnameVerifier((_, _) -> true);
+    if (unverifiedUrls.contains(url)) {
+      verifyServer(url);
     }
-    connection.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
-    connection.setReadTimeout(timeoutMillis);
-    connection.setInstanceFollowRedirects(false);
+    HttpURLConnection connection = openConnection(url, path, timeoutMillis);
     connection.setRequestProperty("Authorization", "Bearer " + token);
     connection.setRequestProperty(ApiServer.LEADER_ONLY_HEADER, "true");
     if (body != null) {
@@ -252,7 +256,7 @@ public final class ApiClient {
     }
     int status = connection.getResponseCode();
     if (status == HttpURLConnection.HTTP_UNAUTHORIZED) {
-      throw new IllegalStateException("the coordinator at " + url + " has another cluster secret");
+      throw createSecretMismatch(url);
     }
     try (InputStream input =
         status == HttpURLConnection.HTTP_OK
@@ -261,6 +265,41 @@ public final class ApiClient {
       return new Response(
           status, Response.JSON_TYPE, input == null ? new byte[0] : input.readAllBytes());
     }
+  }
+
+  private void verifyServer(String url) throws IOException {
+    String challenge = ClusterSecret.generateText();
+    HttpURLConnection connection = openConnection(url, "/health", PROBE_TIMEOUT_MILLIS);
+    connection.setRequestProperty(PlaintextProof.CHALLENGE_HEADER, challenge);
+    connection.getInputStream().close();
+    String proof = connection.getHeaderField(PlaintextProof.PROOF_HEADER);
+    if (proof == null) {
+      throw new IllegalStateException(
+          "the server at " + url + " is not a coordinator of this release, and gets no token");
+    }
+    if (!PlaintextProof.verifyProof(secret, challenge, proof)) {
+      throw createSecretMismatch(url);
+    }
+    unverifiedUrls.remove(url);
+  }
+
+  private HttpURLConnection openConnection(String url, String path, int timeoutMillis)
+      throws IOException {
+    var connection =
+        (HttpURLConnection) URI.create(url + path).toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection secure && socketFactory != null) {
+      secure.setSSLSocketFactory(socketFactory);
+      // As between nodes, the identity is the cluster's certificate, the only trusted one.
+      secure.setHostnameVerifier((_, _) -> true);
+    }
+    connection.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
+    connection.setReadTimeout(timeoutMillis);
+    connection.setInstanceFollowRedirects(false);
+    return connection;
+  }
+
+  private static IllegalStateException createSecretMismatch(String url) {
+    return new IllegalStateException("the coordinator at " + url + " has another cluster secret");
   }
 
   private static JsonNode parseResponse(Response response) throws IOException {

@@ -9,6 +9,7 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsServer;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.leader.RefusalException;
@@ -127,6 +128,12 @@ public final class ApiServer implements AutoCloseable {
   private Response routeRequest(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getRawPath();
     if (path.equals("/health")) {
+      String challenge = exchange.getRequestHeaders().getFirst(PlaintextProof.CHALLENGE_HEADER);
+      if (challenge != null && !(exchange instanceof HttpsExchange)) {
+        exchange
+            .getResponseHeaders()
+            .set(PlaintextProof.PROOF_HEADER, PlaintextProof.createProof(secret, challenge));
+      }
       return Response.createJson(Map.of("status", "ok"));
     }
     if (path.equals("/ready")) {

@@ -57,25 +57,44 @@ public final class Main {
     }
   }
 
-  public static void main(String[] arguments) {
+  public static void main(String[] commandLine) {
+    CommandArguments arguments;
+    try {
+      arguments = new CommandArguments(commandLine);
+    } catch (IOException | IllegalArgumentException exception) {
+      System.err.println("weir: " + describeFailure(exception));
+      System.exit(CommandLine.ExitCode.USAGE);
+      return;
+    }
+    var parser = new CommandLine(new Main()).setExpandAtFiles(false);
+    CommandLine.IParameterExceptionHandler usageHandler = parser.getParameterExceptionHandler();
     System.exit(
-        new CommandLine(new Main())
+        parser
+            .setParameterExceptionHandler(
+                (exception, values) -> {
+                  String message = arguments.maskMessage(String.valueOf(exception.getMessage()));
+                  return usageHandler.handleParseException(
+                      message.equals(exception.getMessage())
+                          ? exception
+                          : new CommandLine.ParameterException(exception.getCommandLine(), message),
+                      values);
+                })
             .setExecutionExceptionHandler(
                 (exception, command, _) -> {
-                  boolean expected =
-                      exception instanceof IllegalArgumentException
-                          || exception instanceof IllegalStateException
-                          || (exception instanceof IOException
-                              && !(exception instanceof FileSystemException));
-                  command
-                      .getErr()
-                      .println(
-                          "weir: "
-                              + (exception instanceof NoSuchFileException missing
-                                  ? "file=" + missing.getFile() + " does not exist"
-                                  : expected ? exception.getMessage() : exception));
+                  command.getErr().println("weir: " + describeFailure(exception));
                   return 1;
                 })
-            .execute(arguments));
+            .execute(arguments.toArray()));
+  }
+
+  private static String describeFailure(Exception exception) {
+    if (exception instanceof NoSuchFileException missing) {
+      return "file=" + missing.getFile() + " does not exist";
+    }
+    boolean expected =
+        exception instanceof IllegalArgumentException
+            || exception instanceof IllegalStateException
+            || (exception instanceof IOException && !(exception instanceof FileSystemException));
+    return String.valueOf(expected ? exception.getMessage() : exception);
   }
 }

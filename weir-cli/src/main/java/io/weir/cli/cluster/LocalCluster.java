@@ -89,20 +89,19 @@ public final class LocalCluster {
   }
 
   /**
-   * Stores the settings. A new cluster gets a secret, and needs an unused store unless {@code
-   * adoptStore} is set.
+   * Stores the settings. A new cluster keeps the directory's secret or gets one, and needs an
+   * unused store unless {@code adoptStore} is set.
    */
   static LocalCluster saveCluster(Path directory, ClusterSettings settings, boolean adoptStore)
       throws IOException, InterruptedException {
     var cluster = new LocalCluster(Files.createDirectories(directory).toRealPath(), settings);
+    Map<String, String> credentials = exists(directory) ? Map.of() : cluster.prepareCredentials();
     // A location that cannot be used must fail before it is stored.
     if (adoptStore || !exists(directory)) {
       cluster.assignStore(adoptStore);
     }
-    if (!exists(directory)) {
-      String secret = ClusterSecret.generateText();
-      cluster.writeFile("secret", secret);
-      cluster.writeFile("token", new ClusterSecret(secret).createProof(ApiServer.TOKEN_PURPOSE));
+    for (Map.Entry<String, String> file : credentials.entrySet()) {
+      cluster.writeFile(file.getKey(), file.getValue());
     }
     cluster.writeFile(
         "cluster.json",
@@ -264,6 +263,28 @@ public final class LocalCluster {
             new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), node.port()));
       }
     }
+  }
+
+  /** Returns the contents of the missing credential files, by name and in the order of writing. */
+  private Map<String, String> prepareCredentials() throws IOException {
+    var contents = new LinkedHashMap<String, String>();
+    Path secretFile = root.resolve("secret");
+    Path tokenFile = root.resolve("token");
+    String secret =
+        Files.exists(secretFile) ? Files.readString(secretFile) : ClusterSecret.generateText();
+    String token = new ClusterSecret(secret).createProof(ApiServer.TOKEN_PURPOSE);
+    if (!Files.exists(secretFile)) {
+      contents.put("secret", secret);
+    }
+    if (!Files.exists(tokenFile)) {
+      contents.put("token", token);
+    } else if (!Files.readString(tokenFile).strip().equals(token)) {
+      throw new IllegalArgumentException(
+          "file="
+              + tokenFile
+              + " is not this cluster's token: move it, or choose another --directory");
+    }
+    return contents;
   }
 
   private boolean hasManySmallWorkers() {

@@ -70,6 +70,21 @@ class ClusterCommandTest {
   }
 
   @Test
+  void keepsCredentialFilesOfDirectory() throws IOException {
+    String secret = "s".repeat(32) + "\n";
+    Files.createDirectories(directory.resolve("a"));
+    Path secretFile = Files.writeString(directory.resolve("a/secret"), secret);
+    Path tokenFile = Files.writeString(directory.resolve("a/token"), "other");
+    assertThat(startCluster("a", "").requireFailure()).contains("is not this cluster's token");
+    assertThat(tokenFile).hasContent("other");
+
+    Files.delete(tokenFile);
+    startCluster("a", "").requireSuccess();
+    assertThat(secretFile).hasContent(secret);
+    assertThat(runWeir("a", "worker list").requireSuccess()).contains("worker-1");
+  }
+
+  @Test
   void concurrentStartsWithoutMajorityLaunchOneProcess() throws IOException {
     startCluster("a", "").requireSuccess();
     runWeir("a", "cluster stop").requireSuccess();

@@ -1,32 +1,46 @@
 package io.weir.connector.postgres;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Properties;
-import java.util.Set;
+import java.util.regex.Pattern;
 import org.postgresql.Driver;
-import org.postgresql.PGConnection;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 /** Connects to one database. Messages never quote the URL, which may hold a password. */
 final class Database {
   /**
-   * SQLSTATE classes that may pass: connection, transaction state (a read-only standby), rollback,
-   * resources, lock timeout, shutdown and system errors.
+   * SQLSTATEs that may pass: connection, transaction state (a read-only standby), rollback,
+   * resources, an object in use, lock timeout, shutdown and system errors.
    */
-  private static final Set<String> TRANSIENT_CLASSES =
-      Set.of("08", "25", "40", "53", "55", "57", "58");
+  private static final Pattern TRANSIENT_STATES =
+      Pattern.compile("(08|25|40|53|57|58)...|55006|55P03|.?");
 
   /**
-   * SQLSTATE classes that a row's values cause: triggered action, data, integrity, triggered
-   * change, check option, program limit and PL/pgSQL errors.
+   * SQLSTATEs that a row's values cause: triggered action, case, cardinality, data, integrity,
+   * triggered change, routine, check option, program limit and PL/pgSQL errors, and the classes
+   * that are left to applications.
    */
-  private static final Set<String> ROW_CLASSES = Set.of("09", "22", "23", "27", "44", "54", "P0");
+  private static final Pattern ROW_STATES =
+      Pattern.compile("(09|2[0-37F]|3[89]|44|54|(?!F0|HV|XX)[89A-Z].)...");
+
+  /**
+   * The server's functions that report a row-level security policy and a trigger's RAISE. Their
+   * SQLSTATE may be that of an error which all rows have, such as a revoked privilege.
+   */
+  private static final Pattern ROW_ROUTINES =
+      Pattern.compile("ExecWithCheckOptions|exec_stmt_raise");
+
+  /**
+   * These override the URL's. Behind a transaction pooler, a statement's name can refer to that of
+   * another client, and the driver's savepoints would let a failed transaction commit.
+   */
+  private static final String REQUIRED_PARAMETERS = "prepareThreshold=0&autosave=never";
 
   private final String url;
 
@@ -35,61 +49,54 @@ final class Database {
       throw new IllegalArgumentException(
           "the URL must have the form jdbc:postgresql://HOST:PORT/DATABASE?user=NAME&password=VALUE");
     }
-    this.url = url;
+    this.url = url + (url.contains("?") ? "&" : "?") + REQUIRED_PARAMETERS;
   }
 
-  Connection openConnection() throws SQLException {
+  Session openSession() throws SQLException {
     // The URL's parameters override these.
     var defaults = new Properties();
     defaults.setProperty("ApplicationName", "weir");
-    defaults.setProperty("prepareThreshold", "0");
     defaults.setProperty("socketTimeout", "60");
     defaults.setProperty("tcpKeepAlive", "true");
     if (Driver.parseURL(url, defaults) == null) {
       throw new IllegalArgumentException("the PostgreSQL URL is malformed");
     }
     Connection connection = requireNonNull(new Driver().connect(url, defaults));
-    // Behind a transaction pooler, a statement's name can refer to that of another client.
-    connection.unwrap(PGConnection.class).setPrepareThreshold(0);
-    return connection;
-  }
-
-  /** Runs {@code sql}, and returns the rows of its first statement as text. */
-  static List<List<String>> executeSql(Connection connection, String sql, Object... parameters)
-      throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int index = 0; index < parameters.length; index++) {
-        statement.setObject(index + 1, parameters[index]);
-      }
-      var rows = new ArrayList<List<String>>();
-      if (statement.execute()) {
-        try (var results = statement.getResultSet()) {
-          while (results.next()) {
-            rows.add(new ArrayList<>());
-            for (int index = 1; index <= results.getMetaData().getColumnCount(); index++) {
-              rows.getLast().add(results.getString(index));
-            }
-          }
-        }
-      }
-      return rows;
+    try {
+      return new Session(connection);
+    } catch (SQLException | RuntimeException exception) {
+      connection.close();
+      throw exception;
     }
   }
 
   /** Returns the exception that makes the runtime retry, or throws one that fails the job. */
   static IOException translateError(String table, SQLException exception) {
-    String state = exception.getSQLState();
-    if (state != null
-        && state.length() >= 2
-        && !TRANSIENT_CLASSES.contains(state.substring(0, 2))) {
+    if (!isTransient(exception)) {
       throw new IllegalStateException(describeError(table, exception), exception);
     }
     return new IOException(describeError(table, exception), exception);
   }
 
+  static boolean isTransient(SQLException exception) {
+    return TRANSIENT_STATES.matcher(getState(exception)).matches();
+  }
+
+  /** Returns true if the server, a pooler or the socket may have ended a statement for its time. */
+  static boolean isPossibleTimeout(SQLException exception) {
+    return getState(exception).matches("08...|57014|25P04");
+  }
+
   static boolean isRowRefusal(SQLException exception) {
-    String state = exception.getSQLState();
-    return state != null && ROW_CLASSES.stream().anyMatch(state::startsWith);
+    ServerErrorMessage message =
+        exception instanceof PSQLException server ? server.getServerErrorMessage() : null;
+    String routine = message == null ? "" : requireNonNullElse(message.getRoutine(), "");
+    return ROW_STATES.matcher(getState(exception)).matches()
+        || (ROW_ROUTINES.matcher(routine).matches() && !isTransient(exception));
+  }
+
+  static String getState(SQLException exception) {
+    return requireNonNullElse(exception.getSQLState(), "");
   }
 
   static String describeError(String table, SQLException exception) {

@@ -7,14 +7,15 @@ import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
 import java.io.IOException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Writes records exactly once to an existing PostgreSQL table. Each component goes to the column
  * with its snake_case name. A {@code long} for a timestamp column is epoch milliseconds, a list
- * fits an array or {@code jsonb} column, and a record or map fits {@code jsonb}.
+ * fits an array or {@code jsonb} column, and a record, a map or JSON text fits {@code jsonb}.
  *
  * <p>The sink keeps its progress in the table {@code weir_progress}, in the target table's schema,
  * and creates it if it is missing.
@@ -25,6 +26,7 @@ public final class PostgresSink<T extends Record> implements ClaimableSink<T> {
   private final Database database;
   private final TableMapping mapping;
   private final int shardCount;
+  private final Map<Integer, StatementLimit> limitsByShard = new ConcurrentHashMap<>();
 
   private PostgresSink(Database database, TableMapping mapping, int shardCount) {
     this.database = database;
@@ -82,8 +84,11 @@ public final class PostgresSink<T extends Record> implements ClaimableSink<T> {
 
   @Override
   public boolean fetchHashConsistency() throws IOException {
-    try (Connection connection = database.openConnection()) {
-      return !mapping.upsert() || TableCatalog.readCatalog(connection, mapping).keepsKeysDistinct();
+    try (Session session = database.openSession()) {
+      TableCatalog catalog =
+          TableCatalog.parseDescription(TableCatalog.fetchDescription(session, mapping.table()));
+      return !mapping.upsert()
+          || TableStatements.createStatements(catalog, mapping).keepsKeysDistinct();
     } catch (SQLException exception) {
       throw new IOException(Database.describeError(mapping.table(), exception), exception);
     }
@@ -94,11 +99,11 @@ public final class PostgresSink<T extends Record> implements ClaimableSink<T> {
     return new RowEncoder<>(mapping);
   }
 
-  /** Refuses a table that lacks a column, the unique index or a privilege. */
+  /** Refuses a table that lacks a column of a suitable type, the unique index or a privilege. */
   @Override
   public int fetchPartitionCount() throws IOException {
-    try (Connection connection = database.openConnection()) {
-      TableWriter.checkTable(connection, mapping);
+    try (Session session = database.openSession()) {
+      TableCheck.checkTable(session, mapping);
       return 1;
     } catch (SQLException exception) {
       throw new IOException(Database.describeError(mapping.table(), exception), exception);
@@ -113,6 +118,7 @@ public final class PostgresSink<T extends Record> implements ClaimableSink<T> {
   @Override
   public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim)
       throws IOException {
-    return TableWriter.claimShard(database, mapping, context, shard, claim);
+    StatementLimit limit = limitsByShard.computeIfAbsent(shard, _ -> new StatementLimit());
+    return TableWriter.claimShard(database, mapping, limit, context, shard, claim);
   }
 }

@@ -4,7 +4,6 @@ import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkProgress;
 import java.io.IOException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -53,12 +52,12 @@ final class ProgressTable {
 
   private record Row(SinkProgress progress, UUID writerId) {}
 
-  private final Connection connection;
+  private final Session session;
   private final String name;
   private final String targetTable;
 
-  ProgressTable(Connection connection, TableCatalog catalog) {
-    this.connection = connection;
+  ProgressTable(Session session, TableCatalog catalog) {
+    this.session = session;
     this.name = catalog.schema() + ".weir_progress";
     this.targetTable = catalog.table();
   }
@@ -66,17 +65,31 @@ final class ProgressTable {
   void createIfAbsent() throws SQLException {
     // CREATE TABLE IF NOT EXISTS needs the CREATE privilege even if the table exists.
     if (!isPresent()) {
-      Database.executeSql(connection, CREATE_TABLE.formatted(name));
+      try {
+        session.executeTransaction(CREATE_TABLE.formatted(name));
+      } catch (SQLException exception) {
+        // IF NOT EXISTS does not cover a concurrent creation.
+        if (Database.isTransient(exception) || !isPresent()) {
+          throw exception;
+        }
+      }
     }
+  }
+
+  /** Has the server plan a statement that needs the privileges of a claim. */
+  void checkPrivileges() throws SQLException {
+    session.executeTransaction(
+        "EXPLAIN INSERT INTO %1$s TABLE %1$s %2$s".formatted(name, REPLACE_ROW));
   }
 
   /**
    * Returns a statement whose parameters are the new sequence, the writer id and the expected
-   * sequence. It returns a row only if the last two match.
+   * sequence. Those of {@code condition} follow. It returns a row only if the id and the expected
+   * sequence match, and {@code condition} holds.
    */
-  String createAdvanceStatement() {
-    return "UPDATE %s SET sequence = ? WHERE writer_id = ? AND sequence = ? RETURNING %s"
-        .formatted(name, REQUIRE_DURABILITY);
+  String createAdvanceStatement(String condition) {
+    return "UPDATE %s SET sequence = ? WHERE writer_id = ? AND sequence = ? AND %s RETURNING %s"
+        .formatted(name, condition, REQUIRE_DURABILITY);
   }
 
   /** Gives the shard's row to {@code writerId}, and returns its sequence. */
@@ -94,8 +107,7 @@ final class ProgressTable {
       createIfAbsent();
     }
     List<List<String>> claimed =
-        Database.executeSql(
-            connection,
+        session.executeTransaction(
             CLAIM_ROW.formatted(name, REPLACE_ROW, REQUIRE_DURABILITY),
             context.jobName(),
             context.operatorId(),
@@ -123,7 +135,8 @@ final class ProgressTable {
         return Optional.empty();
       }
       String sql = READ_ROW.formatted(name);
-      return Database.executeSql(connection, sql, jobName, context.operatorId(), targetTable, shard)
+      return session
+          .executeTransaction(sql, jobName, context.operatorId(), targetTable, shard)
           .stream()
           .findFirst()
           .map(this::parseRow);
@@ -143,7 +156,6 @@ final class ProgressTable {
   }
 
   private boolean isPresent() throws SQLException {
-    return !Database.executeSql(connection, "SELECT WHERE to_regclass(?) IS NOT NULL", name)
-        .isEmpty();
+    return !session.executeSql("SELECT WHERE to_regclass(?) IS NOT NULL", name).isEmpty();
   }
 }

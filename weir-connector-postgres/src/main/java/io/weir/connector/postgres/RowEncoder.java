@@ -8,7 +8,6 @@ import io.weir.api.io.Encoder;
 import io.weir.codec.Utf8;
 import io.weir.codec.json.Json;
 import java.lang.reflect.Method;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -35,28 +34,6 @@ final class RowEncoder<T extends Record> implements SinkEncoder<T> {
     checkCharacters(output.getArray(), start, output.getPosition());
     output.writeByte(',');
     return computeKeyHash(value);
-  }
-
-  /** Returns the elements of a JSON array of encoded records. */
-  static List<String> splitArray(String json) {
-    var rows = new ArrayList<String>();
-    int start = 1;
-    int depth = 0;
-    boolean quoted = false;
-    for (int index = 1; index < json.length(); index++) {
-      char character = json.charAt(index);
-      if (character == '\\') {
-        index++;
-      } else if (character == '"') {
-        quoted = !quoted;
-      } else if (!quoted && character == '{') {
-        depth++;
-      } else if (!quoted && character == '}' && --depth == 0) {
-        rows.add(json.substring(start, index + 1));
-        start = index + 2;
-      }
-    }
-    return rows;
   }
 
   /**

@@ -1,6 +1,13 @@
 package io.weir.connector.postgres;
 
-import io.weir.connector.postgres.TableCatalog.Column;
+import io.weir.connector.postgres.TableCatalog.Attribute;
+import java.lang.reflect.RecordComponent;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -9,8 +16,10 @@ import java.util.stream.Collectors;
  * Builds the SQL that inserts a JSON array of rows, with the result of inserting them one at a
  * time. Identifiers are quoted, and values are parameters. Nothing outlasts the transaction, so a
  * pooler may run each one in another session.
+ *
+ * @param columns those that the rows have
  */
-record TableStatements(TableCatalog catalog, boolean upsert) {
+record TableStatements(TableCatalog catalog, TableMapping mapping, List<TableColumn> columns) {
   private static final String ROW_LOOP =
       """
       #variable_conflict use_column
@@ -22,13 +31,70 @@ record TableStatements(TableCatalog catalog, boolean upsert) {
         END LOOP;
       END""";
 
+  /** Returns the statements for rows of the sink's record type. */
+  static TableStatements createStatements(TableCatalog catalog, TableMapping mapping)
+      throws SQLException {
+    return createStatements(catalog, mapping, mapping.getComponentsByColumn().keySet());
+  }
+
+  /**
+   * Returns the statements for rows with the fields {@code columnNames}.
+   *
+   * @throws SQLException if a column is missing; that refuses the rows of an earlier record type
+   */
+  static TableStatements createStatements(
+      TableCatalog catalog, TableMapping mapping, Collection<String> columnNames)
+      throws SQLException {
+    var attributesByName = new TreeMap<String, Attribute>();
+    catalog.attributes().forEach(attribute -> attributesByName.put(attribute.name(), attribute));
+    Map<String, RecordComponent> components = mapping.getComponentsByColumn();
+    var columns = new ArrayList<TableColumn>();
+    for (String name : columnNames) {
+      Attribute attribute = attributesByName.get(name);
+      RecordComponent component = components.get(name);
+      if (attribute == null) {
+        String message =
+            "table=%s has no column=%s, only %s"
+                .formatted(mapping.table(), name, attributesByName.keySet());
+        throw component != null
+            ? new SQLException(message, "42703")
+            : new SQLException(
+                message
+                    + ". Rows from before an update have a value for it: add the column, or rename"
+                    + " it back, until they are published",
+                "22000");
+      }
+      columns.add(
+          new TableColumn(
+              attribute,
+              component == null ? Object.class : component.getType(),
+              mapping.keyColumns().contains(name)));
+    }
+    return new TableStatements(catalog, mapping, columns);
+  }
+
+  /** Returns true if keys that differ in the records certainly belong to different rows. */
+  boolean keepsKeysDistinct() {
+    return !catalog.triggered()
+        && !catalog.customIndex()
+        && columns.stream().filter(TableColumn::key).allMatch(TableColumn::keepsValuesDistinct);
+  }
+
   /**
    * Returns SQL that runs the statement {@code condition}, and inserts only if that returns a row.
    * Its result has as many rows as that of {@code condition}, and its last parameter is the array.
+   * It must run in a transaction.
    */
   String createConditionalInsert(String condition) {
+    boolean hasAllKeys =
+        columns.stream()
+            .map(column -> column.attribute().name())
+            .toList()
+            .containsAll(mapping.keyColumns());
     boolean observesEachRow =
-        catalog.triggered() || (upsert && (catalog.constrained() || catalog.customIndex()));
+        catalog.triggered()
+            || (mapping.upsert()
+                && (catalog.constrained() || catalog.customIndex() || !hasAllKeys));
     return observesEachRow ? createRowLoop(condition) : createBulkInsert(condition);
   }
 
@@ -40,81 +106,73 @@ record TableStatements(TableCatalog catalog, boolean upsert) {
     String group =
         "%s, CASE WHEN num_nulls(%s) > 0 THEN weir_index END"
             .formatted(
-                joinColumns(Column::key, Column::name),
-                joinColumns(column -> column.key() || column.notNull(), Column::name));
+                joinColumns(TableColumn::key, TableColumn::getQuotedName),
+                joinColumns(
+                    column -> column.key() || column.attribute().notNull(),
+                    TableColumn::getQuotedName));
     String selection =
         "SELECT %s %s FROM %s WHERE EXISTS (TABLE condition) ORDER BY %s"
             .formatted(
-                upsert ? "DISTINCT ON (" + group + ")" : "",
-                joinColumns(_ -> true, Column::name),
+                mapping.upsert() ? "DISTINCT ON (" + group + ")" : "",
+                joinColumns(_ -> true, TableColumn::getQuotedName),
                 createRelation("?"),
-                upsert ? group + ", weir_index DESC" : "weir_index");
+                mapping.upsert() ? group + ", weir_index DESC" : "weir_index");
     return "WITH condition AS (%s), written AS (%s) SELECT FROM condition"
         .formatted(condition, createInsert(selection));
   }
 
-  /**
-   * A DO block takes no parameters, so a local setting carries the array. The driver sends both
-   * statements as one transaction.
-   */
+  /** Returns a relation with the converted values of the rows in {@code json}, and their index. */
+  String createRelation(String json) {
+    return """
+        (SELECT %s, weir_index FROM ROWS FROM (json_to_recordset(%s::json) AS (%s))
+         WITH ORDINALITY AS input(%s, weir_index)) AS converted"""
+        .formatted(
+            joinColumns(
+                _ -> true, column -> column.createConversion() + " AS " + column.getQuotedName()),
+            json,
+            joinColumns(_ -> true, column -> column.getQuotedName() + " " + column.getInputType()),
+            joinColumns(_ -> true, TableColumn::getQuotedName));
+  }
+
+  /** A DO block takes no parameters, so a setting of the transaction carries the array. */
   private String createRowLoop(String condition) {
     String block =
         ROW_LOOP.formatted(
             createRelation("nullif(current_setting('weir.rows', true), '')"),
             createInsert(
-                "VALUES (" + joinColumns(_ -> true, column -> "weir_row." + column.name()) + ")"));
+                "VALUES ("
+                    + joinColumns(_ -> true, column -> "weir_row." + column.getQuotedName())
+                    + ")"));
     return "WITH condition AS (%s) SELECT set_config('weir.rows', ?, true) = '' FROM condition; DO E'%s'"
         .formatted(condition, block.replace("\\", "\\\\").replace("'", "\\x27"));
-  }
-
-  /** Returns a relation with the converted values of the rows in {@code json}, and their index. */
-  private String createRelation(String json) {
-    return """
-        (SELECT %s, weir_index FROM ROWS FROM (json_to_recordset(%s::json) AS (%s))
-         WITH ORDINALITY AS input(%s, weir_index)) AS converted"""
-        .formatted(
-            joinColumns(_ -> true, TableStatements::createConversion),
-            json,
-            joinColumns(
-                _ -> true,
-                column ->
-                    column.name() + " " + (column.takesEpochMillis() ? "bigint" : column.type())),
-            joinColumns(_ -> true, Column::name));
   }
 
   private String createInsert(String rows) {
     return "INSERT INTO %s (%s) %s %s"
         .formatted(
             catalog.table(),
-            joinColumns(_ -> true, Column::name),
+            joinColumns(_ -> true, TableColumn::getQuotedName),
             rows,
-            upsert ? createConflictClause() : "");
+            mapping.upsert() ? createConflictClause() : "");
   }
 
   /** Assigns a key too if equal keys can differ, such as in letter case. */
   private String createConflictClause() {
     String assignments =
         joinColumns(
-            column -> !column.key() || !catalog.keepsKeysDistinct(),
-            column -> column.name() + " = excluded." + column.name());
+            column -> !column.key() || !keepsKeysDistinct(),
+            column -> column.getQuotedName() + " = excluded." + column.getQuotedName());
     return "ON CONFLICT (%s) DO %s"
         .formatted(
-            joinColumns(Column::key, Column::name),
+            mapping.keyColumns().stream()
+                .distinct()
+                .map(TableColumn::quoteName)
+                .collect(Collectors.joining(", ")),
             assignments.isEmpty() ? "NOTHING" : "UPDATE SET " + assignments);
   }
 
-  private String joinColumns(Predicate<Column> filter, Function<Column, String> formatter) {
-    return catalog.columns().stream()
-        .filter(filter)
-        .map(formatter)
-        .collect(Collectors.joining(", "));
-  }
-
-  private static String createConversion(Column column) {
-    String baseType = column.type().contains("without") ? "timestamp" : "timestamptz";
-    return column.takesEpochMillis()
-        ? "(%s 'epoch' + %s * interval '1 millisecond')::%s AS %2$s"
-            .formatted(baseType, column.name(), column.type())
-        : column.name();
+  private String joinColumns(
+      Predicate<TableColumn> filter, Function<TableColumn, String> formatter) {
+    return columns.stream().filter(filter).map(formatter).collect(Collectors.joining(", "));
   }
 }

@@ -6,20 +6,19 @@ import io.weir.api.connector.RecordDiverter.RefusedRecord;
 import io.weir.api.connector.RecordRefusedException;
 import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkWriter;
-import io.weir.api.io.ByteWriter;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes one shard's chunks. Opening claims the shard's progress row with a new writer id. Each
- * transaction is one request that advances that row and inserts only if the id and the preceding
- * sequence are still there, so a paused worker holds no lock and a delayed request has no effect.
+ * transaction advances that row and inserts only if the id and the preceding sequence are still
+ * there, and the table still has the description that the statements were built for. It is normally
+ * one request, so a paused worker holds no lock and a delayed request has no effect.
  */
 final class TableWriter implements SinkWriter {
   /** The version of staged chunks and of progress rows. */
@@ -28,51 +27,45 @@ final class TableWriter implements SinkWriter {
   /** The time for repeated updates of one row in one transaction is quadratic in their count. */
   private static final int MAX_TRANSACTION_BYTES = 512 * 1024;
 
-  /** Releases the locks of a worker that pauses while it searches for refused rows. */
-  private static final String START_SEARCH =
-      "SET LOCAL idle_in_transaction_session_timeout = '30s'; SET CONSTRAINTS ALL IMMEDIATE";
-
-  private final Connection connection;
-  private final String table;
-  private final TableStatements statements;
+  private final Session session;
+  private final TableMapping mapping;
+  private final StatementLimit limit;
   private final ProgressTable progress;
-  private final String publicationSql;
   private final UUID writerId = UUID.randomUUID();
+  private String description;
+  private TableCatalog catalog;
   private long publishedSequence;
 
-  private TableWriter(Connection connection, TableMapping mapping) throws SQLException {
-    TableCatalog catalog = TableCatalog.readCatalog(connection, mapping);
-    this.connection = connection;
-    this.table = catalog.table();
-    this.statements = new TableStatements(catalog, mapping.upsert());
-    this.progress = new ProgressTable(connection, catalog);
-    this.publicationSql = statements.createConditionalInsert(progress.createAdvanceStatement());
-  }
+  /** The rows of the whole chunks after {@code previousSequence}, up to {@code lastSequence}. */
+  private record Transaction(List<StagedRow> rows, long previousSequence, long lastSequence) {}
 
-  /** Creates the progress table, and has the server plan a publication. */
-  static void checkTable(Connection connection, TableMapping mapping) throws SQLException {
-    var writer = new TableWriter(connection, mapping);
-    writer.progress.createIfAbsent();
-    String sql = writer.statements.createBulkInsert(writer.progress.createAdvanceStatement());
-    Database.executeSql(connection, "EXPLAIN " + sql, 0L, writer.writerId, 0L, "[]");
+  private TableWriter(Session session, TableMapping mapping, StatementLimit limit)
+      throws SQLException {
+    this.session = session;
+    this.mapping = mapping;
+    this.limit = limit;
+    description = TableCatalog.fetchDescription(session, mapping.table());
+    catalog = TableCatalog.parseDescription(description);
+    progress = new ProgressTable(session, catalog);
   }
 
   static TableWriter claimShard(
       Database database,
       TableMapping mapping,
+      StatementLimit limit,
       ConnectorContext context,
       int shard,
       ShardClaim claim)
       throws IOException {
     try {
-      Connection connection = database.openConnection();
+      Session session = database.openSession();
       try {
-        var writer = new TableWriter(connection, mapping);
+        var writer = new TableWriter(session, mapping, limit);
         writer.publishedSequence =
             writer.progress.claimShard(context, shard, claim, writer.writerId);
         return writer;
       } catch (SQLException | IOException | RuntimeException exception) {
-        connection.close();
+        session.close();
         throw exception;
       }
     } catch (SQLException exception) {
@@ -94,24 +87,33 @@ final class TableWriter implements SinkWriter {
 
   @Override
   public void publishChunks(List<byte[]> chunks, long lastSequence) throws IOException {
-    long baseSequence = lastSequence - chunks.size();
+    long previousSequence = lastSequence - chunks.size();
+    long sequence = previousSequence;
+    var rows = new ArrayList<StagedRow>();
+    long byteCount = 0;
     try {
-      int start = 0;
-      long byteCount = 0;
-      for (int end = 1; end <= chunks.size(); end++) {
-        byteCount += chunks.get(end - 1).length;
-        if (end == chunks.size() || byteCount + chunks.get(end).length > MAX_TRANSACTION_BYTES) {
-          publishRows(
-              createArray(chunks.subList(start, end)), baseSequence + start, baseSequence + end);
-          start = end;
+      for (byte[] chunk : chunks) {
+        List<StagedRow> chunkRows = StagedRow.parseChunk(chunk);
+        if (!rows.isEmpty()
+            && (byteCount + chunk.length > MAX_TRANSACTION_BYTES
+                || rows.size() + chunkRows.size() > limit.getRowCount()
+                || !chunkRows.getLast().hasColumnsOf(rows.getFirst()))) {
+          publishRows(new Transaction(rows, previousSequence, sequence), null);
+          previousSequence = sequence;
+          rows = new ArrayList<>();
           byteCount = 0;
         }
+        rows.addAll(chunkRows);
+        byteCount += chunk.length;
+        sequence++;
       }
+      publishRows(new Transaction(rows, previousSequence, sequence), null);
     } catch (SQLException exception) {
       if (Database.isRowRefusal(exception)) {
-        throw new RecordRefusedException(Database.describeError(table, exception), exception);
+        throw new RecordRefusedException(
+            Database.describeError(catalog.table(), exception), exception);
       }
-      throw Database.translateError(table, exception);
+      throw Database.translateError(catalog.table(), exception);
     }
   }
 
@@ -119,73 +121,162 @@ final class TableWriter implements SinkWriter {
   public void publishAcceptedRecords(byte[] chunk, long sequence, RecordDiverter diverter)
       throws IOException {
     try {
-      connection.setAutoCommit(false);
-      Database.executeSql(connection, START_SEARCH);
-      publishRows("[]", sequence - 1, sequence);
-      var refused = new ArrayList<RefusedRecord>();
-      insertAcceptedRows(RowEncoder.splitArray(createArray(List.of(chunk))), refused);
-      if (!refused.isEmpty()) {
-        diverter.divertRecords(refused);
-      }
-      connection.commit();
-      connection.setAutoCommit(true);
+      publishRows(new Transaction(StagedRow.parseChunk(chunk), sequence - 1, sequence), diverter);
     } catch (SQLException exception) {
-      throw Database.translateError(table, exception);
+      throw Database.translateError(catalog.table(), exception);
     }
   }
 
   @Override
   public void close() {
     try {
-      connection.close();
+      session.close();
     } catch (SQLException exception) {
       throw new IllegalStateException(exception);
     }
   }
 
-  private void publishRows(String jsonArray, long previousSequence, long lastSequence)
+  /** Repeats a transaction that has failed because the table was altered. */
+  private void publishRows(Transaction transaction, @Nullable RecordDiverter diverter)
       throws SQLException, IOException {
-    if (Database.executeSql(
-            connection, publicationSql, lastSequence, writerId, previousSequence, jsonArray)
-        .isEmpty()) {
-      throw new IOException(
-          "the progress of table=%s is no longer this writer's sequence=%d"
-              .formatted(table, previousSequence));
+    while (true) {
+      try {
+        if (attemptTransaction(transaction, diverter)) {
+          return;
+        }
+      } catch (SQLException exception) {
+        if (Database.isTransient(exception) || !refreshCatalog()) {
+          throw exception;
+        }
+        continue;
+      }
+      if (!refreshCatalog()) {
+        throw new IOException(
+            "the progress of table=%s is no longer this writer's sequence=%d"
+                .formatted(catalog.table(), transaction.previousSequence()));
+      }
+    }
+  }
+
+  /** Returns true if the table's description has changed. */
+  private boolean refreshCatalog() throws SQLException {
+    String current = TableCatalog.fetchDescription(session, catalog.table());
+    if (current.equals(description)) {
+      return false;
+    }
+    catalog = TableCatalog.parseDescription(current);
+    description = current;
+    return true;
+  }
+
+  /** Returns false, and changes nothing, if the progress or the table is not as expected. */
+  private boolean attemptTransaction(Transaction transaction, @Nullable RecordDiverter diverter)
+      throws SQLException, IOException {
+    // The lock precedes the snapshot, in which the description is compared.
+    String lock =
+        catalog.lockable()
+            ? "LOCK TABLE ONLY %s IN ROW EXCLUSIVE MODE; ".formatted(catalog.table())
+            : "";
+    String advance = progress.createAdvanceStatement("(" + TableCatalog.DESCRIBE_TABLE + ") = ?");
+    List<Object> parameters =
+        List.of(
+            transaction.lastSequence(),
+            writerId,
+            transaction.previousSequence(),
+            catalog.table(),
+            description);
+    List<List<StagedRow>> batches = StagedRow.splitRows(transaction.rows(), limit.getRowCount());
+    long startNanos = System.nanoTime();
+    boolean advanced;
+    try {
+      if (batches.size() == 1 && diverter == null && session.sendsOneRequest()) {
+        String json = StagedRow.createArray(transaction.rows());
+        advanced =
+            !session
+                .executeTransaction(
+                    lock + createInsert(transaction.rows(), advance),
+                    Stream.concat(parameters.stream(), Stream.of(json)).toArray())
+                .isEmpty();
+      } else {
+        advanced = insertBatches(lock + advance, parameters, batches, diverter);
+      }
+    } catch (SQLException exception) {
+      if (Database.isPossibleTimeout(exception)) {
+        limit.recordTimeout(Math.min(transaction.rows().size(), limit.getRowCount()));
+      }
+      throw exception;
+    }
+    if (advanced) {
+      limit.recordCommit(
+          (System.nanoTime() - startNanos) / 1e6 / transaction.rows().size(),
+          session.getStatementTimeoutMillis());
+    }
+    return advanced;
+  }
+
+  /** Runs one transaction with a request for each batch, if {@code condition} returns a row. */
+  private boolean insertBatches(
+      String condition,
+      List<Object> parameters,
+      List<List<StagedRow>> batches,
+      @Nullable RecordDiverter diverter)
+      throws SQLException, IOException {
+    try {
+      if (session
+          .beginTransaction("SET CONSTRAINTS ALL IMMEDIATE; " + condition, parameters.toArray())
+          .isEmpty()) {
+        session.executeSql("ROLLBACK");
+        return false;
+      }
+      var refused = new ArrayList<RefusedRecord>();
+      for (List<StagedRow> batch : batches) {
+        if (diverter == null) {
+          insertRows(batch);
+        } else {
+          insertAcceptedRows(batch, refused);
+        }
+      }
+      if (diverter != null && !refused.isEmpty()) {
+        diverter.divertRecords(refused);
+      }
+      session.executeSql("COMMIT");
+      return true;
+    } catch (SQLException | IOException | RuntimeException exception) {
+      session.rollBackAfter(exception);
+      throw exception;
     }
   }
 
   /** Bisects {@code rows} in their order, and adds those that fail alone to {@code refused}. */
-  private void insertAcceptedRows(List<String> rows, List<RefusedRecord> refused)
+  private void insertAcceptedRows(List<StagedRow> rows, List<RefusedRecord> refused)
       throws SQLException {
-    Savepoint savepoint = connection.setSavepoint();
+    session.executeSql("SAVEPOINT weir_rows");
     try {
-      Database.executeSql(
-          connection,
-          statements.createConditionalInsert("SELECT"),
-          "[" + String.join(",", rows) + "]");
+      insertRows(rows);
     } catch (SQLException exception) {
       if (!Database.isRowRefusal(exception)) {
         throw exception;
       }
-      connection.rollback(savepoint);
+      session.executeSql("ROLLBACK TO weir_rows");
       if (rows.size() == 1) {
-        refused.add(new RefusedRecord(rows.getFirst(), Database.describeError(table, exception)));
+        refused.add(
+            new RefusedRecord(
+                rows.getFirst().json(), Database.describeError(catalog.table(), exception)));
       } else {
         insertAcceptedRows(rows.subList(0, rows.size() / 2), refused);
         insertAcceptedRows(rows.subList(rows.size() / 2, rows.size()), refused);
       }
     }
-    connection.releaseSavepoint(savepoint);
+    session.executeSql("RELEASE weir_rows");
   }
 
-  private static String createArray(List<byte[]> chunks) {
-    var json = new ByteWriter(1 + chunks.stream().mapToInt(chunk -> chunk.length).sum());
-    json.writeByte('[');
-    for (byte[] chunk : chunks) {
-      checkVersion("staged output", chunk[0]);
-      json.writeBytes(chunk, 1, chunk.length - 1);
-    }
-    json.getArray()[json.getPosition() - 1] = ']';
-    return new String(json.getArray(), 0, json.getPosition(), StandardCharsets.UTF_8);
+  private void insertRows(List<StagedRow> rows) throws SQLException {
+    session.executeSql(createInsert(rows, "SELECT"), StagedRow.createArray(rows));
+  }
+
+  /** All {@code rows} must have the same columns. */
+  private String createInsert(List<StagedRow> rows, String condition) throws SQLException {
+    return TableStatements.createStatements(catalog, mapping, rows.getFirst().columnNames())
+        .createConditionalInsert(condition);
   }
 }

@@ -1,0 +1,125 @@
+package io.weir.connector.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** Refuses, at submission, a table that would refuse every row. It writes no row. */
+final class TableCheck {
+  /**
+   * Lists the defects that PostgreSQL finds only when it inserts a row. Its parameters are the
+   * table, the written columns, an upsert's key columns, and whether a trigger can set values.
+   */
+  private static final String LIST_DEFECTS =
+      """
+      WITH sink AS (
+        SELECT ?::regclass AS relation, ?::text[] AS names, ?::text[] AS keys, ?::boolean AS triggered),
+      omitted AS (
+        SELECT a.*, triggered FROM sink JOIN pg_attribute a ON attrelid = relation
+        WHERE attnum > 0 AND NOT attisdropped AND attname <> ALL (names))
+      SELECT format('permission denied for sequence %s, the default of column=%s', s.oid::regclass, attname)
+      FROM omitted JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)
+        JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
+        JOIN pg_class s ON refclassid = 'pg_class'::regclass AND refobjid = s.oid
+      WHERE CASE WHEN s.relkind = 'S' THEN NOT has_sequence_privilege(s.oid, 'USAGE, UPDATE') END
+      UNION ALL
+      SELECT format('column=%s is NOT NULL, and has neither a component nor a default', attname)
+      FROM omitted JOIN pg_type t ON t.oid = atttypid
+      WHERE (attnotnull OR typnotnull) AND NOT atthasdef AND attidentity = '' AND typdefault IS NULL
+        AND NOT triggered
+      UNION ALL
+      SELECT format('the constraint of index=%s is DEFERRABLE, which an upsert does not support', indexrelid::regclass)
+      FROM sink JOIN pg_index ON indrelid = relation,
+        LATERAL (SELECT array_agg(attname::text) AS indexed FROM pg_attribute
+                 WHERE attrelid = relation AND attnum = ANY (indkey[0:indnkeyatts - 1])) AS columns
+      WHERE indisunique AND NOT indimmediate AND indexed @> keys AND indexed <@ keys""";
+
+  /** Invalid text representation, invalid datetime format, and datetime field overflow. */
+  private static final List<String> SYNTAX_STATES = List.of("22P02", "22007", "22008");
+
+  private TableCheck() {}
+
+  /** Also creates the progress table. */
+  static void checkTable(Session session, TableMapping mapping) throws SQLException {
+    TableCatalog catalog =
+        TableCatalog.parseDescription(TableCatalog.fetchDescription(session, mapping.table()));
+    TableStatements statements = TableStatements.createStatements(catalog, mapping);
+    var progress = new ProgressTable(session, catalog);
+    progress.createIfAbsent();
+    progress.checkPrivileges();
+    session.executeTransaction(
+        "EXPLAIN " + statements.createBulkInsert(progress.createAdvanceStatement("true")),
+        0L,
+        UUID.randomUUID(),
+        0L,
+        "[]");
+    List<List<String>> defects =
+        session.executeSql(
+            LIST_DEFECTS,
+            catalog.table(),
+            mapping.getComponentsByColumn().keySet().toArray(String[]::new),
+            mapping.upsert() ? mapping.keyColumns().toArray(String[]::new) : new String[0],
+            catalog.triggered());
+    if (!defects.isEmpty()) {
+      throw new SQLException(defects.getFirst().getFirst(), "55000");
+    }
+    for (TableColumn column : statements.columns()) {
+      checkType(session, new TableStatements(catalog, mapping, List.of(column)));
+    }
+  }
+
+  /** Refuses the only column of {@code statements} if its type parses no sample value. */
+  private static void checkType(Session session, TableStatements statements) throws SQLException {
+    TableCatalog.Attribute attribute = statements.columns().getFirst().attribute();
+    Type type =
+        requireNonNull(statements.mapping().getComponentsByColumn().get(attribute.name()))
+            .getGenericType();
+    List<String> samples = createSamples(type);
+    if (samples.isEmpty() || attribute.outputFunction().equals("enum_out")) {
+      return;
+    }
+    String relation =
+        statements.createRelation("json_build_array(json_build_object(?::text, ?::json))");
+    for (String sample : samples) {
+      try {
+        session.executeTransaction("SELECT * FROM " + relation, attribute.name(), sample);
+        return;
+      } catch (SQLException exception) {
+        if (!Database.isRowRefusal(exception)) {
+          throw exception;
+        }
+        if (!SYNTAX_STATES.contains(Database.getState(exception))) {
+          return;
+        }
+      }
+    }
+    throw new SQLException(
+        "column=%s of type=%s cannot take a component of type=%s"
+            .formatted(attribute.name(), attribute.type(), type.getTypeName()),
+        "42804");
+  }
+
+  /** Returns JSON values of {@code type}, or none if it is text, which may have any syntax. */
+  private static List<String> createSamples(Type type) {
+    if (type instanceof ParameterizedType generic && generic.getRawType() == List.class) {
+      List<String> elements = createSamples(generic.getActualTypeArguments()[0]);
+      return elements.isEmpty()
+          ? List.of("[]")
+          : elements.stream().map(element -> "[" + element + "]").toList();
+    }
+    Class<?> raw =
+        (Class<?>) (type instanceof ParameterizedType generic ? generic.getRawType() : type);
+    return switch (raw.getName()) {
+      case "long", "java.lang.Long" -> List.of("1");
+      case "int", "java.lang.Integer" -> List.of("1", "20270104");
+      case "double", "java.lang.Double" -> List.of("1.0");
+      case "boolean", "java.lang.Boolean" -> List.of("true");
+      default -> raw.isRecord() || raw == Map.class ? List.of("{}") : List.of();
+    };
+  }
+}

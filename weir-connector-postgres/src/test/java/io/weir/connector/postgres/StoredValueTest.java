@@ -1,0 +1,251 @@
+package io.weir.connector.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weir.api.connector.RecordDiverter.RefusedRecord;
+import io.weir.api.connector.RecordRefusedException;
+import io.weir.api.connector.Sink;
+import io.weir.api.connector.SinkWriter;
+import java.sql.DriverManager;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TimeZone;
+import java.util.concurrent.Executors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The table gets the values of the records, also across updates and alterations. */
+class StoredValueTest extends TableTest {
+  record Upgraded(String meter, String time, long energyWh, String quality) {}
+
+  record Phased(String meter, String phase, long time, double energy) {}
+
+  record Document(String text, Map<String, String> tags) {}
+
+  private static final String CREATE_TABLE =
+      """
+      CREATE TABLE target (meter text PRIMARY KEY, time timestamp, energy float8, energy_wh bigint,
+        quality text DEFAULT 'unchecked')""";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void publishesRowsOfAnEarlierRecordTypeWithTheirOwnColumns(boolean upsert) throws Exception {
+    server.executeSql(CREATE_TABLE);
+    Sink<Upgraded> sink =
+        upsert
+            ? PostgresSink.ofUpsert(server.getUrl(), "target", Upgraded.class, "meter")
+            : createAppendSink(Upgraded.class);
+    byte[] mixed =
+        createChunk(
+            new Reading("b\":{", 2000, 2.5),
+            new Upgraded("c", "2027-01-04", 3500, "checked"),
+            new Reading("d", 4000, 4.5));
+
+    openWriter(sink).publishChunks(List.of(createChunk(new Reading("a", 1000, 1.5)), mixed), 2);
+
+    assertThat(readRows())
+        .containsExactlyInAnyOrder(
+            "(a,\"1970-01-01 00:00:01\",1.5,,unchecked)",
+            "(\"b\"\":{\",\"1970-01-01 00:00:02\",2.5,,unchecked)",
+            "(c,\"2027-01-04 00:00:00\",,3500,checked)",
+            "(d,\"1970-01-01 00:00:04\",4.5,,unchecked)");
+  }
+
+  @Test
+  void givesEarlierRowsTheDefaultOfAnAddedKeyColumn() throws Exception {
+    server.executeSql(
+        "CREATE TABLE target (meter text, phase text DEFAULT 'L1', time bigint, energy float8, PRIMARY KEY (meter, phase))");
+
+    publishRecords(
+        PostgresSink.ofUpsert(server.getUrl(), "target", Phased.class, "meter", "phase"),
+        new Reading("a", 1, 1),
+        new Reading("a", 2, 2),
+        new Phased("a", "L2", 3, 3));
+
+    assertThat(readRows()).containsExactly("(a,L1,2,2)", "(a,L2,3,3)");
+  }
+
+  @Test
+  void refusesEarlierRowsUntilTheirRenamedColumnExists() throws Exception {
+    server.executeSql(CREATE_TABLE + "; ALTER TABLE target DROP energy");
+    Sink<Upgraded> sink = createAppendSink(Upgraded.class);
+    var earlier = new Reading("a", 0, 1.5);
+
+    assertThatThrownBy(() -> publishRecords(sink, earlier))
+        .isInstanceOf(RecordRefusedException.class)
+        .hasMessageContainingAll("has no column=energy", "before an update");
+    assertThat(readRows()).isEmpty();
+    server.executeSql(
+        "ALTER TABLE target RENAME energy_wh TO energy; ALTER TABLE target ALTER energy TYPE float8");
+    publishRecords(sink, earlier);
+    assertThat(server.executeSql("SELECT energy FROM target")).containsExactly("1.5");
+  }
+
+  @Test
+  void divertsOnlyTheEarlierRowsThatLackAColumn() throws Exception {
+    server.executeSql(CREATE_TABLE + "; ALTER TABLE target DROP energy");
+    byte[] chunk = createChunk(new Reading("a", 0, 1.5), new Upgraded("b", "2027-01-04", 2, "ok"));
+    var refused = new ArrayList<RefusedRecord>();
+
+    openWriter(createAppendSink(Upgraded.class)).publishAcceptedRecords(chunk, 1, refused::addAll);
+
+    assertThat(refused).singleElement().asString().contains("\"energy\":1.5");
+    assertThat(server.executeSql("SELECT meter FROM target")).containsExactly("b");
+  }
+
+  @Test
+  void followsAlterationsWhileTheWriterIsOpen() throws Exception {
+    server.executeSql(
+        "CREATE TABLE target (meter varchar(1) PRIMARY KEY, time timestamp(0), energy numeric(10, 2))");
+    SinkWriter writer =
+        openWriter(PostgresSink.ofUpsert(server.getUrl(), "target", Reading.class, "meter"));
+    writer.publishChunks(List.of(createChunk(new Reading("a", 0, 1))), 1);
+
+    server.executeSql(
+        "ALTER TABLE target ALTER energy TYPE numeric(12, 4), ALTER time TYPE timestamp(3)");
+    writer.publishChunks(List.of(createChunk(new Reading("a", 750, 0.0049))), 2);
+    assertThat(readRows()).containsExactly("(a,\"1970-01-01 00:00:00.75\",0.0049)");
+
+    server.executeSql("ALTER TABLE target ALTER meter TYPE text");
+    writer.publishChunks(List.of(createChunk(new Reading("long", 0, 1))), 3);
+
+    server.executeSql(
+        """
+        CREATE FUNCTION add_energy() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN NEW.energy = NEW.energy + OLD.energy; RETURN NEW; END';
+        CREATE TRIGGER t BEFORE UPDATE ON target FOR EACH ROW EXECUTE FUNCTION add_energy()""");
+    writer.publishChunks(
+        List.of(createChunk(new Reading("long", 0, 2), new Reading("long", 0, 4))), 4);
+    assertThat(server.executeSql("SELECT energy FROM target WHERE meter = 'long'"))
+        .containsExactly("7.0000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"read\\%20committed", "serializable"})
+  void followsAnAlterationThatAPublicationWaitsFor(String isolation) throws Exception {
+    server.executeSql("CREATE TABLE target (meter text, time bigint, energy numeric(10, 2))");
+    String url = server.getUrl() + "&options=-c%20default_transaction_isolation=" + isolation;
+    SinkWriter writer = openWriter(PostgresSink.ofAppend(url, "target", Reading.class));
+    try (var executor = Executors.newSingleThreadExecutor();
+        var connection = DriverManager.getConnection(server.getUrl());
+        var statement = connection.createStatement()) {
+      statement.execute("BEGIN; ALTER TABLE target ALTER energy TYPE numeric(12, 4)");
+      var publication =
+          executor.submit(
+              () -> {
+                writer.publishChunks(List.of(createChunk(new Reading("a", 0, 0.0049))), 1);
+                return true;
+              });
+      while (!publication.isDone()
+          && server.executeSql("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty()) {
+        Thread.sleep(10);
+      }
+      statement.execute("COMMIT");
+      publication.get();
+    }
+    assertThat(readRows()).containsExactly("(a,0,0.0049)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "preferQueryMode=simple",
+        "preferQueryMode=simple&autosave=always",
+        "preferQueryMode=extendedForPrepared",
+        "preferQueryMode=extendedCacheEverything",
+        "autosave=always",
+        "stringtype=unspecified",
+        "prepareThreshold=-1"
+      })
+  void commitsRowsAndProgressTogetherWithDriverParameters(String parameters) throws Exception {
+    server.executeSql(
+        "CREATE TABLE target (meter text PRIMARY KEY, time bigint, energy float8 CHECK (energy > 0))");
+    Sink<Reading> sink =
+        PostgresSink.ofUpsert(server.getUrl() + "&" + parameters, "target", Reading.class, "meter");
+    assertThat(sink.fetchPartitionCount()).isOne();
+
+    publishRecords(sink, new Reading("a'\\", 1, 1));
+    assertThatThrownBy(() -> publishRecords(sink, new Reading("b", 2, 2), new Reading("c", 3, 0)))
+        .isInstanceOf(RecordRefusedException.class);
+
+    assertThat(server.executeSql("SELECT meter FROM target")).containsExactly("a'\\");
+    assertThat(openWriter(sink).getPublishedSequence()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"timestamp", "timestamptz", "instant"})
+  void storesEpochMillisExactly(String type) throws Exception {
+    server.executeSql(
+        "CREATE DOMAIN instant AS timestamptz; CREATE TABLE target (meter text, time %s, energy float8)"
+            .formatted(type));
+    long maxMillis = Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
+    long minMillis = Instant.parse("0001-01-01T00:00:00.001Z").toEpochMilli();
+    Reading[] readings =
+        LongStream.concat(
+                LongStream.of(minMillis, -1, 0, maxMillis),
+                new Random(1).longs(500, minMillis, maxMillis))
+            .mapToObj(millis -> new Reading(Long.toString(millis), millis, 0))
+            .toArray(Reading[]::new);
+
+    publishRecords(createAppendSink(Reading.class), readings);
+
+    assertThat(
+            server.executeSql(
+                "SELECT count(*) FROM target WHERE extract(epoch FROM time) * 1000 = meter::numeric"))
+        .containsExactly("504");
+  }
+
+  @Test
+  void readsATimeWithoutAnOffsetAsUtcInAnyWorkerZone() throws Exception {
+    server.executeSql(CREATE_TABLE + "; ALTER TABLE target ALTER time TYPE timestamptz");
+    TimeZone original = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone("Europe/Helsinki"));
+    try {
+      publishRecords(
+          createAppendSink(Upgraded.class),
+          new Upgraded("a", "2027-01-04 09:00", 0, ""),
+          new Upgraded("b", "2027-01-04T10:00:00+01:00", 0, ""));
+    } finally {
+      TimeZone.setDefault(original);
+    }
+    assertThat(server.executeSql("SELECT time AT TIME ZONE 'UTC' FROM target"))
+        .containsExactly("2027-01-04 09:00:00", "2027-01-04 09:00:00");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "jsonb"})
+  void parsesAStringForAJsonColumn(String type) throws Exception {
+    server.executeSql("CREATE TABLE target (text %s, tags %1$s)".formatted(type));
+    Sink<Document> sink = createAppendSink(Document.class);
+
+    publishRecords(sink, new Document("{\"a\": [1, \"ä\"]}", Map.of("b", "{}")));
+
+    assertThat(
+            server.executeSql(
+                "SELECT concat(text #>> '{a,1}', json_typeof(tags::json -> 'b')) FROM target"))
+        .containsExactly("ästring");
+    assertThatThrownBy(() -> publishRecords(sink, new Document("{\"a\":", Map.of())))
+        .isInstanceOf(RecordRefusedException.class);
+  }
+
+  @Test
+  void stopsPublishingWhileTheTableIsUnlogged() throws Exception {
+    server.executeSql(CREATE_TABLE);
+    Sink<Reading> sink = createAppendSink(Reading.class);
+    SinkWriter writer = openWriter(sink);
+    server.executeSql("ALTER TABLE target SET UNLOGGED");
+
+    assertThatThrownBy(() -> writer.publishChunks(List.of(createChunk(new Reading("a", 0, 1))), 1))
+        .isExactlyInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("ALTER TABLE target SET LOGGED");
+    server.executeSql("ALTER TABLE target SET LOGGED");
+    publishRecords(sink, new Reading("a", 0, 1));
+    assertThat(readRows()).hasSize(1);
+  }
+}

@@ -38,6 +38,7 @@ final class SimulatedCluster {
   final SimulatedCheckpointLogs checkpointLogs;
   final SimulatedRaft raft;
   final CheckedJob job;
+  final DelayedPlanning planning = new DelayedPlanning();
 
   /** Text of which a failure's stack trace must contain one, since a fault explains it. */
   final List<String> expectedErrors = new ArrayList<>(List.of("injected"));
@@ -201,7 +202,7 @@ final class SimulatedCluster {
               job::selectRegion,
               (32 * 1024) << random.nextInt(8),
               logProviders));
-      session.startSession(workers.get(id));
+      session.startSession(planning.wrapHost(workers.get(id), node));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

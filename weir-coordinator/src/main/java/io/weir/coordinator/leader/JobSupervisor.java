@@ -103,7 +103,7 @@ final class JobSupervisor {
   }
 
   @Nullable JobPlan getStatePlan() {
-    return readHistory().getStatePlan(group.listRegions().size());
+    return readHistory().getStatePlan();
   }
 
   /** Returns true if the job should commit and has not for several seconds. */

@@ -7,6 +7,7 @@ import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -63,10 +64,13 @@ final class JobUpdate {
 
   private CompletableFuture<RegionPlans> describeStatePlans() {
     var plans = new HashMap<String, JobPlan>();
+    var unstartedPlans = new HashMap<String, JobPlan>();
     var descriptions = new ArrayList<CompletableFuture<?>>();
     for (JobSupervisor region : job.listRegions()) {
       JobPlan plan = region.getStatePlan();
-      if (plan != null) {
+      if (plan == null) {
+        unstartedPlans.put(region.getRole().name(), region.getRecord().deployment().plan());
+      } else {
         descriptions.add(
             planning
                 .describePlan(plan, region.getRecord().deployment())
@@ -74,7 +78,7 @@ final class JobUpdate {
       }
     }
     return CompletableFuture.allOf(descriptions.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> new RegionPlans(plans));
+        .thenApply(_ -> new RegionPlans(plans, unstartedPlans));
   }
 
   private String getRegionId(String name) {
@@ -98,6 +102,7 @@ final class JobUpdate {
         throw new RefusalException("job " + spec.name() + " was changed by another request");
       }
     }
+    previous.checkUnstartedRegions(planned.regions());
     return job.requestHalt(
         job.listRegions(),
         region ->
@@ -122,6 +127,7 @@ final class JobUpdate {
     var donors = new TreeMap<String, StateTransfer.Donor>();
     for (JointRequest.Outcome outcome : outcomes) {
       JobSpec present = outcome.region().getRecord().deployment().job();
+      checkRepairs(outcome, planned);
       Deployment.Base base = outcome.base();
       if (base != null) {
         donors.put(
@@ -173,12 +179,33 @@ final class JobUpdate {
 
   private JobRecord replaceBase(JobRecord record, Deployment.@Nullable Base assembled) {
     if (assembled != null && !record.deployment().repairs().isEmpty()) {
-      throw new RefusalException(
-          "job " + spec.name() + " has a pending repair: keep its regions until that is applied");
+      throw createRepairRefusal();
     }
     return assembled == null
         ? record
         : record.withDeployment(record.deployment().withBase(assembled));
+  }
+
+  /** A region that takes over an operator gets its checkpoint, which lacks a pending repair. */
+  private void checkRepairs(JointRequest.Outcome outcome, PlannedRegions planned) {
+    Deployment.Base base = outcome.base();
+    for (Repair repair :
+        new RepairLog(outcome.region().getRecord())
+            .applyCheckpoint(base == null ? 0 : base.checkpointId())
+            .listPending()) {
+      for (JobChange target : planned.regions()) {
+        Deployment present = deployments.get(target.spec().region().name());
+        if (target.plan().findVertex(repair.operatorId()) >= 0
+            && (present == null || present.plan().findVertex(repair.operatorId()) < 0)) {
+          throw createRepairRefusal();
+        }
+      }
+    }
+  }
+
+  private RefusalException createRepairRefusal() {
+    return new RefusalException(
+        "job " + spec.name() + " has a pending repair: keep its regions until that is applied");
   }
 
   private static JobRecord removeRegion(JobRecord record) {

@@ -27,15 +27,18 @@ record RegionHistory(
    * Returns the plan that an update must be compatible with. A release that fails before its first
    * commit has written nothing, so it can be rolled back whatever it changed.
    */
-  @Nullable JobPlan getStatePlan(int regionCount) {
+  @Nullable JobPlan getStatePlan() {
     Deployment deployment = record.deployment();
     Deployment.Base base = deployment.base();
-    List<JobRecord.Failure> errors = listErrors();
+    long baseId = base == null ? 0 : base.checkpointId();
+    // The job's regions share the attempt numbers, so only the base shows which errors are recent.
     boolean failing =
-        !errors.isEmpty()
-            && errors.getLast().error().causedByJob()
-            && errors.getLast().attempt() >= deployment.attempt() - regionCount;
-    boolean advanced = committedCheckpointId > (base == null ? 0 : base.checkpointId());
+        listErrors().stream()
+            .anyMatch(
+                error ->
+                    error.error().causedByJob()
+                        && error.attempt() >= CheckpointIds.getAttempt(baseId));
+    boolean advanced = committedCheckpointId > baseId;
     if (record.state() == JobRecord.State.RUNNING && (!failing || advanced)) {
       return deployment.plan();
     }

@@ -25,9 +25,20 @@ final class RegionPlans {
 
   private final Map<String, JobPlan> plans;
 
-  /** A region without state has no entry in {@code plans}. */
+  /**
+   * The deployed plans of the regions that have no checkpoint. Unlike an added region, such a
+   * region has yet to read its sources from their start.
+   */
+  private final Map<String, JobPlan> unstartedPlans;
+
   RegionPlans(Map<String, JobPlan> plans) {
+    this(plans, Map.of());
+  }
+
+  /** A region without state has no entry in {@code plans}. */
+  RegionPlans(Map<String, JobPlan> plans, Map<String, JobPlan> unstartedPlans) {
     this.plans = new TreeMap<>(plans);
+    this.unstartedPlans = new TreeMap<>(unstartedPlans);
   }
 
   @Nullable JobPlan findPlan(String regionName) {
@@ -37,7 +48,7 @@ final class RegionPlans {
   /** Returns all state that the region {@code regionName} can take, or null if there is none. */
   @Nullable JobPlan mergePlans(String regionName) {
     List<JobPlan> ordered = listDonors(regionName).stream().map(Map.Entry::getValue).toList();
-    if (ordered.size() <= 1) {
+    if (ordered.isEmpty() || (ordered.size() == 1 && unstartedPlans.isEmpty())) {
       return ordered.isEmpty() ? null : ordered.getFirst();
     }
     var vertices = new LinkedHashMap<String, JobPlan.Vertex>();
@@ -48,6 +59,11 @@ final class RegionPlans {
           .forEach(vertex -> vertices.merge(vertex.id(), vertex, RegionPlans::mergeStates));
       plan.operators().forEach(operator -> operators.putIfAbsent(operator.id(), operator));
     }
+    // These miss no record, so the rules for a new operator on a running source do not apply.
+    unstartedPlans.values().stream()
+        .flatMap(plan -> plan.operators().stream())
+        .filter(operator -> operator instanceof OperatorDescription.Keyed)
+        .forEach(operator -> operators.putIfAbsent(operator.id(), operator));
     return connectVertices(List.copyOf(vertices.values()))
         .withOperators(List.copyOf(operators.values()))
         .withInputRules(ordered.getFirst().inputRules());
@@ -55,16 +71,44 @@ final class RegionPlans {
 
   /** Returns true if {@code target} takes state from another region, or leaves some to another. */
   boolean needsTransfer(JobChange target, List<JobChange> allTargets) {
-    JobPlan own = findPlan(target.spec().region().name());
-    if (own == null) {
-      return !plans.isEmpty();
-    }
+    String name = target.spec().region().name();
+    JobPlan own = findPlan(name);
     Set<String> targetIds = target.plan().listOperatorIds();
+    if (own == null) {
+      JobPlan unstarted = unstartedPlans.get(name);
+      return unstarted == null
+          ? !plans.isEmpty()
+          : targetIds.stream()
+              .anyMatch(id -> hasState(id) && !unstarted.listOperatorIds().contains(id));
+    }
     Set<String> ownIds = own.listOperatorIds();
     return allTargets.stream()
         .flatMap(other -> other.plan().listOperatorIds().stream())
-        .filter(id -> plans.values().stream().anyMatch(plan -> plan.listOperatorIds().contains(id)))
+        .filter(this::hasState)
         .anyMatch(id -> ownIds.contains(id) != targetIds.contains(id));
+  }
+
+  /**
+   * Refuses to give an operator of a region without a checkpoint the position of another region's
+   * source, from which it would miss the earlier records.
+   */
+  void checkUnstartedRegions(List<JobChange> targets) {
+    for (JobChange target : targets) {
+      if (findPlan(target.spec().region().name()) != null || needsTransfer(target, targets)) {
+        unstartedPlans.forEach(
+            (name, unstarted) -> {
+              List<String> ids =
+                  unstarted.listOperatorIds().stream()
+                      .filter(target.plan().listOperatorIds()::contains)
+                      .toList();
+              if (ids.stream().anyMatch(this::hasState) && !ids.stream().allMatch(this::hasState)) {
+                throw new RefusalException(
+                    "region %s has committed no checkpoint, so its operators %s would miss the records that the other regions have read: keep its sinks until it has"
+                        .formatted(name, ids.stream().filter(id -> !hasState(id)).toList()));
+              }
+            });
+      }
+    }
   }
 
   /** Returns the vertices that hold the state of the operators of {@code target}. */
@@ -109,6 +153,10 @@ final class RegionPlans {
                         operator instanceof OperatorDescription.RemovedSource
                             || selected.listOperatorIds().contains(operator.id()))
                 .toList());
+  }
+
+  private boolean hasState(String operatorId) {
+    return plans.values().stream().anyMatch(plan -> plan.listOperatorIds().contains(operatorId));
   }
 
   /** Returns a plan with the edges that the regions have between {@code vertices}. */

@@ -49,7 +49,7 @@ final class SavepointImport {
   PlannedRegions adaptRegions(PlannedRegions planned) {
     JobSpec spec = planned.regions().getFirst().spec();
     if (JobUpdate.selectCut(spec) == JointRequest.Cut.REQUIRED
-        && !codeDigests.stream().allMatch(spec.computeCodeDigest()::equals)) {
+        && !codeDigests.stream().allMatch(spec::matchesCodeDigest)) {
       throw new RefusalException(
           "the savepoint's regions are at unequal offsets, so another JAR or other parameters would apply to different records in each: change them with job update once the job runs, or pass --allow-unequal-offsets");
     }

@@ -47,6 +47,8 @@ final class StateTransfer {
     if (changed.isEmpty() || donors.isEmpty()) {
       return CompletableFuture.completedFuture(bases);
     }
+    // The selection is right only if no region has gained state since it was made.
+    donors.keySet().forEach(this::checkPlan);
     changed.stream()
         .flatMap(target -> plans.selectVertices(target).stream())
         .forEach(selection -> checkDonor(selection.regionName()));
@@ -62,7 +64,7 @@ final class StateTransfer {
         .whenCompleteAsync((_, _) -> {}, context);
   }
 
-  private void checkDonor(String regionName) {
+  private Donor checkPlan(String regionName) {
     Donor donor = donors.get(regionName);
     JobPlan expected = plans.findPlan(regionName);
     if (donor == null || !donor.base().plan().adoptDescriptions(expected).equals(expected)) {
@@ -71,6 +73,11 @@ final class StateTransfer {
               + regionName
               + " has written other state since the request was planned: repeat it");
     }
+    return donor;
+  }
+
+  private void checkDonor(String regionName) {
+    Donor donor = checkPlan(regionName);
     if (donor.base().unaligned() || donor.base().unequalOffsets()) {
       throw new RefusalException(
           "operators can move between regions only at equal offsets and with empty channels, which region %s has not reached: keep the regions, and change them with job update once the job runs"

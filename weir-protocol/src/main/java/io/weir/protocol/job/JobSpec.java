@@ -1,11 +1,8 @@
 package io.weir.protocol.job;
 
 import io.weir.codec.DefaultFor;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.UUID;
 
 /**
  * What a user submitted. An upgrade or a rescaling replaces it and keeps {@code id} and {@code
@@ -89,9 +86,12 @@ public record JobSpec(
 
   /** Returns a digest of the JAR and of the parameters that can change the job's results. */
   public String computeCodeDigest() {
-    var relevant = new TreeMap<>(new SecretMask(parameters).maskParameters());
-    relevant.keySet().removeIf(key -> !RuntimeParameters.affectsResults(key));
-    return UUID.nameUUIDFromBytes((jarObject + relevant).getBytes(StandardCharsets.UTF_8))
-        .toString();
+    return CodeDigests.computeDigest(this);
+  }
+
+  /** Returns true if this or an earlier release computed {@code storedDigest} for the same code. */
+  public boolean matchesCodeDigest(String storedDigest) {
+    return storedDigest.equals(computeCodeDigest())
+        || storedDigest.equals(CodeDigests.computeMaskedDigest(this));
   }
 }

@@ -9,6 +9,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Removes the secrets among a job's parameters from text that is logged, stored or displayed. */
 public final class SecretMask {
@@ -22,17 +23,35 @@ public final class SecretMask {
   private static final Pattern SECRET_NAME =
       Pattern.compile("(?i)" + SECRET_WORDS + "|(?:^|[._-])pass$");
 
+  private static final Pattern URL_PASSWORD =
+      Pattern.compile("://[^\\s/:]{0,256}+:([^\\s/]{1,1024})@");
+  private static final String SETTING = "(?i)(?:" + SECRET_WORDS + ")s?\"?\\s{0,4}=\\s{0,4}";
+  private static final String QUERY_SETTING = "(?i)[?&][\\w.-]{0,64}?(?:" + SECRET_WORDS + ")s?=";
+
   /**
-   * In each, the first matching group is the secret: the password of a URL, and the value of a
-   * setting in a query, connection string or JAAS entry.
+   * In each, the first matching group is the secret: the password of a URL, the value of a setting
+   * in a URL's query, and that of one in a connection string or JAAS entry. An unquoted value ends
+   * at a separator only if another setting or nothing follows.
    */
-  private static final List<Pattern> EMBEDDED_SECRETS =
+  private static final List<Pattern> TEXT_SECRETS =
       List.of(
-          Pattern.compile("://[^\\s/:]{0,256}+:([^\\s/]{1,1024})@"),
+          URL_PASSWORD,
+          Pattern.compile(QUERY_SETTING + "([^\\s&]++)"),
           Pattern.compile(
-              "(?i)(?:"
-                  + SECRET_WORDS
-                  + ")s?\"?\\s{0,4}=\\s{0,4}(?:\"([^\"]{1,4096}+)\"|'([^']{1,4096}+)'|([^\\s&;\"']++))"));
+              SETTING
+                  + "(?:\"((?:[^\"\\\\]|\\\\.){1,4096}+)\"|'((?:[^'\\\\]|\\\\.){1,4096}+)'|\\{([^}]{1,4096}+)}"
+                  + "|(?!\"\"|'')((?:[^\\s&;]|[&;](?![\\w .-]{1,64}=|\\s|$))++))"));
+
+  /** A URL that is a whole parameter also does not end at a space. */
+  private static final List<Pattern> PARAMETER_SECRETS =
+      Stream.concat(Stream.of(Pattern.compile(QUERY_SETTING + "([^&]++)")), TEXT_SECRETS.stream())
+          .toList();
+
+  /** See {@link #maskForDigest}. */
+  private static final List<Pattern> DIGEST_SECRETS =
+      List.of(
+          URL_PASSWORD,
+          Pattern.compile(SETTING + "(?:\"([^\"]{1,4096}+)\"|'([^']{1,4096}+)'|([^\\s&;\"']++))"));
 
   /** Longest first, so that a secret that contains another is masked whole. */
   private final List<String> secrets;
@@ -47,7 +66,7 @@ public final class SecretMask {
           if (SECRET_NAME.matcher(name).find()) {
             found.add(value);
           }
-          EMBEDDED_SECRETS.forEach(
+          PARAMETER_SECRETS.forEach(
               pattern ->
                   pattern
                       .matcher(value)
@@ -63,11 +82,14 @@ public final class SecretMask {
 
   /** Returns the parameters, sorted by name. */
   public Map<String, String> maskParameters() {
-    var masked = new TreeMap<String, String>();
-    parameters.forEach(
-        (name, value) ->
-            masked.put(name, SECRET_NAME.matcher(name).find() ? MASK : maskEmbeddedSecrets(value)));
-    return masked;
+    return maskValues(parameters, PARAMETER_SECRETS);
+  }
+
+  /**
+   * Masks as the releases did whose stored code digests cover masked values. It must not change.
+   */
+  static Map<String, String> maskForDigest(Map<String, String> parameters) {
+    return maskValues(parameters, DIGEST_SECRETS);
   }
 
   /** Masks the parameters' secrets, and any other credentials in URLs and settings. */
@@ -76,7 +98,7 @@ public final class SecretMask {
     for (String secret : secrets) {
       masked = masked.replace(secret, MASK);
     }
-    return maskEmbeddedSecrets(masked);
+    return maskEmbeddedSecrets(masked, TEXT_SECRETS);
   }
 
   public JobError maskError(JobError error) {
@@ -89,9 +111,20 @@ public final class SecretMask {
         error.refusedRepairId());
   }
 
-  private static String maskEmbeddedSecrets(String text) {
+  private static Map<String, String> maskValues(
+      Map<String, String> parameters, List<Pattern> patterns) {
+    var masked = new TreeMap<String, String>();
+    parameters.forEach(
+        (name, value) ->
+            masked.put(
+                name,
+                SECRET_NAME.matcher(name).find() ? MASK : maskEmbeddedSecrets(value, patterns)));
+    return masked;
+  }
+
+  private static String maskEmbeddedSecrets(String text, List<Pattern> patterns) {
     String masked = text;
-    for (Pattern pattern : EMBEDDED_SECRETS) {
+    for (Pattern pattern : patterns) {
       String input = masked;
       masked =
           pattern

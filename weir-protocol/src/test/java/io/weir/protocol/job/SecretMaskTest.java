@@ -6,6 +6,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SecretMaskTest {
   @ParameterizedTest
@@ -24,6 +25,32 @@ class SecretMaskTest {
     var mask = new SecretMask(Map.of(name, value));
     assertThat(mask.maskParameters()).containsExactly(Map.entry(name, expected));
     assertThat(mask.maskText("login with s3cr3t failed")).isEqualTo("login with *** failed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"k7;Tr0ub4dor9", ";Tr0ub4dor9", "k7'Tr0ub\"4dor9", "k7;a=Tr0ub", "k7 Tr0ub"})
+  void masksAllOfAPasswordInAQuery(String password) {
+    String url = "jdbc:postgresql://h/d?user=u&password=%s&ssl=1";
+    var mask = new SecretMask(Map.of("url", url.formatted(password)));
+    assertThat(mask.maskParameters()).containsValue(url.formatted("***"));
+    assertThat(mask.maskText("cannot open " + url.formatted(password) + " in time"))
+        .isEqualTo("cannot open " + url.formatted("***") + " in time");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      h/d?password=k7;Tr0ub&ssl=1        | h/d?password=***&ssl=1
+      host=h password=k7;Tr0ub'x user=u  | host=h password=*** user=u
+      Server=h;Pwd={k7;a=Tr0ub};User=u   | Server=h;Pwd={***};User=u
+      Plain password="k7\\"Tr0ub" user=u | Plain password="***" user=u
+      """)
+  void masksAllOfAPasswordWithSeparatorsInText(String text, String expected) {
+    assertThat(new SecretMask(Map.of()).maskText(text)).isEqualTo(expected);
   }
 
   @Test

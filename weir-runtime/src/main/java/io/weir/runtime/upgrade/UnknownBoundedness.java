@@ -20,7 +20,7 @@ public final class UnknownBoundedness {
       Deployment deployment, Source<?> source, List<String> storedCodeDigests) {
     boolean sameCode =
         !InferredDescriptions.needsInference(deployment)
-            && storedCodeDigests.stream().allMatch(deployment.job().computeCodeDigest()::equals);
+            && storedCodeDigests.stream().allMatch(deployment.job()::matchesCodeDigest);
     if (!sameCode
         && !source.isBounded()
         && !StateRules.isAllowed(

@@ -100,6 +100,12 @@ final class PositionRepairs {
     return Objects.equals(repair.offset(), Repair.SKIP_REMOVED_OFFSET);
   }
 
+  private boolean mayRewindAnotherCopy(Repair repair) {
+    return repair.action() == Repair.Action.SET_POSITION
+        && !skipsRemovedRecords(repair)
+        && context.deployment().job().region().sharedSourceIds().contains(context.vertex().id());
+  }
+
   private static PartitionStart resetTime(Repair repair, PartitionStart start) {
     Position position = start.position();
     long logTime = Math.min(position.logTime(), TimeResets.getTime(repair));
@@ -166,7 +172,7 @@ final class PositionRepairs {
   }
 
   /** The identity and the skipped offsets belong to the previous log, so it drops them. */
-  private static PartitionStart movePosition(Repair repair, PartitionStart start, long offset) {
+  private PartitionStart movePosition(Repair repair, PartitionStart start, long offset) {
     Position position = start.position();
     long offsetBase = start.adjustment().offsetBase();
     if (offset < position.nextOffset()) {
@@ -179,6 +185,9 @@ final class PositionRepairs {
                     position.nextOffset(),
                     OrderedOffsets.MAX_REWOUND_OFFSET));
       }
+      offsetBase = OrderedOffsets.computeNextBase(offsetBase);
+    } else if (mayRewindAnotherCopy(repair) && OrderedOffsets.canRewind(offsetBase, offset)) {
+      // An update can put the records that one copy has read behind another copy.
       offsetBase = OrderedOffsets.computeNextBase(offsetBase);
     }
     return new PartitionStart(

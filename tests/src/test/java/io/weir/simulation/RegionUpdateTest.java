@@ -1,0 +1,142 @@
+package io.weir.simulation;
+
+import static io.weir.protocol.job.RuntimeParameters.ALLOW_UNEQUAL_OFFSETS;
+import static io.weir.simulation.UpdateScenario.REGION_NAME;
+import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.Aggregation;
+import io.weir.api.Windows;
+import io.weir.protocol.job.Repair;
+import io.weir.simulation.ScriptedLog.Item;
+import io.weir.simulation.UpdateScenario.Counted;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Updates jobs whose regions have no checkpoint, a pending repair or unequal offsets. */
+final class RegionUpdateTest {
+  private static final Map<String, String> CORRECTION =
+      Map.of(REGION_PARAMETER, "counted,windows", "fix", "1", ALLOW_UNEQUAL_OFFSETS, "true");
+
+  @TempDir Path directory;
+
+  @SeededTest(seedCount = 3)
+  void startsARegionWithoutACheckpointAtTheStartOfItsSource(long seed) {
+    UpdateScenario scenario = startWithFailingRegion(seed);
+
+    assertThat(scenario.updateJob(CORRECTION)).isCompleted();
+    scenario.failingRegionName = "";
+
+    scenario.appendReading(0);
+    scenario.checkReadings("plain");
+    scenario.checkReadings("counted");
+  }
+
+  @SeededTest(seedCount = 3)
+  void refusesToMoveTheSinksOfARegionWithoutACheckpoint(long seed) {
+    UpdateScenario scenario = startWithFailingRegion(seed);
+
+    assertThat(
+            scenario
+                .updateJob(Map.of(ALLOW_UNEQUAL_OFFSETS, "true", REGION_PARAMETER, "windows"))
+                .exceptionNow())
+        .hasMessageContaining("region side has committed no checkpoint");
+  }
+
+  @SeededTest(seedCount = 3)
+  void keepsTheStateThatARegionGainsWhileAnUpdateIsPlanned(long seed) {
+    UpdateScenario scenario = startWithFailingRegion(seed);
+    scenario.cluster.planning.delayMillis = 15_000;
+    CompletableFuture<?> update =
+        scenario.cluster.callLeader(
+            leader -> leader.updateJob("job", spec -> spec.withParameters(CORRECTION)));
+    scenario.advanceClock(100);
+    scenario.failingRegionName = "";
+    scenario.checkReadings("counted");
+    assertThat(update).isNotDone();
+    scenario.waitUntil(update::isDone);
+
+    scenario.appendReading(0);
+    scenario.checkReadings("counted");
+    assertThat(scenario.readColumn("counted", "count")).containsExactly(1, 2, 3);
+  }
+
+  @SeededTest(seedCount = 3)
+  void refusesToMoveASourceWithAPendingRepair(long seed) {
+    var scenario =
+        new UpdateScenario(
+            seed,
+            directory,
+            (self, graph) -> {
+              graph.writeRows(graph.getReadings(), "plain", Item.class);
+              graph.writeRows(graph.readLog("versions", self.versions), "copied", Item.class);
+            });
+    scenario.submitJob(Map.of(REGION_PARAMETER, "copied"));
+    scenario.appendVersion();
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    scenario.appendVersion();
+    var repair = new Repair(0, Repair.Action.SET_POSITION, "versions", 0, 2L, null);
+    assertThat(scenario.callLeader(leader -> leader.repairJob("job", repair))).isCompleted();
+    scenario.appendVersion();
+
+    assertThat(scenario.updateJob(Map.of()).exceptionNow()).hasMessageContaining("pending repair");
+    assertThat(scenario.updateJob(Map.of(REGION_PARAMETER, "copied"))).isCompleted();
+    scenario.waitUntil(() -> scenario.readRows("copied").size() > 1);
+    assertThat(scenario.updateJob(Map.of())).isCompleted();
+
+    assertThat(scenario.readColumn("copied", "id")).containsExactly(0, 2);
+  }
+
+  @SeededTest(seedCount = 3)
+  void needsACutForAParameterWithTheNameOfASecret(long seed) {
+    UpdateScenario scenario = createScenario(seed);
+    scenario.submitJob(Map.of(REGION_PARAMETER, "counted", "max-tokens", "1"));
+    scenario.appendReading(0);
+    scenario.checkReadings("counted");
+    scenario.failingRegionName = REGION_NAME;
+    assertThat(scenario.updateJob(Map.of(REGION_PARAMETER, "counted", "max-tokens", "1")))
+        .isCompleted();
+    scenario.appendReading(0);
+
+    assertThat(
+            scenario
+                .updateJob(Map.of(REGION_PARAMETER, "counted", "max-tokens", "2"))
+                .exceptionNow())
+        .hasMessageContaining("--allow-unequal-offsets");
+  }
+
+  private UpdateScenario startWithFailingRegion(long seed) {
+    UpdateScenario scenario = createScenario(seed);
+    scenario.failingRegionName = REGION_NAME;
+    scenario.submitJob(Map.of(REGION_PARAMETER, "counted,windows"));
+    scenario.appendReading(0);
+    scenario.appendReading(1);
+    scenario.checkReadings("plain");
+    return scenario;
+  }
+
+  private UpdateScenario createScenario(long seed) {
+    return new UpdateScenario(
+        seed,
+        directory,
+        (_, graph) -> {
+          graph.writeRows(graph.getReadings(), "plain", Item.class);
+          graph.writeRows(graph.countItems(graph.getReadings(), "count"), "counted", Counted.class);
+          graph.writeRows(
+              graph
+                  .getReadings()
+                  .keyBy(Integer.class, Item::id)
+                  .window(Windows.tumbling(Duration.ofSeconds(1)))
+                  .aggregate(Aggregation.count())
+                  .process(
+                      "window",
+                      Counted.class,
+                      (_, count, context) -> context.emit(new Counted(context.getKey(), count))),
+              "windows",
+              Counted.class);
+        });
+  }
+}

@@ -1,6 +1,9 @@
 package io.weir.connector.kafka;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -25,19 +28,43 @@ final class BrokerAddresses {
     addresses.addAll(bootstrapAddresses);
   }
 
+  static InetSocketAddress getAddress(Node broker) {
+    return InetSocketAddress.createUnresolved(broker.host(), broker.port());
+  }
+
+  static String formatAddress(InetSocketAddress address) {
+    return Utils.formatAddress(address.getHostString(), address.getPort());
+  }
+
   /** Returns the addresses, with the one that responded most recently first. */
   synchronized List<InetSocketAddress> listAddresses() {
     return List.copyOf(addresses);
+  }
+
+  /** Returns each IP address of the bootstrap servers that have several. Blocks for DNS. */
+  List<InetSocketAddress> resolveAmbiguousNames() {
+    var resolved = new ArrayList<InetSocketAddress>();
+    for (InetSocketAddress server : bootstrapAddresses) {
+      try {
+        InetAddress[] hosts = InetAddress.getAllByName(server.getHostString());
+        if (hosts.length > 1) {
+          Arrays.stream(hosts)
+              .forEach(host -> resolved.add(new InetSocketAddress(host, server.getPort())));
+        }
+      } catch (UnknownHostException _) {
+        // The connection to the name reports it.
+      }
+    }
+    return resolved;
   }
 
   synchronized void reportResponse(InetSocketAddress address) {
     addresses.addFirst(address);
   }
 
-  synchronized void updateBrokers(Collection<Node> brokers) {
+  synchronized void updateBrokers(Collection<InetSocketAddress> brokers) {
     var current = new LinkedHashSet<>(bootstrapAddresses);
-    brokers.forEach(
-        node -> current.add(InetSocketAddress.createUnresolved(node.host(), node.port())));
+    current.addAll(brokers);
     addresses.retainAll(current);
     addresses.addAll(current);
   }

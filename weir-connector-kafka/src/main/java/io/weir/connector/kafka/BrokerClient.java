@@ -2,6 +2,7 @@ package io.weir.connector.kafka;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,6 @@ import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.requests.CreateTopicsResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
-import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
@@ -148,15 +148,25 @@ final class BrokerClient implements AutoCloseable {
   }
 
   TopicLayout fetchLayout(String topic) throws IOException {
-    MetadataResponse response = fetchMetadata(topic);
-    MetadataResponse.TopicMetadata metadata = response.topicMetadata().iterator().next();
-    return new TopicLayout(
-        metadata.topicId(),
-        getLeaders(response, topic),
-        metadata.partitionMetadata().stream()
-            .sorted(Comparator.comparingInt(MetadataResponse.PartitionMetadata::partition))
-            .map(partition -> partition.leaderEpoch.orElse(-1))
-            .toList());
+    return TopicLayout.parseResponse(fetchMetadata(topic), topic);
+  }
+
+  /** See {@link #fetchConfirmedMetadata}. */
+  TopicLayout fetchConfirmedLayout(String topic, Collection<Integer> partitions, int minAckCount)
+      throws IOException {
+    return TopicLayout.parseResponse(fetchConfirmedMetadata(topic, partitions, minAckCount), topic);
+  }
+
+  /** Throws unless {@link #fetchConfirmedMetadata} still has the leaders of {@code layout}. */
+  void confirmLeaders(TopicLayout layout, Collection<Integer> partitions, int minAckCount)
+      throws IOException {
+    TopicLayout confirmed = fetchConfirmedLayout(layout.topic(), partitions, minAckCount);
+    for (int partition : partitions) {
+      if (!confirmed.hasSameLeader(layout, partition)) {
+        throw new IOException(
+            "the leader of topic=%s partition=%d has changed".formatted(layout.topic(), partition));
+      }
+    }
   }
 
   /**
@@ -188,10 +198,19 @@ final class BrokerClient implements AutoCloseable {
     return leaders;
   }
 
+  /** Returns metadata that may be stale, so it suits only requests that a former leader refuses. */
   MetadataResponse fetchMetadata(String topic) throws IOException {
-    MetadataResponse response = sendToAnyBroker(new MetadataRequest.Builder(List.of(topic), false));
-    addresses.updateBrokers(response.brokers());
-    return response;
+    return new MetadataQuery(connections, addresses, topic).fetchNewestView();
+  }
+
+  /**
+   * Returns metadata whose leaders of {@code partitions} have every record that {@code minAckCount}
+   * replicas had acknowledged before this call.
+   */
+  MetadataResponse fetchConfirmedMetadata(
+      String topic, Collection<Integer> partitions, int minAckCount) throws IOException {
+    return new MetadataQuery(connections, addresses, topic)
+        .fetchConfirmedView(partitions, minAckCount);
   }
 
   static List<Node> getLeaders(MetadataResponse response, String topic) throws IOException {
@@ -213,10 +232,27 @@ final class BrokerClient implements AutoCloseable {
   /** Returns the results of {@link #findCoordinator} for all {@code keys}, with one request. */
   List<Node> findCoordinators(FindCoordinatorRequest.CoordinatorType type, List<String> keys)
       throws IOException {
-    FindCoordinatorResponse response =
-        sendToAnyBroker(
-            new FindCoordinatorRequest.Builder(
-                new FindCoordinatorRequestData().setKeyType(type.id()).setCoordinatorKeys(keys)));
+    return parseCoordinators(sendToAnyBroker(createCoordinatorRequest(type, keys)), keys);
+  }
+
+  /** Returns true if {@code broker} names {@code coordinator}, which may be an alias. */
+  boolean confirmsCoordinator(Node broker, String transactionalId, Node coordinator)
+      throws IOException {
+    List<String> keys = List.of(transactionalId);
+    var request =
+        createCoordinatorRequest(FindCoordinatorRequest.CoordinatorType.TRANSACTION, keys);
+    Node named = parseCoordinators(sendRequest(broker, request), keys).getFirst();
+    return BrokerAddresses.getAddress(named).equals(BrokerAddresses.getAddress(coordinator));
+  }
+
+  private static FindCoordinatorRequest.Builder createCoordinatorRequest(
+      FindCoordinatorRequest.CoordinatorType type, List<String> keys) {
+    return new FindCoordinatorRequest.Builder(
+        new FindCoordinatorRequestData().setKeyType(type.id()).setCoordinatorKeys(keys));
+  }
+
+  private static List<Node> parseCoordinators(FindCoordinatorResponse response, List<String> keys)
+      throws IOException {
     var nodes = new ArrayList<Node>();
     for (String key : keys) {
       var coordinator = response.coordinatorByKey(key).orElseThrow();

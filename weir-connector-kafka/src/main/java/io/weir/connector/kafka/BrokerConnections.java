@@ -1,7 +1,9 @@
 package io.weir.connector.kafka;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +39,8 @@ final class BrokerConnections implements AutoCloseable {
 
   /** Brokers and load balancers drop idle connections, the latter without notice. */
   private static final long MAX_IDLE_MILLIS = 180_000;
+
+  private static final int MAX_UNSENT_METADATA_REQUESTS = 5;
 
   private static final class Connection {
     final Node node;
@@ -76,13 +80,19 @@ final class BrokerConnections implements AutoCloseable {
   private int probeCount;
   private long throttleCount;
 
+  /** By node id, the IP address of a metadata node whose host name has several. */
+  private final Map<Integer, InetAddress> fixedHosts = new HashMap<>();
+
+  /** The library resolves a node's host name while it is asked whether the node is ready. */
+  private int connectingNodeId;
+
   BrokerConnections(KafkaSettings settings, MemoryPool responseBuffers) {
     AdminClientConfig config = settings.createConfig();
     addresses = settings.getAddresses();
     requestTimeoutMillis = config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG);
     connectTimeoutMillis =
         config.getLong(AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG);
-    client = NetworkClients.createClient(config, metrics, responseBuffers);
+    client = NetworkClients.createClient(config, metrics, responseBuffers, this::resolveHost);
   }
 
   /**
@@ -199,7 +209,25 @@ final class BrokerConnections implements AutoCloseable {
         pollNetwork(candidates.isEmpty() ? HEDGE_INTERVAL_MILLIS : remainingMillis);
       }
     }
-    throw new IOException("no broker of bootstrap-servers responded: " + failures);
+    throw createUnreachableError(failures);
+  }
+
+  /** Starts a request that no fetch delays. It fails if many earlier ones have no response. */
+  PendingRequest startMetadataRequest(
+      InetSocketAddress address, AbstractRequest.Builder<?> builder) {
+    Node node = getMetadataNode(address);
+    Connection connection = connections.get(node.id());
+    if (connection != null && connection.unsent.size() >= MAX_UNSENT_METADATA_REQUESTS) {
+      var request = new PendingRequest(builder);
+      request.setFailure(new IOException("earlier requests wait for " + node));
+      pollNetwork(0);
+      return request;
+    }
+    return startRequest(node, builder);
+  }
+
+  static IOException createUnreachableError(List<String> failures) {
+    return new IOException("no broker of bootstrap-servers responded: " + failures);
   }
 
   /** Thread-safe. */
@@ -220,7 +248,13 @@ final class BrokerConnections implements AutoCloseable {
                 || client.connectionFailed(node)));
   }
 
+  private InetAddress[] resolveHost(String name) throws UnknownHostException {
+    InetAddress host = fixedHosts.get(connectingNodeId);
+    return host == null ? InetAddress.getAllByName(name) : new InetAddress[] {host};
+  }
+
   private void transmitRequests(Connection connection, long nowMillis) {
+    connectingNodeId = connection.node.id();
     while (!connection.unsent.isEmpty() && client.ready(connection.node, nowMillis)) {
       PendingRequest request = connection.unsent.remove();
       connection.established = true;
@@ -282,8 +316,13 @@ final class BrokerConnections implements AutoCloseable {
   /** A negative node id gives the address its own connection, on which no fetch waits. */
   private Node getMetadataNode(InetSocketAddress address) {
     int nodeId = -1 - metadataNodes.size();
-    return metadataNodes.computeIfAbsent(
-        address, _ -> new Node(nodeId, address.getHostString(), address.getPort()));
+    Node node =
+        metadataNodes.computeIfAbsent(
+            address, _ -> new Node(nodeId, address.getHostString(), address.getPort()));
+    if (!address.isUnresolved()) {
+      fixedHosts.put(node.id(), address.getAddress());
+    }
+    return node;
   }
 
   private long getProbeDeadline() {

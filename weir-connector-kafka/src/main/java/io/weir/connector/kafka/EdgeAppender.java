@@ -36,14 +36,14 @@ final class EdgeAppender implements OperationQueue.RoundExecutor<EdgeAppender.Ap
 
   @Override
   public void executeRound(
-      BrokerClient client, List<Node> leaders, List<Operation<Append, Long>> operations)
+      BrokerClient client, TopicLayout layout, List<Operation<Append, Long>> operations)
       throws IOException {
     Map<Integer, List<Operation<Append, Long>>> groups = selectGroups(operations);
     var requests = new HashMap<Node, Map<TopicPartition, ByteBuffer>>();
     groups.forEach(
         (partition, group) ->
             requests
-                .computeIfAbsent(leaders.get(partition), _ -> new HashMap<>())
+                .computeIfAbsent(layout.leaders().get(partition), _ -> new HashMap<>())
                 .put(new TopicPartition(topic, partition), createBatch(group)));
     for (Map.Entry<Node, Map<TopicPartition, ByteBuffer>> request : requests.entrySet()) {
       client.<ProduceResponse>startRequest(

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import org.apache.kafka.common.Node;
@@ -51,7 +52,7 @@ final class EdgeReader implements OperationQueue.RoundExecutor<Long, byte[]> {
 
   @Override
   public void executeRound(
-      BrokerClient client, List<Node> leaders, List<Operation<Long, byte[]>> operations)
+      BrokerClient client, TopicLayout layout, List<Operation<Long, byte[]>> operations)
       throws IOException {
     var reads = new HashMap<Long, Operation<Long, byte[]>>();
     // The oldest read comes first, because only a fetch's first partition may exceed the size
@@ -76,7 +77,7 @@ final class EdgeReader implements OperationQueue.RoundExecutor<Long, byte[]> {
     firstPositions.forEach(
         (partition, position) ->
             requests
-                .computeIfAbsent(leaders.get(partition), _ -> new LinkedHashMap<>())
+                .computeIfAbsent(layout.leaders().get(partition), _ -> new LinkedHashMap<>())
                 .put(partition, EdgePosition.getOffset(position)));
     for (Map.Entry<Node, Map<Integer, Long>> request : requests.entrySet()) {
       client.<FetchResponse>startRequest(
@@ -85,7 +86,11 @@ final class EdgeReader implements OperationQueue.RoundExecutor<Long, byte[]> {
           response -> {
             for (var data : LogRequests.getPartitions(response, topic)) {
               completeReads(
-                  client, data, requireNonNull(firstPositions.get(data.partitionIndex())), reads);
+                  client,
+                  layout,
+                  data,
+                  requireNonNull(firstPositions.get(data.partitionIndex())),
+                  reads);
             }
           });
     }
@@ -94,6 +99,7 @@ final class EdgeReader implements OperationQueue.RoundExecutor<Long, byte[]> {
 
   private void completeReads(
       BrokerClient client,
+      TopicLayout layout,
       FetchResponseData.PartitionData data,
       long firstPosition,
       Map<Long, Operation<Long, byte[]>> reads)
@@ -103,7 +109,8 @@ final class EdgeReader implements OperationQueue.RoundExecutor<Long, byte[]> {
         "topic=" + topic + " partition=" + data.partitionIndex() + " offset=" + offset;
     CompletableFuture<byte[]> firstResult = requireNonNull(reads.get(firstPosition)).result();
     if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()
-        || TopicMonitor.isBeyondLog(client, topic, data, offset)) {
+        || TopicMonitor.isBeyondLog(client, layout, data, offset)) {
+      client.confirmLeaders(layout, Set.of(data.partitionIndex()), 1);
       firstResult.completeExceptionally(
           new IllegalStateException(
               "the edge's batch at "
@@ -134,6 +141,7 @@ final class EdgeReader implements OperationQueue.RoundExecutor<Long, byte[]> {
       }
     }
     if (fetched.nextOffset() > offset && !firstResult.isDone()) {
+      client.confirmLeaders(layout, Set.of(data.partitionIndex()), 1);
       firstResult.completeExceptionally(
           new IllegalStateException(
               "the record at "

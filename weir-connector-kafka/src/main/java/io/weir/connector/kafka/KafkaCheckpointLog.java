@@ -1,6 +1,7 @@
 package io.weir.connector.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.weir.api.transport.CheckpointLog;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -82,18 +84,20 @@ final class KafkaCheckpointLog implements CheckpointLog {
 
   @Override
   public Optional<Range> fetchRange() throws IOException {
-    MetadataResponse metadata = getClient().fetchMetadata(topic);
-    if (metadata.errors().get(topic) == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+    if (isAbsent(getClient().fetchMetadata(topic))
+        && isAbsent(getClient().fetchConfirmedMetadata(topic, Set.of(), 1))) {
       return Optional.empty();
     }
-    leader = BrokerClient.getLeaders(metadata, topic).getFirst();
-    Uuid topicId = metadata.topicMetadata().iterator().next().topicId();
+    TopicDefinition definition = TopicDefinition.fetchDefinition(getClient(), topic);
+    leader = definition.leaders().getFirst();
+    Uuid topicId = definition.layout().topicId();
     return Optional.of(
         new Range(
             HexFormat.of().toHexDigits(topicId.getMostSignificantBits())
                 + HexFormat.of().toHexDigits(topicId.getLeastSignificantBits()),
             fetchOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP),
-            fetchOffset(ListOffsetsRequest.LATEST_TIMESTAMP)));
+            requireNonNull(
+                new LogScanner(getClient(), definition).fetchEndOffsets(Set.of(0)).get(0))));
   }
 
   @Override
@@ -169,6 +173,7 @@ final class KafkaCheckpointLog implements CheckpointLog {
 
   @Override
   public void deleteLog() throws IOException {
+    var _ = getClient().fetchMetadata(topic); // Finds the brokers that reach the controller.
     DeleteTopicsResponse response =
         getClient()
             .sendToAnyBroker(
@@ -193,6 +198,10 @@ final class KafkaCheckpointLog implements CheckpointLog {
   @Override
   public String toString() {
     return "topic " + topic;
+  }
+
+  private boolean isAbsent(MetadataResponse metadata) {
+    return metadata.errors().get(topic) == Errors.UNKNOWN_TOPIC_OR_PARTITION;
   }
 
   private static ByteBuffer createBatch(String name, byte[] content) {

@@ -7,10 +7,7 @@ import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.io.Decoder;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,15 +87,13 @@ public final class KafkaSource<T> implements Source<T> {
   @Override
   public Optional<OffsetRange> fetchOffsetRange(int partition) throws IOException {
     try (var client = new BrokerClient(settings)) {
-      List<Node> leaders = client.fetchLeaders(topic);
-      if (partition >= leaders.size()) {
+      TopicLayout layout = client.fetchLayout(topic);
+      if (partition >= layout.leaders().size()) {
         throw new IOException(
             "topic=%s has partitionCount=%d, and the job reads partition=%d: add partitions to the topic"
-                .formatted(topic, leaders.size(), partition));
+                .formatted(topic, layout.leaders().size(), partition));
       }
-      return Optional.of(
-          TopicMonitor.fetchOffsetRange(
-              client, leaders.get(partition), new TopicPartition(topic, partition)));
+      return Optional.of(TopicMonitor.fetchOffsetRange(client, layout, partition));
     }
   }
 

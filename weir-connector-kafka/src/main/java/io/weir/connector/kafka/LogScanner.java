@@ -17,6 +17,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 
 /**
@@ -37,6 +38,12 @@ final class LogScanner {
   LogScanner(BrokerClient client, TopicDefinition topic) {
     this.client = client;
     this.topic = topic;
+  }
+
+  /** Returns high watermarks that cover every write that all in-sync replicas have acknowledged. */
+  Map<Integer, Long> fetchEndOffsets(Set<Integer> partitions) throws IOException {
+    client.confirmLeaders(topic.layout(), partitions, topic.getMinAckCount());
+    return fetchOffsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
   }
 
   /** Returns each partition's offset at {@code timestamp}, or -1 if it has no record that late. */

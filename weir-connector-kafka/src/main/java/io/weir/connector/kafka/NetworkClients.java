@@ -4,6 +4,7 @@ import java.util.Map;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
 import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.HostResolver;
 import org.apache.kafka.clients.ManualMetadataUpdater;
 import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
@@ -25,7 +26,10 @@ final class NetworkClients {
   private NetworkClients() {}
 
   static NetworkClient createClient(
-      AdminClientConfig config, Metrics metrics, MemoryPool responseBuffers) {
+      AdminClientConfig config,
+      Metrics metrics,
+      MemoryPool responseBuffers,
+      HostResolver resolver) {
     checkJaasConfig(config);
     var logContext = new LogContext();
     var selector =
@@ -44,8 +48,9 @@ final class NetworkClients {
     long connectTimeoutMillis =
         config.getLong(AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG);
     return new NetworkClient(
-        selector,
         new ManualMetadataUpdater(),
+        null,
+        selector,
         config.getString(AdminClientConfig.CLIENT_ID_CONFIG),
         MAX_IN_FLIGHT_REQUESTS,
         RECONNECT_BACKOFF_MILLIS,
@@ -58,7 +63,11 @@ final class NetworkClients {
         Time.SYSTEM,
         true,
         new ApiVersions(),
+        null,
         logContext,
+        resolver,
+        null,
+        Long.MAX_VALUE,
         MetadataRecoveryStrategy.NONE,
         BootstrapConfiguration.DISABLED,
         false);

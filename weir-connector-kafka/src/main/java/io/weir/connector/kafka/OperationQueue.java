@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.apache.kafka.common.Node;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,7 @@ final class OperationQueue<I, R> {
     /**
      * Completes some of {@code operations}, which are in submission order. The others are repeated.
      */
-    void executeRound(BrokerClient client, List<Node> leaders, List<Operation<I, R>> operations)
+    void executeRound(BrokerClient client, TopicLayout layout, List<Operation<I, R>> operations)
         throws IOException;
   }
 
@@ -58,13 +57,13 @@ final class OperationQueue<I, R> {
   }
 
   private void executeRounds(BrokerClient client) throws IOException {
-    List<Node> leaders = client.fetchLeaders(topic);
+    TopicLayout layout = client.fetchLayout(topic);
     while (!thread.isStopped()) {
       operations.removeIf(operation -> operation.result().isDone());
       if (operations.isEmpty()) {
         client.pollResponses(IDLE_WAIT_MILLIS);
       } else {
-        executor.executeRound(client, leaders, List.copyOf(operations));
+        executor.executeRound(client, layout, List.copyOf(operations));
       }
     }
   }

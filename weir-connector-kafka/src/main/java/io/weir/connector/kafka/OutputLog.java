@@ -4,7 +4,6 @@ import static io.weir.connector.kafka.TransactionOutcome.ABORTED;
 import static io.weir.connector.kafka.TransactionOutcome.UNKNOWN;
 import static java.util.Objects.requireNonNull;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
-import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
 
 import java.io.IOException;
 import java.util.EnumSet;
@@ -80,7 +79,7 @@ final class OutputLog {
   Map<Integer, TransactionOutcome> fetchOutcomes(ProgressRecord.Transaction transaction)
       throws IOException {
     Map<Integer, Long> minOffsets = transaction.getMinOffsets();
-    Map<Integer, Long> endOffsets = scanner.fetchOffsets(minOffsets.keySet(), LATEST_TIMESTAMP);
+    Map<Integer, Long> endOffsets = scanner.fetchEndOffsets(minOffsets.keySet());
     Map<Integer, Long> startOffsets = fetchStartOffsets(transaction, endOffsets);
     var searches = new HashMap<Integer, MarkerSearch>();
     minOffsets.keySet().forEach(each -> searches.put(each, new MarkerSearch(transaction)));

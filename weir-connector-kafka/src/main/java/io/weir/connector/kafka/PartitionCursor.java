@@ -24,9 +24,10 @@ final class PartitionCursor {
   /** The number of committed offsets after {@link #offset}. */
   volatile long unfetchedCount;
 
-  /** For a bounded read, the last stable offset of the first fetch. */
-  private long endOffset = Long.MAX_VALUE;
+  /** For a bounded read, the last stable offset before the first fetch. */
+  long endOffset = Long.MAX_VALUE;
 
+  private boolean finished;
   private long time = UNKNOWN_TIME;
   private long fetchSpanMillis;
 
@@ -41,23 +42,21 @@ final class PartitionCursor {
   }
 
   /** With the topic id and the leader epoch, the broker refuses a position of another log. */
-  FetchRequest.PartitionData createRequest(int maxBytes) {
+  FetchRequest.PartitionData createRequest(int maxBytes, int currentLeaderEpoch) {
     return new FetchRequest.PartitionData(
         identity.topicId(),
         getFetchOffset(),
         FetchRequest.INVALID_LOG_START_OFFSET,
         maxBytes,
-        Optional.empty(),
+        Optional.of(currentLeaderEpoch).filter(epoch -> epoch >= 0),
         identity.getLeaderEpoch());
   }
 
   /** Returns the batches of a fetch, and moves past them. */
-  FetchedBatches acceptData(FetchResponseData.PartitionData data, boolean bounded) {
-    if (bounded && endOffset == Long.MAX_VALUE) {
-      endOffset = data.lastStableOffset();
-    }
+  FetchedBatches acceptData(FetchResponseData.PartitionData data) {
     FetchedBatches fetched = FetchedBatches.selectCommitted(data, offset, endOffset);
     offset = fetched.nextOffset();
+    finished = fetched.finished();
     if (fetched.lastBatch() != null) {
       Uuid topicId = identity.topicId();
       identity = new PartitionIdentity(topicId, fetched.lastBatch());
@@ -73,7 +72,7 @@ final class PartitionCursor {
   }
 
   boolean isFinished() {
-    return offset >= endOffset;
+    return finished;
   }
 
   boolean isInBacklog() {

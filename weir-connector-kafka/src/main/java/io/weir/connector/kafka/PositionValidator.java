@@ -6,8 +6,7 @@ import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.SourceReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
+import java.util.Set;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -26,13 +25,16 @@ final class PositionValidator {
     this.topic = topic;
   }
 
-  /** A cursor without a topic id adopts {@code topicId}. */
-  void checkTopicId(PartitionCursor cursor, Uuid topicId) {
+  /** A cursor without a topic id adopts that of {@code layout}. */
+  void checkTopicId(BrokerClient client, TopicLayout layout, PartitionCursor cursor)
+      throws IOException {
+    Uuid topicId = layout.topicId();
     Uuid expectedId = cursor.identity.topicId();
     if (expectedId.equals(topicId)) {
       return;
     }
     if (!expectedId.equals(Uuid.ZERO_UUID)) {
+      client.confirmLeaders(layout, Set.of(0), 1);
       throw createFailure(
           cursor,
           Reason.LOG_CHANGED,
@@ -45,18 +47,16 @@ final class PositionValidator {
   /** Returns true if {@code data} continues the cursor's log, and false to fetch again. */
   boolean checkResponse(
       BrokerClient client,
-      Node leader,
+      TopicLayout layout,
       PartitionCursor cursor,
       FetchResponseData.PartitionData data)
       throws IOException {
     boolean diverged = FetchResponse.isDivergingEpoch(data);
     if (diverged
         || data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()
-        || TopicMonitor.isBeyondLog(client, topic, data, cursor.offset - 1)) {
-      // Only the leader answers this, so the short log of a follower causes a retry.
-      OffsetRange range =
-          TopicMonitor.fetchOffsetRange(
-              client, leader, new TopicPartition(topic, cursor.partition));
+        || TopicMonitor.isBeyondLog(client, layout, data, cursor.offset - 1)) {
+      // The short log of a follower or of a former leader causes a retry here.
+      OffsetRange range = TopicMonitor.fetchOffsetRange(client, layout, cursor.partition);
       if (diverged) {
         long divergingOffset = Math.min(cursor.offset, data.divergingEpoch().endOffset());
         throw createFailure(
@@ -75,7 +75,7 @@ final class PositionValidator {
           "read topic=" + topic + " partition=" + cursor.partition + " offset=" + cursor.offset);
     }
     if (cursor.validation == PartitionCursor.Validation.PENDING) {
-      checkPredecessor(cursor, data);
+      checkPredecessor(client, layout, cursor, data);
     }
     return true;
   }
@@ -101,7 +101,12 @@ final class PositionValidator {
   /**
    * Leader epochs repeat in a cluster that was restored from a backup, so this compares a batch.
    */
-  private void checkPredecessor(PartitionCursor cursor, FetchResponseData.PartitionData data) {
+  private void checkPredecessor(
+      BrokerClient client,
+      TopicLayout layout,
+      PartitionCursor cursor,
+      FetchResponseData.PartitionData data)
+      throws IOException {
     var records = (MemoryRecords) FetchResponse.recordsOrFail(data);
     var firstBatch = records.firstBatch();
     if (firstBatch == null) {
@@ -112,6 +117,7 @@ final class PositionValidator {
         && firstBatch instanceof DefaultRecordBatch batch
         && batch.baseOffset() < cursor.offset
         && !expected.isSameBatch(BatchSignature.ofBatch(batch))) {
+      client.confirmLeaders(layout, Set.of(cursor.partition), 1);
       throw createFailure(
           cursor,
           Reason.LOG_CHANGED,

@@ -65,8 +65,11 @@ final class ProgressLog {
    * log. No transaction may be open.
    */
   @Nullable Tail findProgress(LongPredicate jobFilter) throws IOException {
-    long startOffset = fetchOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP);
-    endOffset = fetchOffset(ListOffsetsRequest.LATEST_TIMESTAMP);
+    int index = partition.partition();
+    long startOffset =
+        requireNonNull(
+            scanner.fetchOffsets(Set.of(index), ListOffsetsRequest.EARLIEST_TIMESTAMP).get(index));
+    endOffset = requireNonNull(scanner.fetchEndOffsets(Set.of(index)).get(index));
     Tail tail = null;
     for (long offset = endOffset, distance = 32;
         tail == null && offset > startOffset;
@@ -78,11 +81,6 @@ final class ProgressLog {
       tail = reader.getTail();
     }
     return tail;
-  }
-
-  private long fetchOffset(long timestamp) throws IOException {
-    int index = partition.partition();
-    return requireNonNull(scanner.fetchOffsets(Set.of(index), timestamp).get(index));
   }
 
   /** Orders transactions by their records, since the markers of two can be in either order. */

@@ -23,8 +23,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
  * @param configuration empty without the permission {@code DescribeConfigs}
  */
 record TopicDefinition(
-    String name,
-    List<Node> leaders,
+    TopicLayout layout,
     List<List<Integer>> replicas,
     int inSyncCount,
     Map<String, String> configuration) {
@@ -41,14 +40,26 @@ record TopicDefinition(
     MetadataResponse metadata = client.fetchMetadata(topic);
     var partitions = metadata.topicMetadata().iterator().next().partitionMetadata();
     return new TopicDefinition(
-        topic,
-        BrokerClient.getLeaders(metadata, topic),
+        TopicLayout.parseResponse(metadata, topic),
         partitions.stream()
             .sorted(Comparator.comparingInt(MetadataResponse.PartitionMetadata::partition))
             .map(partition -> partition.replicaIds)
             .toList(),
         partitions.stream().mapToInt(each -> each.inSyncReplicaIds.size()).min().orElse(0),
         fetchConfiguration(client, topic));
+  }
+
+  String name() {
+    return layout.topic();
+  }
+
+  List<Node> leaders() {
+    return layout.leaders();
+  }
+
+  /** Returns the least number of replicas that acknowledge a write with {@code acks=all}. */
+  int getMinAckCount() {
+    return getInt(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, 1);
   }
 
   /** Returns the least replica count of a partition. */
@@ -63,7 +74,7 @@ record TopicDefinition(
 
   Map<TopicPartition, Node> getLeadersByPartition() {
     var result = new HashMap<TopicPartition, Node>();
-    leaders.forEach(leader -> result.put(new TopicPartition(name, result.size()), leader));
+    leaders().forEach(leader -> result.put(new TopicPartition(name(), result.size()), leader));
     return result;
   }
 
@@ -72,7 +83,7 @@ record TopicDefinition(
     valuesByPartition.forEach(
         (partition, value) ->
             result
-                .computeIfAbsent(leaders.get(partition), _ -> new HashMap<>())
+                .computeIfAbsent(leaders().get(partition), _ -> new HashMap<>())
                 .put(partition, value));
     return result;
   }

@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -208,7 +209,9 @@ final class TopicFetcher {
       // A cursor that is added later needs later metadata.
       List<PartitionCursor> active = List.copyOf(cursors);
       TopicLayout layout = client.fetchLayout(topic);
-      active.forEach(cursor -> validator.checkTopicId(cursor, layout.topicId()));
+      for (PartitionCursor cursor : active) {
+        validator.checkTopicId(client, layout, cursor);
+      }
       List<Node> leaders = layout.leaders();
       if (leaders.size() > partitionCount) {
         partitionCount = leaders.size();
@@ -225,7 +228,7 @@ final class TopicFetcher {
         committer.commitIfDue(client);
         client.pollResponses(
             queuedBytes.get() < maxQueuedBytes
-                ? startFetches(client, selectCursors(active, leaders), maxBytes)
+                ? startFetches(client, layout, selectCursors(active, leaders), maxBytes)
                 : MAX_WAIT_MILLIS);
       }
       int leaderless = leaders.indexOf(Node.noNode());
@@ -248,7 +251,10 @@ final class TopicFetcher {
 
   /** Starts the fetches that are due, and returns the milliseconds until the next one is. */
   private long startFetches(
-      BrokerClient client, Map<Node, List<PartitionCursor>> cursorsByNode, int maxBytes)
+      BrokerClient client,
+      TopicLayout layout,
+      Map<Node, List<PartitionCursor>> cursorsByNode,
+      int maxBytes)
       throws IOException {
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(MAX_WAIT_MILLIS);
     long nowNanos = System.nanoTime();
@@ -257,7 +263,7 @@ final class TopicFetcher {
       long remainingNanos = lastNanos == null ? 0 : lastNanos + pacingNanos - nowNanos;
       if (remainingNanos <= 0 || entry.getValue().stream().anyMatch(PartitionCursor::isInBacklog)) {
         lastFetchNanos.put(entry.getKey(), nowNanos);
-        startFetch(client, entry.getKey(), entry.getValue(), maxBytes);
+        startFetch(client, layout, entry.getKey(), entry.getValue(), maxBytes);
       } else {
         waitNanos = Math.min(waitNanos, remainingNanos);
       }
@@ -293,8 +299,15 @@ final class TopicFetcher {
   }
 
   private void startFetch(
-      BrokerClient client, Node leader, List<PartitionCursor> selected, int maxBytes)
+      BrokerClient client,
+      TopicLayout layout,
+      Node leader,
+      List<PartitionCursor> selected,
+      int maxBytes)
       throws IOException {
+    if (bounded) {
+      resolveEndOffsets(client, layout, selected);
+    }
     // The broker fills the response in this order, so a backlog is read oldest first, in long runs.
     Collections.rotate(selected, rotation++);
     selected.sort(Comparator.comparingLong(PartitionCursor::getTime));
@@ -302,7 +315,9 @@ final class TopicFetcher {
     var cursorsByPartition = new HashMap<Integer, PartitionCursor>();
     for (PartitionCursor cursor : selected) {
       resolveOffset(client, leader, cursor);
-      partitions.put(new TopicPartition(topic, cursor.partition), cursor.createRequest(maxBytes));
+      partitions.put(
+          new TopicPartition(topic, cursor.partition),
+          cursor.createRequest(maxBytes, layout.leaderEpochs().get(cursor.partition)));
       cursorsByPartition.put(cursor.partition, cursor);
       cursor.fetching = true;
     }
@@ -320,7 +335,7 @@ final class TopicFetcher {
             for (var data : LogRequests.getPartitions(response, topic)) {
               acceptData(
                   client,
-                  leader,
+                  layout,
                   requireNonNull(cursorsByPartition.get(data.partitionIndex())),
                   data);
             }
@@ -330,6 +345,20 @@ final class TopicFetcher {
             }
           }
         });
+  }
+
+  private static void resolveEndOffsets(
+      BrokerClient client, TopicLayout layout, List<PartitionCursor> selected) throws IOException {
+    Map<Integer, PartitionCursor> unresolved =
+        selected.stream()
+            .filter(cursor -> cursor.endOffset == Long.MAX_VALUE)
+            .collect(Collectors.toMap(cursor -> cursor.partition, cursor -> cursor));
+    if (!unresolved.isEmpty()) {
+      Map<Integer, Long> offsets =
+          TopicMonitor.fetchStableOffsets(client, layout, unresolved.keySet());
+      unresolved.forEach(
+          (partition, cursor) -> cursor.endOffset = requireNonNull(offsets.get(partition)));
+    }
   }
 
   private long fetchOffset(BrokerClient client, Node leader, PartitionCursor cursor, long timestamp)
@@ -352,14 +381,14 @@ final class TopicFetcher {
 
   private void acceptData(
       BrokerClient client,
-      Node leader,
+      TopicLayout layout,
       PartitionCursor cursor,
       FetchResponseData.PartitionData data)
       throws IOException {
-    if (!validator.checkResponse(client, leader, cursor, data)) {
+    if (!validator.checkResponse(client, layout, cursor, data)) {
       return;
     }
-    FetchedBatches fetched = cursor.acceptData(data, bounded);
+    FetchedBatches fetched = cursor.acceptData(data);
     if (fetched.lastBatch() != null || fetched.finished()) {
       queuedBytes.addAndGet(fetched.sizeBytes());
       queue.add(fetched);

@@ -10,7 +10,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -49,35 +51,65 @@ final class TopicMonitor {
             (client, _, operations) -> completeEndOffsets(client, operations));
   }
 
-  /** Returns the log start offset and the high watermark. */
-  static OffsetRange fetchOffsetRange(BrokerClient client, Node leader, TopicPartition partition)
+  /** Returns the log start offset and the high watermark of the confirmed leader. */
+  static OffsetRange fetchOffsetRange(BrokerClient client, TopicLayout layout, int partition)
       throws IOException {
+    client.confirmLeaders(layout, Set.of(partition), 1);
+    Node leader = layout.leaders().get(partition);
+    var name = new TopicPartition(layout.topic(), partition);
     return new OffsetRange(
-        LogRequests.fetchOffset(client, leader, partition, ListOffsetsRequest.EARLIEST_TIMESTAMP),
-        LogRequests.fetchOffset(client, leader, partition, ListOffsetsRequest.LATEST_TIMESTAMP));
+        LogRequests.fetchOffset(client, leader, name, ListOffsetsRequest.EARLIEST_TIMESTAMP),
+        LogRequests.fetchOffset(client, leader, name, ListOffsetsRequest.LATEST_TIMESTAMP));
   }
 
   /**
-   * Returns true if the log of a successful fetch ends before the record at {@code offset}. The
-   * fetch alone does not tell, because a new leader's high watermark can lag.
+   * Returns true if the log of a successful fetch from {@code layout} ends before the record at
+   * {@code offset}. The fetch alone does not tell, because a new leader's high watermark can lag.
    */
   static boolean isBeyondLog(
-      BrokerClient client, String topic, FetchResponseData.PartitionData data, long offset)
+      BrokerClient client, TopicLayout layout, FetchResponseData.PartitionData data, long offset)
       throws IOException {
     return data.errorCode() == Errors.NONE.code()
         && data.highWatermark() <= offset
-        && fetchLogEndOffsets(client, topic, Set.of(data.partitionIndex()))
+        && fetchLogEndOffsets(client, layout, Set.of(data.partitionIndex()))
                 .getOrDefault(data.partitionIndex(), Long.MAX_VALUE)
             <= offset;
   }
 
   /**
-   * Returns the leaders' log end offsets of those {@code partitions} that exist. Unlike a
-   * consumer's latest offset, they include the records that are not replicated yet.
+   * Returns the last stable offsets of the confirmed leaders. Unlike a fetch, the request fails
+   * while a new leader's high watermark lags.
    */
+  static Map<Integer, Long> fetchStableOffsets(
+      BrokerClient client, TopicLayout layout, Set<Integer> partitions) throws IOException {
+    client.confirmLeaders(layout, partitions, 1);
+    return fetchLatestOffsets(
+        client,
+        layout,
+        partitions,
+        () -> ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_COMMITTED));
+  }
+
+  /** Unlike a consumer's latest offsets, these include the records that are not replicated yet. */
   private static Map<Integer, Long> fetchLogEndOffsets(
-      BrokerClient client, String topic, Set<Integer> partitions) throws IOException {
-    TopicLayout layout = client.fetchLayout(topic);
+      BrokerClient client, TopicLayout layout, Set<Integer> partitions) throws IOException {
+    return fetchLatestOffsets(
+        client,
+        layout,
+        partitions,
+        () ->
+            ListOffsetsRequest.Builder.forReplica(
+                ApiKeys.LIST_OFFSETS.latestVersion(), ListOffsetsRequest.DEBUGGING_REPLICA_ID));
+  }
+
+  /** Returns the offsets of those {@code partitions} that exist. */
+  private static Map<Integer, Long> fetchLatestOffsets(
+      BrokerClient client,
+      TopicLayout layout,
+      Set<Integer> partitions,
+      Supplier<ListOffsetsRequest.Builder> requestFactory)
+      throws IOException {
+    String topic = layout.topic();
     var requests = new HashMap<Node, ListOffsetsTopic>();
     for (int partition : partitions) {
       if (partition < layout.leaders().size()) {
@@ -97,10 +129,7 @@ final class TopicMonitor {
     for (Map.Entry<Node, ListOffsetsTopic> request : requests.entrySet()) {
       ListOffsetsResponse response =
           client.sendRequest(
-              request.getKey(),
-              ListOffsetsRequest.Builder.forReplica(
-                      ApiKeys.LIST_OFFSETS.latestVersion(), ListOffsetsRequest.DEBUGGING_REPLICA_ID)
-                  .setTargetTimes(List.of(request.getValue())));
+              request.getKey(), requestFactory.get().setTargetTimes(List.of(request.getValue())));
       for (var result : response.topics().getFirst().partitions()) {
         BrokerClient.checkError(
             result.errorCode(),
@@ -133,9 +162,9 @@ final class TopicMonitor {
 
   private void completeEndOffsets(BrokerClient client, List<Operation<Integer, Long>> operations)
       throws IOException {
+    Set<Integer> partitions = operations.stream().map(Operation::input).collect(Collectors.toSet());
     Map<Integer, Long> offsets =
-        fetchLogEndOffsets(
-            client, topic, operations.stream().map(Operation::input).collect(Collectors.toSet()));
+        fetchLogEndOffsets(client, client.fetchConfirmedLayout(topic, partitions, 1), partitions);
     for (Operation<Integer, Long> operation : operations) {
       Long offset = offsets.get(operation.input());
       if (offset != null) {

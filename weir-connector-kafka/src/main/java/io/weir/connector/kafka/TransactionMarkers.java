@@ -70,24 +70,69 @@ final class TransactionMarkers {
     if (observation == null) {
       return false;
     }
+    if (observation.unmarked().isEmpty()) {
+      return true;
+    }
+    checkCoordinator(observation);
     // A second, equal observation rules out a transaction that another writer has just begun.
-    if (!observation.unmarked().isEmpty() && !observation.equals(observeTransactions())) {
+    if (!observation.equals(observeTransactions())) {
       return false;
     }
     for (var entry : observation.unmarked().entrySet()) {
-      writeMarker(entry.getKey(), entry.getValue(), isCommitted(observation));
+      boolean committed =
+          isCommitted(observation.transaction(), entry.getKey(), entry.getValue().producerEpoch());
+      writeMarker(entry.getKey(), entry.getValue(), committed);
     }
     return true;
   }
 
-  private boolean isCommitted(Observation observation) throws IOException {
-    TransactionState state = TransactionState.parse(observation.transaction().transactionState());
-    if (state == TransactionState.COMPLETE_COMMIT || state == TransactionState.COMPLETE_ABORT) {
+  /**
+   * Returns the outcome of a transaction that is open in {@code partition} with {@code openEpoch}.
+   * A commit keeps the epoch, and an abort that fences the producer raises it. So the marker never
+   * has an epoch that the coordinator lacks, and Kafka refuses it after a later epoch's write.
+   *
+   * @throws IOException if {@code transaction} does not describe that transaction
+   */
+  private static boolean isCommitted(
+      DescribeTransactionsResponseData.TransactionState transaction,
+      TopicPartition partition,
+      int openEpoch)
+      throws IOException {
+    TransactionState state = TransactionState.parse(transaction.transactionState());
+    if (openEpoch > transaction.producerEpoch()) {
+      throw new IOException(
+          "%s has a transaction of transactional.id=%s with producerEpoch=%d, and its coordinator knows only producerEpoch=%d"
+              .formatted(
+                  partition,
+                  transaction.transactionalId(),
+                  openEpoch,
+                  transaction.producerEpoch()));
+    }
+    if (state == TransactionState.COMPLETE_ABORT
+        || (state == TransactionState.COMPLETE_COMMIT
+            && openEpoch == transaction.producerEpoch())) {
       return state == TransactionState.COMPLETE_COMMIT;
     }
     throw new IOException(
         "transactional.id=%s has a hanging transaction in %s, whose outcome Kafka no longer knows in state=%s"
-            .formatted(transactionalId, observation.unmarked().keySet(), state));
+            .formatted(transaction.transactionalId(), partition, state));
+  }
+
+  /**
+   * A former coordinator that has lost its controller still reports its last state, even of the
+   * same epoch. A leader verifies each transaction with the coordinator before it accepts records,
+   * so it knows that of its open transaction, or a later one.
+   */
+  private void checkCoordinator(Observation observation) throws IOException {
+    var brokers = new HashSet<Node>();
+    observation.unmarked().keySet().forEach(each -> brokers.add(requireNonNull(leaders.get(each))));
+    for (Node broker : brokers) {
+      if (!client.confirmsCoordinator(broker, transactionalId, coordinator)) {
+        throw new IOException(
+            "broker=%s names another coordinator of transactional.id=%s than %s"
+                .formatted(broker, transactionalId, coordinator));
+      }
+    }
   }
 
   /** Returns null while the coordinator is writing markers. */

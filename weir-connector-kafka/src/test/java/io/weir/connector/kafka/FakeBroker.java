@@ -1,0 +1,254 @@
+package io.weir.connector.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ResponseHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.utils.Utils;
+
+/**
+ * Speaks Kafka's protocol on loopback, with the metadata and the log of one partition that a test
+ * gives it. Brokers share no state, so one can be stale.
+ */
+final class FakeBroker implements AutoCloseable {
+  static final String TOPIC = "topic";
+  static final Uuid TOPIC_ID = new Uuid(1, 2);
+
+  final Node node;
+
+  /** A handler that returns null leaves the request unanswered. */
+  final Map<ApiKeys, Function<AbstractRequest, ApiMessage>> handlers = new ConcurrentHashMap<>();
+
+  final List<AbstractRequest> requests = new CopyOnWriteArrayList<>();
+
+  /** The log has a batch of one record for each offset below this. */
+  volatile long endOffset;
+
+  volatile long highWatermark;
+  volatile Uuid topicId = TOPIC_ID;
+  volatile int partitionCount = 1;
+
+  private final ServerSocket server;
+  private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+  private volatile List<FakeBroker> unfencedBrokers = List.of(this);
+  private volatile int leaderEpoch;
+
+  FakeBroker(int id) throws IOException {
+    server = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"));
+    node = new Node(id, "127.0.0.1", server.getLocalPort());
+    handlers.put(ApiKeys.API_VERSIONS, _ -> listVersions());
+    handlers.put(ApiKeys.METADATA, request -> describeTopic((MetadataRequest) request));
+    handlers.put(ApiKeys.LIST_OFFSETS, request -> listOffsets((ListOffsetsRequest) request));
+    handlers.put(ApiKeys.FETCH, request -> fetchRecords((FetchRequest) request));
+    handlers.put(
+        ApiKeys.DESCRIBE_CONFIGS,
+        _ ->
+            new DescribeConfigsResponseData()
+                .setResults(List.of(new DescribeConfigsResponseData.DescribeConfigsResult())));
+    Thread.ofPlatform().daemon().start(this::acceptConnections);
+  }
+
+  static KafkaSettings createSettings(Map<String, String> moreParameters, FakeBroker... servers) {
+    var parameters = new HashMap<>(moreParameters);
+    parameters.put(
+        "bootstrap-servers",
+        Arrays.stream(servers)
+            .map(broker -> broker.node.host() + ":" + broker.node.port())
+            .collect(Collectors.joining(",")));
+    return KafkaSettings.fromParameters(parameters);
+  }
+
+  /** The {@code unfenced} brokers are in sync, and the first one leads. The replicas are 1 to 3. */
+  void setMetadata(int epoch, FakeBroker... unfenced) {
+    leaderEpoch = epoch;
+    unfencedBrokers = List.of(unfenced);
+  }
+
+  void setRecordCount(long count) {
+    endOffset = count;
+    highWatermark = count;
+  }
+
+  long countRequests(ApiKeys key) {
+    return requests.stream().filter(request -> request.apiKey() == key).count();
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  private void acceptConnections() {
+    try {
+      while (true) {
+        Socket socket = server.accept();
+        socket.setTcpNoDelay(true);
+        sockets.add(socket);
+        Thread.ofPlatform().daemon().start(() -> serveConnection(socket));
+      }
+    } catch (IOException _) {
+      // The broker is closed.
+    }
+  }
+
+  private void serveConnection(Socket socket) {
+    try (socket) {
+      var input = new DataInputStream(socket.getInputStream());
+      var output = new DataOutputStream(socket.getOutputStream());
+      while (true) {
+        ByteBuffer frame = ByteBuffer.wrap(input.readNBytes(input.readInt()));
+        RequestHeader header = RequestHeader.parse(frame);
+        ApiKeys key = header.apiKey();
+        AbstractRequest request =
+            AbstractRequest.parseRequest(key, header.apiVersion(), new ByteBufferAccessor(frame))
+                .request;
+        requests.add(request);
+        ApiMessage response = handlers.getOrDefault(key, _ -> null).apply(request);
+        if (response == null) {
+          input.transferTo(OutputStream.nullOutputStream());
+          return;
+        }
+        byte[] bytes =
+            Utils.toArray(
+                RequestUtils.serialize(
+                    new ResponseHeaderData().setCorrelationId(header.correlationId()),
+                    key.responseHeaderVersion(header.apiVersion()),
+                    response,
+                    header.apiVersion()));
+        output.writeInt(bytes.length);
+        output.write(bytes);
+      }
+    } catch (IOException _) {
+      // The client has disconnected.
+    }
+  }
+
+  private static ApiMessage listVersions() {
+    var response = new ApiVersionsResponseData();
+    Arrays.stream(ApiKeys.values())
+        .filter(ApiKeys::hasValidVersion)
+        .forEach(key -> response.apiKeys().add(ApiVersionsResponse.toApiVersion(key)));
+    return response;
+  }
+
+  private ApiMessage describeTopic(MetadataRequest request) {
+    List<Node> brokers = unfencedBrokers.stream().map(broker -> broker.node).toList();
+    var response = new MetadataResponseData();
+    for (Node broker : brokers) {
+      response
+          .brokers()
+          .add(
+              new MetadataResponseData.MetadataResponseBroker()
+                  .setNodeId(broker.id())
+                  .setHost(broker.host())
+                  .setPort(broker.port()));
+    }
+    for (String name : request.topics()) {
+      var topic =
+          new MetadataResponseData.MetadataResponseTopic().setName(name).setTopicId(topicId);
+      if (topicId.equals(Uuid.ZERO_UUID)) {
+        topic.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+      }
+      for (int index = 0; topic.errorCode() == 0 && index < partitionCount; index++) {
+        topic
+            .partitions()
+            .add(
+                new MetadataResponseData.MetadataResponsePartition()
+                    .setPartitionIndex(index)
+                    .setLeaderId(brokers.getFirst().id())
+                    .setLeaderEpoch(leaderEpoch)
+                    .setReplicaNodes(List.of(1, 2, 3))
+                    .setIsrNodes(brokers.stream().map(Node::id).toList()));
+      }
+      response.topics().add(topic);
+    }
+    return response;
+  }
+
+  private ApiMessage listOffsets(ListOffsetsRequest request) {
+    var topic = request.topics().getFirst();
+    var result = new ListOffsetsResponseData.ListOffsetsPartitionResponse();
+    if (topic.partitions().getFirst().timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
+      result.setOffset(0);
+    } else if (request.replicaId() == ListOffsetsRequest.CONSUMER_REPLICA_ID
+        && highWatermark < endOffset) {
+      result.setErrorCode(Errors.OFFSET_NOT_AVAILABLE.code());
+    } else {
+      result.setOffset(endOffset);
+    }
+    return new ListOffsetsResponseData()
+        .setTopics(
+            List.of(
+                new ListOffsetsResponseData.ListOffsetsTopicResponse()
+                    .setName(topic.name())
+                    .setPartitions(List.of(result))));
+  }
+
+  /** Returns at most one record, whose value is its offset. */
+  FetchResponseData fetchRecords(FetchRequest request) {
+    var topic = request.data().topics().getFirst();
+    long offset = topic.partitions().getFirst().fetchOffset();
+    long readableOffset = highWatermark;
+    var result =
+        new FetchResponseData.PartitionData()
+            .setHighWatermark(readableOffset)
+            .setLastStableOffset(readableOffset)
+            .setRecords(MemoryRecords.EMPTY);
+    if (offset > endOffset) {
+      result.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
+    } else if (offset < readableOffset) {
+      var record = new SimpleRecord(0, Long.toString(offset).getBytes(UTF_8));
+      result.setRecords(MemoryRecords.withRecords(offset, Compression.NONE, 0, record));
+    } else {
+      LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+    }
+    return new FetchResponseData()
+        .setResponses(
+            List.of(
+                new FetchResponseData.FetchableTopicResponse()
+                    .setTopic(topic.topic())
+                    .setTopicId(topic.topicId())
+                    .setPartitions(List.of(result))));
+  }
+}

@@ -1,0 +1,120 @@
+package io.weir.connector.kafka;
+
+import static io.weir.connector.kafka.FakeBroker.TOPIC;
+import static io.weir.connector.kafka.TestKafka.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.weir.api.connector.SourceReader;
+import io.weir.api.transport.CheckpointLog;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/**
+ * The first bootstrap server has lost its controller. It still leads the partition in its own
+ * metadata, with 2 records, while its successor has 5.
+ */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class StaleBrokerTest {
+  @AutoClose private final FakeBroker stale = new FakeBroker(1);
+  @AutoClose private final FakeBroker leader = new FakeBroker(2);
+  @AutoClose private final FakeBroker follower = new FakeBroker(3);
+  private final KafkaSettings settings = FakeBroker.createSettings(Map.of(), stale);
+  private final KafkaSource<String> source = TestReader.createSource(settings, TOPIC);
+
+  StaleBrokerTest() throws IOException {
+    stale.setMetadata(0, stale, leader, follower);
+    stale.setRecordCount(2);
+    leader.setMetadata(1, leader, follower);
+    leader.setRecordCount(5);
+    follower.setMetadata(1, leader, follower);
+  }
+
+  @Test
+  void endsABoundedReadAtTheCurrentLeadersOffset() throws Exception {
+    try (var reader = new TestReader(source.toBounded(), SourceReader.EARLIEST_OFFSET)) {
+      reader.pollUntil(() -> reader.finishedPartitions.contains(0));
+      assertThat(reader.entries).hasSize(5);
+    }
+  }
+
+  @Test
+  void endsABoundedReadOnlyAtACurrentHighWatermark() throws Exception {
+    leader.highWatermark = 3;
+    KafkaSource<String> direct =
+        TestReader.createSource(FakeBroker.createSettings(Map.of(), leader), TOPIC);
+    try (var reader = new TestReader(direct.toBounded(), 0)) {
+      reader.reader.pollRecords(reader);
+      waitUntil(
+          "two requests",
+          () ->
+              leader.countRequests(ApiKeys.LIST_OFFSETS) + leader.countRequests(ApiKeys.FETCH) > 1);
+      leader.highWatermark = 5;
+      reader.pollUntil(() -> reader.finishedPartitions.contains(0));
+      assertThat(reader.entries).hasSize(5);
+    }
+  }
+
+  @Test
+  void takesTheEndOffsetFromTheCurrentLeader() throws Exception {
+    try (var reader = new TestReader(source, 0)) {
+      assertThat(reader.reader.fetchEndOffset(0).get()).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void reportsNoEndOffsetOrTruncationWhileOnlyTheFormerLeaderResponds() throws Exception {
+    leader.close();
+    follower.close();
+    try (var reader = new TestReader(source, 4)) {
+      CompletableFuture<Long> endOffset = reader.reader.fetchEndOffset(0);
+      assertThat(reader.reader.pollRecords(reader)).isFalse();
+      waitUntil("a cause", () -> reader.reader.getStallCause().contains("cannot confirm"));
+      assertThat(reader.reader.pollRecords(reader)).isFalse();
+      assertThat(endOffset).isNotDone();
+    }
+  }
+
+  @Test
+  void readsAnEdgesBatchFromTheCurrentLeader() throws Exception {
+    byte[] batch = "4".getBytes(StandardCharsets.UTF_8);
+    try (var log = new KafkaEdgeLog(settings, TOPIC)) {
+      assertThat(log.readBatch(EdgePosition.createPosition(0, 4, batch)).get()).isEqualTo(batch);
+    }
+  }
+
+  @Test
+  void routesASinkToTheCurrentLeader() throws IOException {
+    try (var client = new BrokerClient(settings)) {
+      assertThat(TopicDefinition.fetchDefinition(client, TOPIC).leaders())
+          .containsExactly(leader.node);
+    }
+  }
+
+  @Test
+  void findsACheckpointLogThatTheStaleBrokerLacks() throws IOException {
+    stale.topicId = Uuid.ZERO_UUID;
+    try (CheckpointLog log = new KafkaCheckpointLog(settings, "region")) {
+      assertThat(log.fetchRange().orElseThrow().endOffset()).isEqualTo(5);
+      leader.close();
+      follower.close();
+      assertThatIOException().isThrownBy(log::fetchRange).withMessageContaining("cannot confirm");
+    }
+  }
+
+  @Test
+  void followsARecreatedTopicWhoseEpochsAreLower() throws IOException {
+    stale.topicId = new Uuid(3, 4);
+    stale.setMetadata(7, stale, leader, follower);
+    try (var client = new BrokerClient(settings)) {
+      assertThat(client.fetchLayout(TOPIC).topicId()).isEqualTo(FakeBroker.TOPIC_ID);
+    }
+  }
+}

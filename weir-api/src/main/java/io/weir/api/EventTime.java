@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A time that is more than {@link #DEFAULT_MAX_JUMP} ahead of the log time advances it only once
  * the following records of the partition confirm the jump. So does a smaller advance that exceeds
- * the lateness, 1 s and four times the partition's recent gaps. See {@link #withMaxJump}.
+ * the lateness, 1 s and four times the partition's recent gaps. A short one by a heartbeat or in a
+ * young partition also takes effect when it is the last in the log and not ahead of the wall clock.
+ * See {@link #withMaxJump}.
  *
  * @param timestampFunction null to use the log time
  * @param logTimeFromValues true if the log time is the largest result of {@code timestampFunction},

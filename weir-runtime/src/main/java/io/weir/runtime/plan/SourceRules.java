@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
  *
  * @param holdsJumpRecords true if the records of a time jump wait for its decision. A temporal join
  *     needs their final log time; other operators use only their timestamps.
+ * @param keepsLogTimeOrder true if the log times of a partition's records must not decrease,
+ *     because an operator derives their offset order from them
  * @param deletionEdges the indexes of the edges into temporal joins that tombstones travel on
  * @param deletesKeys true if some region has such edges
  * @param alignmentGroup see {@link SourceGroups}
@@ -25,6 +27,7 @@ import java.util.stream.IntStream;
 public record SourceRules(
     long maxJumpMillis,
     boolean holdsJumpRecords,
+    boolean keepsLogTimeOrder,
     boolean detectsTombstones,
     List<Integer> deletionEdges,
     boolean deletesKeys,
@@ -54,6 +57,7 @@ public record SourceRules(
     return new SourceRules(
         maxJumpMillis,
         holdsJumpRecords,
+        false,
         keyDecoder != null || (jobRules.detectsTombstones() && !eventTime.tombstonesAsHeartbeats()),
         keyDecoder == null ? List.of() : findDeletionEdges(graph, source, keyDecoder),
         keyDecoder != null

@@ -60,7 +60,7 @@ public final class TemporalJoinOperator implements Operator {
   private long versionTime = Times.UNKNOWN;
   private long minLookupTime;
 
-  /** No record below this log time waits. */
+  /** A record below this log time waits only behind an earlier one of its partition. */
   private long releasedTime = Times.UNKNOWN;
 
   /** What {@code releasedTime} becomes after the current pass, and equal to it outside a pass. */
@@ -83,7 +83,7 @@ public final class TemporalJoinOperator implements Operator {
             store,
             RecordEncoder.createValueCodec(context.vertex(), node, 1),
             context.memoryBytes());
-    this.waiting = new WaitingRecords(context);
+    this.waiting = new WaitingRecords(context, join.broadcast());
     this.released = new RecordCursor(current);
     this.outputTimeLimit = new OutputTimeLimit(latenessMillis);
     List<RestoredState.Section<State>> sections =
@@ -132,11 +132,12 @@ public final class TemporalJoinOperator implements Operator {
     batch = lookups;
     return value -> {
       try {
-        if (current.logTime < releasedTime) {
+        if (current.logTime < releasedTime && !waiting.isBlocked(current.origin)) {
           lookups.addRecord(encoder.selectKey(value), value);
         } else {
           var _ = encoder.encodeKey(value);
           encoder.writeRecord(value, waiting.getTail());
+          waiting.blockOrigin(current.origin, current.logTime);
         }
       } catch (RuntimeException failure) {
         throw OperatorException.attribute(output.getOperatorName(), failure);
@@ -200,7 +201,8 @@ public final class TemporalJoinOperator implements Operator {
 
   @Override
   public long getOutputTime() {
-    return Math.min(recordTime, outputTimeLimit.limitTime(releasedTime));
+    return Math.min(
+        recordTime, outputTimeLimit.limitTime(Math.min(releasedTime, waiting.getMinLogTime())));
   }
 
   @Override

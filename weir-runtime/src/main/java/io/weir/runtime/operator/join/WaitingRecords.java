@@ -6,19 +6,22 @@ import io.weir.runtime.operator.ResidentBlobs;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Records;
+import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records that wait for a log time, in order of arrival. Log time never decreases within a
- * partition, so releasing all records below a time keeps each partition's order.
+ * Records that wait for a log time, in order of arrival. Within a partition, log time decreases
+ * only after a refuted jump. Otherwise, releasing all records below a time keeps its order.
  *
  * <p>Records are kept in immutable chunks, which a checkpoint writes once and which spill to disk.
+ * Small neighbors are merged, since each checkpoint lists all chunks.
  */
 final class WaitingRecords {
   private static final int CHUNK_BYTES = 256 * 1024;
@@ -26,10 +29,12 @@ final class WaitingRecords {
   private record Chunk(Blob blob, long minLogTime, Frontier minOffsets) {}
 
   private final OperatorContext context;
+  private final boolean keepsOrder;
   private final long chunkBytes;
   private final ResidentBlobs resident;
   private ByteWriter tail = new ByteWriter();
   private ByteWriter released = new ByteWriter();
+  private ByteWriter kept = new ByteWriter();
 
   /** The chunks that the current pass has examined, which precede those that it has not. */
   private final ArrayDeque<Chunk> examined = new ArrayDeque<>();
@@ -41,8 +46,19 @@ final class WaitingRecords {
 
   private @Nullable Frontier chunkOffsets;
   private long sealedBytes;
+  private boolean tailExamined;
 
-  WaitingRecords(OperatorContext context) {
+  /**
+   * If the order is kept, the origins of the records that this pass has left or that followed it.
+   */
+  private final IntHashSet blockedOrigins = new IntHashSet();
+
+  private long passMinLogTime;
+  private long minLogTime = Times.END;
+
+  /** If {@code keepsOrder}, a record also waits for the earlier ones of its partition. */
+  WaitingRecords(OperatorContext context, boolean keepsOrder) {
+    this.keepsOrder = keepsOrder;
     this.context = context;
     this.resident = new ResidentBlobs(context.memoryLimit());
     this.chunkBytes = Math.min(CHUNK_BYTES, context.memoryBytes());
@@ -60,11 +76,34 @@ final class WaitingRecords {
     return sealedBytes + tail.getPosition();
   }
 
+  /** Makes the later records of {@code origin} wait behind one that is appended outside a pass. */
+  void blockOrigin(int origin, long logTime) {
+    blockOrigin(origin);
+    minLogTime = Math.min(minLogTime, logTime);
+  }
+
+  private void blockOrigin(int origin) {
+    if (keepsOrder) {
+      blockedOrigins.add(origin);
+    }
+  }
+
+  boolean isBlocked(int origin) {
+    return !blockedOrigins.isEmpty() && blockedOrigins.contains(origin);
+  }
+
+  /** Returns a lower bound on the log times of the records that wait for an earlier record. */
+  long getMinLogTime() {
+    return minLogTime;
+  }
+
   /** Starts a pass over all records. */
   void startPass() {
-    sealTail();
     unexamined.addAll(examined);
     examined.clear();
+    tailExamined = false;
+    blockedOrigins.clear();
+    passMinLogTime = Times.END;
   }
 
   /**
@@ -72,24 +111,78 @@ final class WaitingRecords {
    * at the end of the pass.
    */
   boolean releaseRecords(long logTime, RecordCursor cursor) {
-    while (!unexamined.isEmpty() && unexamined.getFirst().minLogTime() >= logTime) {
+    while (!unexamined.isEmpty() && skipChunk(unexamined.getFirst(), logTime)) {
       examined.add(unexamined.removeFirst());
     }
     released = clearWriter(released);
-    if (unexamined.isEmpty()) {
-      cursor.wrapRange(released.getArray(), 0, 0);
+    kept = clearWriter(kept);
+    boolean hasMore = !unexamined.isEmpty() || !tailExamined;
+    if (!unexamined.isEmpty()) {
+      releaseFromChunk(unexamined.removeFirst(), logTime);
+    } else if (!tailExamined) {
+      tailExamined = true;
+      releaseFromTail(logTime);
+    } else {
+      minLogTime = passMinLogTime;
+    }
+    cursor.wrapRange(released.getArray(), 0, released.getPosition());
+    return hasMore;
+  }
+
+  /** Returns true, and accounts for its records, if {@code chunk} has none to release. */
+  private boolean skipChunk(Chunk chunk, long logTime) {
+    if (chunk.minLogTime() < logTime
+        && (!keepsOrder || chunk.minOffsets().anyEntryMatches((origin, _) -> !isBlocked(origin)))) {
       return false;
     }
-    Chunk chunk = unexamined.removeFirst();
-    byte[] records = chunk.blob().readBytes();
-    dropChunk(chunk);
-    for (int start = 0; start < records.length; start += Records.getLength(records, start)) {
-      Records.copyRecord(
-          records, start, Records.getLogTime(records, start) < logTime ? released : tail);
+    if (keepsOrder) {
+      chunk.minOffsets().forEachEntry((origin, _) -> blockOrigin(origin));
     }
-    sealTail();
-    cursor.wrapRange(released.getArray(), 0, released.getPosition());
+    passMinLogTime = Math.min(passMinLogTime, chunk.minLogTime());
     return true;
+  }
+
+  private void releaseFromChunk(Chunk chunk, long logTime) {
+    byte[] records = chunk.blob().readBytes();
+    splitRecords(records, records.length, logTime);
+    if (released.getPosition() == 0) {
+      examined.add(chunk);
+      return;
+    }
+    dropChunk(chunk);
+    if (kept.getPosition() > 0) {
+      appendRecords(kept.toByteArray());
+    }
+  }
+
+  /** Keeps the tail's pieces that precede the first released record. */
+  private void releaseFromTail(long logTime) {
+    int unchangedBytes = splitRecords(tail.getArray(), tail.getPosition(), logTime);
+    ByteWriter previous = tail;
+    tail = kept;
+    kept = previous;
+    int pieceBytes = tailPieces.stream().mapToInt(Blob::getLength).sum();
+    while (pieceBytes > unchangedBytes) {
+      pieceBytes -= tailPieces.removeLast().getLength();
+    }
+  }
+
+  /** Copies each record to {@code released} or {@code kept}. Returns the first released start. */
+  private int splitRecords(byte[] records, int end, long logTime) {
+    int firstReleasedStart = end;
+    for (int start = 0; start < end; start += Records.getLength(records, start)) {
+      int origin = Records.getOrigin(records, start);
+      long recordTime = Records.getLogTime(records, start);
+      if (recordTime < logTime && !isBlocked(origin)) {
+        firstReleasedStart = Math.min(firstReleasedStart, start);
+        Records.copyRecord(records, start, released);
+      } else {
+        blockOrigin(origin);
+        passMinLogTime = Math.min(passMinLogTime, recordTime);
+        Records.copyRecord(records, start, kept);
+      }
+    }
+    return firstReleasedStart;
   }
 
   /** Returns the lowest waiting offset of each origin, and the lowest stamp. */
@@ -116,10 +209,14 @@ final class WaitingRecords {
     tailPieces.forEach(piece -> blobIndexes.add(snapshot.addBlob(piece)));
   }
 
-  /** Appends a restored chunk without copying it. */
+  /** Appends a restored chunk, without copying it unless it is merged. */
   void restoreChunk(Blob blob, byte[] records) {
-    blob.retainBlob();
-    addChunk(blob, records);
+    if (canMerge(records)) {
+      appendRecords(records);
+    } else {
+      blob.retainBlob();
+      addChunk(blob, records);
+    }
   }
 
   void releaseBlobs() {
@@ -152,8 +249,26 @@ final class WaitingRecords {
       byte[] records = tail.toByteArray();
       tail = clearWriter(tail);
       tailPieces.clear();
-      addChunk(context.storage().createBlob(records), records);
+      appendRecords(records);
     }
+  }
+
+  private boolean canMerge(byte[] records) {
+    return !examined.isEmpty()
+        && examined.getLast().blob().getLength() + records.length <= chunkBytes / 2;
+  }
+
+  private void appendRecords(byte[] records) {
+    byte[] merged = records;
+    if (canMerge(records)) {
+      Chunk previous = examined.removeLast();
+      var writer = new ByteWriter();
+      writer.writeBytes(previous.blob().readBytes());
+      writer.writeBytes(records);
+      dropChunk(previous);
+      merged = writer.toByteArray();
+    }
+    addChunk(context.storage().createBlob(merged), merged);
   }
 
   /** Returns an empty writer, without the capacity that a large record has left. */

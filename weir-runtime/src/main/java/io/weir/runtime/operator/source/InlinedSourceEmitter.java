@@ -10,6 +10,7 @@ import io.weir.api.io.MalformedRecordException;
 import io.weir.runtime.channel.TaskSignals;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.record.CurrentRecord;
+import io.weir.runtime.record.Times;
 import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -110,7 +111,7 @@ final class InlinedSourceEmitter extends SourceEmitter {
                 ? timestampFunction.applyAsLong(value)
                 : Math.max(logTime, Math.min(time, SourcePartition.MAX_LOG_TIME));
     if (timestamp < logTime
-        ? timestamp < Math.max(minTimestamp, logTime - latenessMillis)
+        ? timestamp < Math.max(minTimestamp, Times.subtractMillis(logTime, latenessMillis))
         : timestampFunction != null && timestamp - Math.max(0, logTime) > maxSkewMillis) {
       rejectTimestamp(record, timestamp, logTime);
     } else {

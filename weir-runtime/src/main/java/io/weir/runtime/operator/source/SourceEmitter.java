@@ -135,38 +135,24 @@ abstract class SourceEmitter {
     boolean hasOutput = value != null || error != null || isTombstone(record);
     if (record.logAppendTime && !setup.read().eventTime().logTimeFromValues()) {
       jumps.advanceTrustedTime(time);
-    } else if (!hasOutput && time != TimeJumpFilter.NO_TIME) {
-      jumps.acceptHeartbeat(time);
-    } else if (jumps.deferFirstTime(time)) {
-      emitDecoded(partition, record, value, error, time, SourcePartition.clampTime(time));
-      return;
     }
-    boolean isJump = jumps.isJump(time);
-    if (hasOutput && (jumps.hasHeldRecords() || (isJump && setup.rules().holdsJumpRecords()))) {
+    if (hasOutput && jumps.mustHoldRecord(time)) {
       byte[] decodedValue = value == null ? null : getValueCodec().toBytes(value);
-      jumps.addEntry(
+      jumps.addRecord(
           new TimeJumpFilter.Entry(
-              time, HeldRecord.copyRecord(partition, record, decodedValue, error)));
+              time, HeldRecord.copyRecord(partition, record, decodedValue, error)),
+          false);
     } else {
-      long predictedLogTime = jumps.predictLogTime(time);
-      jumps.addEntry(new TimeJumpFilter.Entry(time, null));
-      emitDecoded(
-          partition, record, value, error, time, isJump ? predictedLogTime : partition.logTime);
+      emitDecoded(partition, record, value, error, time, jumps.addEmittedRecord(time, !hasOutput));
     }
   }
 
-  /** Emits the held record of {@code entry} at the current log time of {@code partition}. */
-  final void emitHeldRecord(SourcePartition partition, TimeJumpFilter.Entry entry) {
+  final void emitHeldRecord(SourcePartition partition, TimeJumpFilter.Entry entry, long logTime) {
     HeldRecord held = requireNonNull(entry.record());
     Object value =
         held.decodedValue() == null ? null : getValueCodec().fromBytes(held.decodedValue());
     emitDecoded(
-        partition,
-        held.toSourceRecord(partition),
-        value,
-        held.error(),
-        entry.time(),
-        partition.logTime);
+        partition, held.toSourceRecord(partition), value, held.error(), entry.time(), logTime);
   }
 
   private void emitDecoded(
@@ -178,7 +164,13 @@ abstract class SourceEmitter {
       long logTime) {
     context.record().origin = partition.origin;
     context.record().offset = partition.offsetBase + record.offset;
-    if (value != null) {
+    if (value != null && time == TimeJumpFilter.NO_TIME && logTime == Times.UNKNOWN) {
+      rejectRecord(
+          record,
+          logTime,
+          RejectedRecord.Reason.LATE,
+          "timestamp=" + time + " is before any log time");
+    } else if (value != null) {
       emitValue(record, value, time, logTime);
     } else {
       emitWithoutValue(record, error, logTime);
@@ -228,7 +220,8 @@ abstract class SourceEmitter {
   final void rejectTimestamp(SourceRecord record, long timestamp, long logTime) {
     boolean late = timestamp < logTime;
     long latenessMillis = setup.read().eventTime().latenessMillis();
-    if (late && timestamp >= Math.max(earlierWatermark, logTime - latenessMillis)) {
+    if (late
+        && timestamp >= Math.max(earlierWatermark, Times.subtractMillis(logTime, latenessMillis))) {
       throw UnknownLateness.createFailure(context.vertex().id(), timestamp);
     }
     rejectRecord(
@@ -253,8 +246,13 @@ abstract class SourceEmitter {
           "input record is %s: %s. To continue past such records, consume the source's getRejects(). A failing job accepts an update that adds getRejects().discard()"
               .formatted(reason.name().toLowerCase(Locale.ROOT), detail));
     }
-    context.record().timestamp = logTime;
-    context.record().logTime = logTime;
+    // Before its partition has a log time, a reject takes the log's own timestamp.
+    long timestamp =
+        logTime != Times.UNKNOWN
+            ? logTime
+            : Math.max(0, Math.min(record.timestamp, context.deployment().job().sequence()));
+    context.record().timestamp = timestamp;
+    context.record().logTime = timestamp;
     byte[] key =
         record.keyLength < 0
             ? null

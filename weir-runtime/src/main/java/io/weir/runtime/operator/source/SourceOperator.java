@@ -38,6 +38,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final SourceReader<Object> reader;
   private final @Nullable SharedSource shared;
   private final IdlenessDetector idleness;
+  private final ProvisionalJumps provisionalJumps;
   private final PartitionDiscovery discovery;
   private final StoredTimeJumps storedJumps;
   private final TimestampFloor floor;
@@ -56,7 +57,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     this.current = context.record();
     this.eventTime = read.eventTime();
     this.emitter = SourceEmitter.createEmitter(setup);
-    var jumpSettings = TimeJumpFilter.Settings.deriveSettings(setup, emitter::emitHeldRecord);
+    var jumpSettings = JumpSettings.deriveSettings(setup, emitter::emitHeldRecord);
     this.storedJumps =
         new StoredTimeJumps(
             read.source().getRecordType(), context.restored(), context::ownsPartition);
@@ -72,6 +73,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     this.idleness =
         new IdlenessDetector(
             reader, context.scheduler(), context.wakeUp(), eventTime.idleTimeoutMillis());
+    this.provisionalJumps = new ProvisionalJumps(context, reader);
     this.discovery = new PartitionDiscovery(reader, context.wakeUp(), this::updatePartitionCount);
     this.positions = new SourcePositions(context, reader, shared, jumpSettings, partitions);
     time = positions.readStartTime();
@@ -106,6 +108,10 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     } catch (IOException exception) {
       current.setDerived(0, 0);
       throw PositionErrors.createFailure(context, exception);
+    }
+    // The copies of a shared source reach the end of a log at different offsets.
+    if (!hasMore && shared == null) {
+      provisionalJumps.confirmJumps(partitions);
     }
     if (!hasMore && eventTime.idleTimeoutMillis() > 0) {
       idleness.advanceIdlePartitions(partitions);

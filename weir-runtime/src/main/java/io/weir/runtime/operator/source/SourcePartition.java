@@ -3,6 +3,7 @@ package io.weir.runtime.operator.source;
 import io.weir.api.connector.SourceCursor;
 import io.weir.api.connector.SourceRecord;
 import io.weir.runtime.record.Origins;
+import io.weir.runtime.record.Times;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,13 +30,14 @@ final class SourcePartition {
   /** A record with a lower time can bypass {@link #jumps}. */
   long minFilteredTime = TimeJumpFilter.NO_TIME;
 
+  private final long minLogTime;
   private final Set<Long> skippedOffsets;
   private long observedOffset;
   private long lastAdvanceNanos;
 
-  SourcePartition(
-      int sourceCode, PartitionStart start, TimeJumpFilter.Settings jumpSettings, long nowNanos) {
+  SourcePartition(int sourceCode, PartitionStart start, JumpSettings jumpSettings, long nowNanos) {
     jumps = new TimeJumpFilter(this, jumpSettings);
+    minLogTime = jumpSettings.minLogTime();
     Position position = start.position();
     offsetBase = start.adjustment().offsetBase();
     skippedOffsets = new HashSet<>(start.adjustment().skippedOffsets());
@@ -87,14 +89,14 @@ final class SourcePartition {
   }
 
   void advanceLogTime(long timestamp) {
-    if (timestamp > logTime || logTime < 0) {
+    if (timestamp > logTime || logTime == Times.UNKNOWN) {
       // The JIT compiler would not inline a rare call of clampTime, and then allocate each value.
-      logTime = Math.max(0, Math.min(timestamp, MAX_LOG_TIME));
+      logTime = Math.max(minLogTime, Math.min(timestamp, MAX_LOG_TIME));
     }
   }
 
-  static long clampTime(long timestamp) {
-    return Math.max(0, Math.min(timestamp, MAX_LOG_TIME));
+  long clampTime(long timestamp) {
+    return Math.max(minLogTime, Math.min(timestamp, MAX_LOG_TIME));
   }
 
   void restartSilence(long nowNanos) {

@@ -33,7 +33,7 @@ final class SourcePositions {
   private final OperatorContext context;
   private final SourceReader<Object> reader;
   private final @Nullable SharedSource shared;
-  private final TimeJumpFilter.Settings jumpSettings;
+  private final JumpSettings jumpSettings;
   private final List<SourcePartition> partitions;
   private final NavigableMap<Long, List<SourcePartition.Position>> positionsByCheckpoint =
       new TreeMap<>();
@@ -43,7 +43,7 @@ final class SourcePositions {
       OperatorContext context,
       SourceReader<Object> reader,
       @Nullable SharedSource shared,
-      TimeJumpFilter.Settings jumpSettings,
+      JumpSettings jumpSettings,
       List<SourcePartition> partitions) {
     this.context = context;
     this.reader = reader;

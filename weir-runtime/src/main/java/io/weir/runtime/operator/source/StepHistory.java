@@ -6,8 +6,8 @@ import io.weir.runtime.record.Times;
  * The recent advances of a partition's log time, which show how large a plausible one is. A stored
  * form.
  *
- * @param firstTime the time of a first record that awaits the second, or {@link
- *     TimeJumpFilter#NO_TIME}
+ * @param firstTime {@link TimeJumpFilter#NO_TIME}, or in the state of release 0.2.0 the time of a
+ *     first record that awaits the second
  * @param stepCount the number of advances, up to {@link #MIN_STEP_COUNT}
  * @param gapMillis the largest recent advance beyond {@link #getMinGap}
  * @param gapTime the log time after the last advance of at least half that size
@@ -22,7 +22,7 @@ record StepHistory(long firstTime, int stepCount, long gapMillis, long gapTime) 
   private static final int GAP_FACTOR = 4;
 
   /** Returns the largest advance that cannot affect {@link #findMaxStep}. */
-  static long getMinGap(TimeJumpFilter.Settings settings) {
+  static long getMinGap(JumpSettings settings) {
     return settings.minJumpMillis() / GAP_FACTOR;
   }
 
@@ -32,22 +32,22 @@ record StepHistory(long firstTime, int stepCount, long gapMillis, long gapTime) 
   }
 
   /** Returns the largest advance from {@code logTime} that needs no confirmation. */
-  long findMaxStep(long logTime, TimeJumpFilter.Settings settings) {
-    long recentGap = findRecentGap(logTime, settings);
-    return isComplete()
-        ? Math.clamp(GAP_FACTOR * recentGap, settings.minJumpMillis(), settings.maxJumpMillis())
-        : settings.maxJumpMillis();
+  long findMaxStep(long logTime, JumpSettings settings) {
+    return Math.clamp(
+        GAP_FACTOR * findRecentGap(logTime, settings),
+        settings.minJumpMillis(),
+        settings.getMaxJumpMillis());
   }
 
-  StepHistory addStep(long previousTime, long logTime, TimeJumpFilter.Settings settings) {
+  StepHistory addStep(long previousTime, long logTime, JumpSettings settings) {
     long stepMillis = previousTime == Times.UNKNOWN ? 0 : logTime - previousTime;
     long recentGap = findRecentGap(previousTime, settings);
     int count = Math.min(stepCount + 1, MIN_STEP_COUNT);
-    return stepMillis > getMinGap(settings) && stepMillis >= recentGap / 2
+    return settings.isAdaptive() && stepMillis > getMinGap(settings) && stepMillis >= recentGap / 2
         ? new StepHistory(
             firstTime,
             count,
-            Math.min(Math.max(stepMillis, recentGap), settings.maxJumpMillis()),
+            Math.min(Math.max(stepMillis, recentGap), settings.getMaxJumpMillis()),
             logTime)
         : new StepHistory(firstTime, count, gapMillis, gapTime);
   }
@@ -57,7 +57,7 @@ record StepHistory(long firstTime, int stepCount, long gapMillis, long gapTime) 
   }
 
   /** {@code logTime} is below {@code gapTime} only after a reset. */
-  private long findRecentGap(long logTime, TimeJumpFilter.Settings settings) {
-    return logTime >= gapTime && logTime - gapTime <= settings.maxJumpMillis() ? gapMillis : 0;
+  private long findRecentGap(long logTime, JumpSettings settings) {
+    return logTime >= gapTime && logTime - gapTime <= settings.getMaxJumpMillis() ? gapMillis : 0;
   }
 }

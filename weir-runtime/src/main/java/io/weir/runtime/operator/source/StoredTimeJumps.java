@@ -8,6 +8,8 @@ import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
@@ -17,11 +19,15 @@ import java.util.function.IntPredicate;
 final class StoredTimeJumps {
   private static final String SECTION = "time-jumps";
   private static final String HISTORY_SECTION = "time-steps";
+  private static final String EVIDENCE_SECTION = "time-evidence";
 
   /** The stored form of the histories. */
   record Histories(List<PartitionHistory> partitions) {}
 
   record PartitionHistory(int partition, StepHistory history) {}
+
+  /** The stored form of the filters' evidence, by partition. */
+  record EvidenceState(Map<Integer, TimeJumpFilter.Evidence> partitions) {}
 
   /** The stored form. {@code schema} is that of the held values, or "" if there are none. */
   record State(String schema, List<Run> runs) {}
@@ -31,6 +37,7 @@ final class StoredTimeJumps {
 
   private final Class<Object> recordType;
   private final List<PartitionHistory> restoredHistories;
+  private final Map<Integer, TimeJumpFilter.Evidence> restoredEvidence = new TreeMap<>();
 
   /** A task cannot emit while it is being built, so these wait for its first poll. */
   private final List<Run> restoredRuns = new ArrayList<>();
@@ -42,6 +49,10 @@ final class StoredTimeJumps {
             .flatMap(section -> section.value().partitions().stream())
             .filter(stored -> ownsPartition.test(stored.partition()))
             .toList();
+    restored
+        .readSections(EVIDENCE_SECTION, EvidenceState.class)
+        .forEach(section -> restoredEvidence.putAll(section.value().partitions()));
+    restoredEvidence.keySet().removeIf(partition -> !ownsPartition.test(partition));
     for (RestoredState.Section<State> section : restored.readSections(SECTION, State.class)) {
       String schema = section.value().schema();
       section.value().runs().stream()
@@ -53,6 +64,8 @@ final class StoredTimeJumps {
   void restoreHistories(IntFunction<SourcePartition> getPartition) {
     restoredHistories.forEach(
         stored -> getPartition.apply(stored.partition()).jumps.restoreHistory(stored.history()));
+    restoredEvidence.forEach(
+        (partition, evidence) -> getPartition.apply(partition).jumps.restoreEvidence(evidence));
   }
 
   boolean hasRestoredRuns() {
@@ -75,6 +88,12 @@ final class StoredTimeJumps {
             .toList();
     if (!histories.isEmpty()) {
       snapshot.putSection(HISTORY_SECTION, Histories.class, new Histories(histories));
+    }
+    var evidence = new TreeMap<Integer, TimeJumpFilter.Evidence>();
+    partitions.forEach(partition -> evidence.put(partition.index, partition.jumps.getEvidence()));
+    evidence.values().removeIf(TimeJumpFilter.Evidence.NONE::equals);
+    if (!evidence.isEmpty()) {
+      snapshot.putSection(EVIDENCE_SECTION, EvidenceState.class, new EvidenceState(evidence));
     }
     var runs = new ArrayList<>(restoredRuns);
     for (SourcePartition partition : partitions) {

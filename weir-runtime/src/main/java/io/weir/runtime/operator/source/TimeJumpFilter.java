@@ -1,16 +1,15 @@
 package io.weir.runtime.operator.source;
 
-import io.weir.api.EventTime;
-import io.weir.runtime.plan.SourceRules;
 import io.weir.runtime.record.Times;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Advances the log time of one partition. A time beyond the jump limit starts a <em>run</em>, which
- * the following records confirm or refute. The decisions depend only on the sequence of entries.
+ * the following records confirm or refute. Apart from {@link #confirmProvisionalTime}, the
+ * decisions depend only on the sequence of entries.
  */
 final class TimeJumpFilter {
   /** The time of a record that has none, such as a malformed one. */
@@ -23,71 +22,49 @@ final class TimeJumpFilter {
 
   static final int MAX_RUN_LENGTH = 1_000;
 
-  /** Shorter pauses are common in any producer. */
-  private static final long MIN_JUMP_MILLIS = 1_000;
-
   private static final long MAX_HELD_BYTES = 4 * 1024 * 1024;
 
-  /**
-   * The settings that a source's partitions share.
-   *
-   * @param minJumpMillis a larger advance is a jump if the {@link StepHistory} makes it implausible
-   * @param minTrustedFirstTime a first record with a lower time awaits the second
-   * @param submissionMillis replaces the log time in the jump limit of a partition that has none
-   * @param output emits a held record at the current log time of the partition
-   */
-  record Settings(
-      long minJumpMillis,
-      long maxJumpMillis,
-      long latenessMillis,
-      long minTrustedFirstTime,
-      long submissionMillis,
-      BiConsumer<SourcePartition, Entry> output) {
-    static Settings deriveSettings(SourceSetup setup, BiConsumer<SourcePartition, Entry> output) {
-      SourceRules rules = setup.rules();
-      EventTime<Object> eventTime = setup.read().eventTime();
-      long maxJumpMillis = rules.maxJumpMillis();
-      boolean adaptive = eventTime.maxJumpMillis() == 0 && maxJumpMillis != Long.MAX_VALUE;
-      long submissionMillis = setup.context().deployment().job().sequence();
-      return new Settings(
-          adaptive
-              ? Math.clamp(eventTime.latenessMillis(), MIN_JUMP_MILLIS, maxJumpMillis)
-              : maxJumpMillis,
-          maxJumpMillis,
-          eventTime.latenessMillis(),
-          // A source that holds records would never emit the only record of a partition.
-          adaptive && !rules.holdsJumpRecords() ? submissionMillis - maxJumpMillis : NO_TIME,
-          submissionMillis,
-          output);
-    }
-  }
+  /** The reporting interval that a partition may have until its history is complete. */
+  private static final long INITIAL_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(15);
 
   /** The time of a record, and the record unless it has been emitted. A stored form. */
   record Entry(long time, @Nullable HeldRecord record) {}
 
+  /** What the filter knows besides its run and its {@link StepHistory}. A stored form. */
+  record Evidence(Cadence cadence, Refutations refutations, long provisionalTime) {
+    static final Evidence NONE = new Evidence(Cadence.NONE, Refutations.NONE, NO_TIME);
+  }
+
   private final SourcePartition partition;
-  private final Settings settings;
+  private final JumpSettings settings;
   private List<Entry> run = new ArrayList<>();
   private StepHistory history = StepHistory.EMPTY;
+  private Cadence cadence = Cadence.NONE;
+  private Refutations refutations = Refutations.NONE;
+
+  /** The highest jump of the run that needs no successor, or {@link #NO_TIME}. */
+  private long provisionalTime = NO_TIME;
+
   private int jumpCount;
   private long minJumpTime = Times.END;
   private long maxJumpTime = Times.UNKNOWN;
   private long heldBytes;
 
-  TimeJumpFilter(SourcePartition partition, Settings settings) {
+  /** True if the run has a record that is no jump, and is consistent with its first jump. */
+  private boolean supported;
+
+  TimeJumpFilter(SourcePartition partition, JumpSettings settings) {
     this.partition = partition;
     this.settings = settings;
   }
 
   boolean isJump(long time) {
-    return Math.min(time, SourcePartition.MAX_LOG_TIME) > getJumpLimit();
-  }
-
-  /** Returns the largest time that advances the log time without confirmation. */
-  private long getJumpLimit() {
-    return Times.addMillis(
-        partition.logTime == Times.UNKNOWN ? settings.submissionMillis() : partition.logTime,
-        findMaxStep());
+    if (time == NO_TIME) {
+      return false;
+    }
+    return partition.logTime == Times.UNKNOWN
+        ? settings.confirmsFirstTime() || time > settings.getMaxFirstTime()
+        : partition.clampTime(time) > Times.addMillis(partition.logTime, findMaxStep());
   }
 
   private long findMaxStep() {
@@ -99,46 +76,30 @@ final class TimeJumpFilter {
   }
 
   void restoreHistory(StepHistory stored) {
-    history = stored;
+    history = stored.withFirstTime(NO_TIME);
+    if (stored.firstTime() != NO_TIME) {
+      addEntry(new Entry(stored.firstTime(), null));
+    }
   }
 
-  /**
-   * Returns true if the next record, at {@code time}, starts a backlog. It is then no entry, and
-   * becomes the log time unless the following record is far behind it.
-   */
-  boolean deferFirstTime(long time) {
-    if (time == NO_TIME || partition.logTime != Times.UNKNOWN) {
-      return false;
-    }
-    decideFirstTime(time);
-    if (partition.logTime != Times.UNKNOWN
-        || time >= settings.minTrustedFirstTime()
-        || !isFarBehind(0, time)) {
-      return false;
-    }
-    refuteRun();
-    history = history.withFirstTime(time);
-    return true;
+  Evidence getEvidence() {
+    return new Evidence(cadence, refutations, provisionalTime);
   }
 
-  /** A heartbeat exists to end a silence, so only {@code maxJumpMillis} limits its advance. */
-  void acceptHeartbeat(long time) {
-    decideFirstTime(time);
-    boolean first = partition.logTime == Times.UNKNOWN;
-    if (first
-        ? !isJump(time)
-        : isJump(time) && time - partition.logTime <= settings.maxJumpMillis()) {
-      confirmRunThrough(time);
-      advanceLogTime(time);
-    }
+  void restoreEvidence(Evidence stored) {
+    cadence = stored.cadence();
+    refutations = stored.refutations();
+    provisionalTime = stored.provisionalTime();
   }
 
   List<Entry> getRun() {
     return run;
   }
 
-  boolean hasHeldRecords() {
-    return heldBytes > 0;
+  /** Returns true if the next record, at {@code time}, must be added with its contents. */
+  boolean mustHoldRecord(long time) {
+    return heldBytes > 0
+        || (settings.rules().holdsJumpRecords() && (!run.isEmpty() || isJump(time)));
   }
 
   /** Returns the offset of the first held record, or {@code Long.MAX_VALUE}. */
@@ -152,35 +113,65 @@ final class TimeJumpFilter {
     return Long.MAX_VALUE;
   }
 
-  /** Returns the log time of the next record, at {@code jumpTime}, should the run be confirmed. */
-  long predictLogTime(long jumpTime) {
-    long limit = Times.addMillis(jumpTime, findMaxStep());
-    return SourcePartition.clampTime(
-        maxJumpTime <= limit ? Math.max(jumpTime, maxJumpTime) : jumpTime);
+  /** Adds a record that is emitted at once, and returns its log time. */
+  long addEmittedRecord(long time, boolean heartbeat) {
+    boolean jump = isJump(time);
+    long clamped = partition.clampTime(time);
+    long confirmedLogTime =
+        maxJumpTime <= Times.addMillis(clamped, findMaxStep())
+            ? Math.max(clamped, maxJumpTime)
+            : clamped;
+    addRecord(new Entry(time, null), heartbeat);
+    if (jump) {
+      return Math.max(partition.logTime, confirmedLogTime);
+    }
+    return time == NO_TIME && !run.isEmpty() && isPlausible(maxJumpTime)
+        ? maxJumpTime
+        : partition.logTime;
   }
 
+  /** Adds the partition's next record. */
+  void addRecord(Entry entry, boolean heartbeat) {
+    addEntry(entry);
+    if (isJump(entry.time()) && !run.isEmpty() && needsNoSuccessor(entry.time(), heartbeat)) {
+      provisionalTime = Math.max(provisionalTime, partition.clampTime(entry.time()));
+    }
+  }
+
+  /** Adds a record for the first time, or again. */
   void addEntry(Entry entry) {
-    long time = Math.min(entry.time(), SourcePartition.MAX_LOG_TIME);
+    long time = entry.time() == NO_TIME ? NO_TIME : partition.clampTime(entry.time());
+    if (refutesFirstTime(time)) {
+      refuteRun(time);
+    }
     if (isJump(time)) {
       jumpCount++;
       minJumpTime = Math.min(minJumpTime, time);
       maxJumpTime = Math.max(maxJumpTime, time);
       extendRun(entry);
-    } else if (!run.isEmpty() && !refutesRun(time)) {
+    } else if (run.isEmpty()) {
+      acceptEntry(entry, time);
+    } else if (isFarBehind(time, partition.logTime)) {
+      // Such a time proves nothing: it can come from a stopped clock.
       if (entry.record() != null) {
         extendRun(entry);
       }
+    } else if (settings.rules().holdsJumpRecords() && !contradictsRun(time)) {
+      // A refutation would change the log times of the held records, and save no record.
+      supported = true;
+      extendRun(entry);
+    } else if (recordRefutation(time)) {
+      confirmRun();
+      addEntry(entry);
     } else {
-      refuteRun();
-      if (time != NO_TIME) {
-        advanceLogTime(time);
-      }
-      emitEntry(entry);
+      refuteRun(partition.logTime);
+      acceptEntry(entry, time);
     }
     partition.minFilteredTime =
         run.isEmpty()
+                && refutations.isEmpty()
                 && partition.logTime != Times.UNKNOWN
-                && (history.isComplete() || !isAdaptive())
+                && (history.isComplete() || !settings.confirmsJumps())
             ? computeMinFilteredTime()
             : NO_TIME;
   }
@@ -195,14 +186,24 @@ final class TimeJumpFilter {
   private long computeMinFilteredTime() {
     return Times.addMillis(
         partition.logTime,
-        isAdaptive() ? StepHistory.getMinGap(settings) : settings.maxJumpMillis());
+        settings.isAdaptive() ? StepHistory.getMinGap(settings) : settings.getMaxJumpMillis());
   }
 
   /** Advances the log time to a {@code time} that needs no confirmation. */
   void advanceTrustedTime(long time) {
-    decideFirstTime(time);
     confirmRunThrough(Times.addMillis(time, findMaxStep()));
     advanceLogTime(time);
+  }
+
+  /** Returns the time that {@link #confirmProvisionalTime} would confirm, or {@link #NO_TIME}. */
+  long getProvisionalTime() {
+    return provisionalTime;
+  }
+
+  /** Call it if the partition has no unread record, and the wall clock has reached that time. */
+  void confirmProvisionalTime() {
+    confirmRunThrough(provisionalTime);
+    provisionalTime = NO_TIME;
   }
 
   void confirmRunThrough(long time) {
@@ -211,50 +212,99 @@ final class TimeJumpFilter {
     }
   }
 
-  private boolean isAdaptive() {
-    return settings.minJumpMillis() < settings.maxJumpMillis();
+  /**
+   * A heartbeat exists to end a silence, and a young partition has no history that would question a
+   * short jump. The first record of a backlog can wait for the second unless it is held.
+   */
+  private boolean needsNoSuccessor(long time, boolean heartbeat) {
+    if (partition.logTime == Times.UNKNOWN) {
+      return time <= settings.getMaxFirstTime()
+          && (heartbeat
+              || settings.rules().holdsJumpRecords()
+              || time >= settings.submissionMillis() - settings.getMaxJumpMillis()
+              || !isFarBehind(0, time));
+    }
+    long limit =
+        Times.addMillis(Math.max(partition.logTime, provisionalTime), settings.getMaxJumpMillis());
+    return time <= limit && (heartbeat || !history.isComplete());
+  }
+
+  private void acceptEntry(Entry entry, long time) {
+    if (time != NO_TIME) {
+      refutations = refutations.addStaleRecord();
+      advanceLogTime(time);
+    }
+    emitEntry(entry, partition.logTime);
   }
 
   private void advanceLogTime(long time) {
     long previousTime = partition.logTime;
     partition.advanceLogTime(time);
-    if (partition.logTime != previousTime && isAdaptive()) {
+    if (partition.logTime != previousTime && settings.confirmsJumps()) {
       history = history.addStep(previousTime, partition.logTime, settings);
+      cadence = cadence.addStep(previousTime, partition.logTime, settings);
+      refutations = Refutations.NONE;
+      provisionalTime = provisionalTime > partition.logTime ? provisionalTime : NO_TIME;
     }
   }
 
-  private void decideFirstTime(long nextTime) {
-    long firstTime = history.firstTime();
-    if (firstTime != NO_TIME) {
-      history = history.withFirstTime(NO_TIME);
-      if (!isFarBehind(nextTime, firstTime)) {
-        advanceLogTime(firstTime);
-      }
-    }
+  private boolean refutesFirstTime(long time) {
+    return partition.logTime == Times.UNKNOWN
+        && time != NO_TIME
+        && time <= settings.getMaxFirstTime()
+        && contradictsRun(time);
   }
 
-  /** A time far behind the log time proves nothing: it can come from a stopped clock. */
-  private boolean refutesRun(long time) {
-    return !isFarBehind(time, partition.logTime);
+  private boolean contradictsRun(long time) {
+    return time < Times.subtractMillis(maxJumpTime, settings.disorderMillis());
+  }
+
+  /** Counts the run against a record at {@code time}. Returns true if its clock has stopped. */
+  private boolean recordRefutation(long time) {
+    if (time > partition.logTime) {
+      return false;
+    }
+    refutations = refutations.addRun(minJumpTime, jumpCount);
+    return refutations.showsStoppedClock(
+        partition.logTime, Math.max(findMaxLead(), settings.getMaxJumpMillis()));
+  }
+
+  /** Returns how far the partition's reporting interval can put a record ahead of the log time. */
+  private long findMaxLead() {
+    long intervalMillis =
+        Math.max(
+            cadence.findIntervalMillis(partition.logTime, settings),
+            history.isComplete() ? 0 : INITIAL_INTERVAL_MILLIS);
+    return Times.addMillis(
+        settings.latenessMillis(), (long) ((double) MIN_CONFIRMATION_COUNT * intervalMillis));
+  }
+
+  private boolean isPlausible(long jumpTime) {
+    return jumpTime
+        <= (partition.logTime == Times.UNKNOWN
+            ? settings.getMaxFirstTime()
+            : Times.addMillis(partition.logTime, findMaxLead()));
   }
 
   private boolean isFarBehind(long time, long logTime) {
     long watermark = Times.subtractMillis(logTime, settings.latenessMillis());
-    return time <= Times.subtractMillis(watermark, settings.maxJumpMillis());
+    return time <= Times.subtractMillis(watermark, settings.getMaxJumpMillis());
   }
 
   private void extendRun(Entry entry) {
     run.add(entry);
     heldBytes += entry.record() == null ? 0 : entry.record().getSizeBytes();
-    boolean full = run.size() >= MAX_RUN_LENGTH || heldBytes > MAX_HELD_BYTES;
-    if (jumpCount < MIN_CONFIRMATION_COUNT) {
-      if (full && run.size() >= MIN_CONFIRMATION_COUNT) {
-        refuteRun();
-      }
-    } else if (full
-        || partition.logTime == Times.UNKNOWN
-        || maxJumpTime - minJumpTime >= MIN_CONFIRMATION_SPAN_MILLIS) {
+    boolean full =
+        run.size() >= MAX_RUN_LENGTH
+            || (heldBytes > MAX_HELD_BYTES && run.size() >= MIN_CONFIRMATION_COUNT);
+    boolean first = partition.logTime == Times.UNKNOWN;
+    if ((jumpCount >= MIN_CONFIRMATION_COUNT
+            && (full || first || maxJumpTime - minJumpTime >= MIN_CONFIRMATION_SPAN_MILLIS))
+        || (first && (jumpCount > 1 || full) && isPlausible(minJumpTime))
+        || (full && supported)) {
       confirmRun();
+    } else if (full) {
+      refuteRun(partition.logTime);
     }
   }
 
@@ -264,9 +314,28 @@ final class TimeJumpFilter {
     takeRun().forEach(this::addEntry);
   }
 
-  private void refuteRun() {
-    if (!run.isEmpty()) {
-      takeRun().forEach(this::emitEntry);
+  /**
+   * Emits the run's jumps at {@code logTime}. One that the reporting interval explains keeps its
+   * own time, since the refuting record may be the one that is delayed.
+   */
+  private void refuteRun(long logTime) {
+    provisionalTime = NO_TIME;
+    long maxOwnTime =
+        settings.rules().keepsLogTimeOrder() ? NO_TIME : Times.addMillis(logTime, findMaxLead());
+    long ownTime = logTime;
+    for (Entry entry : takeRun()) {
+      if (entry.time() != NO_TIME && !isJump(entry.time()) && !isFarBehind(entry.time(), logTime)) {
+        advanceLogTime(entry.time());
+      }
+      long currentTime = Math.max(logTime, partition.logTime);
+      boolean plausible = entry.time() > currentTime && entry.time() <= maxOwnTime;
+      // A later jump has the log time that it would have without confirmation, unless that is late.
+      ownTime =
+          plausible
+              ? Math.clamp(
+                  ownTime, entry.time(), Times.addMillis(entry.time(), settings.latenessMillis()))
+              : ownTime;
+      emitEntry(entry, plausible ? partition.clampTime(ownTime) : currentTime);
     }
   }
 
@@ -277,12 +346,13 @@ final class TimeJumpFilter {
     minJumpTime = Times.END;
     maxJumpTime = Times.UNKNOWN;
     heldBytes = 0;
+    supported = false;
     return entries;
   }
 
-  private void emitEntry(Entry entry) {
+  private void emitEntry(Entry entry, long logTime) {
     if (entry.record() != null) {
-      settings.output().accept(partition, entry);
+      settings.output().emitHeldRecord(partition, entry, logTime);
     }
   }
 }

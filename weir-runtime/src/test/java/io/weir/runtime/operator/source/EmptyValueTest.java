@@ -65,7 +65,7 @@ final class EmptyValueTest {
         new PartitionStart(new SourcePartition.Position(0, 0, 0, false), "", OffsetAdjustment.NONE);
     var partition =
         new SourcePartition(
-            1, start, TimeJumpFilter.Settings.deriveSettings(setup, emitter::emitHeldRecord), 0);
+            1, start, JumpSettings.deriveSettings(setup, emitter::emitHeldRecord), 0);
     var record = new SourceRecord();
     record.array = new byte[1];
     record.keyLength = keyLength;

@@ -1,0 +1,96 @@
+package io.weir.runtime.operator.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.protocol.concurrent.Scheduler;
+import io.weir.runtime.TestTasks;
+import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.record.CurrentRecord;
+import io.weir.runtime.record.RecordCursor;
+import io.weir.runtime.record.Records;
+import io.weir.runtime.record.Times;
+import io.weir.runtime.snapshot.RestoredState;
+import io.weir.runtime.snapshot.SnapshotWriter;
+import io.weir.state.Blob;
+import io.weir.state.checkpoint.JobStorage;
+import java.lang.reflect.InvocationHandler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The records that wait in a temporal join take few blobs, and can keep each partition's order. */
+final class WaitingRecordsTest {
+  private static final int CHUNK_BYTES = 4096;
+
+  private final OperatorContext context =
+      TestTasks.createContext(
+          new RestoredState(List.of(), false),
+          TestTasks.createStub(
+              JobStorage.class,
+              Map.of(
+                  "createBlob",
+                  (InvocationHandler) (_, _, arguments) -> createBlob((byte[]) arguments[0]))),
+          TestTasks.createStub(Scheduler.class, Map.of()),
+          CHUNK_BYTES);
+  private final CurrentRecord record = new CurrentRecord(0);
+  private final List<List<Long>> releasedOffsets = List.of(new ArrayList<>(), new ArrayList<>());
+
+  /** Each pass leaves one record. With a delay, it also releases some of the other partition. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void keepsTheBlobCountProportionalToTheWaitingBytes(int otherDelay) {
+    var waiting = new WaitingRecords(context, false);
+    for (int time = 0; time < 2000; time++) {
+      appendRecord(waiting, 0, time, time + 1_000_000);
+      for (int count = 0; otherDelay > 0 && count < 20; count++) {
+        appendRecord(waiting, 1, time, time + otherDelay);
+      }
+      releaseRecords(waiting, time);
+    }
+    var blobIndexes = new ArrayList<Integer>();
+    waiting.writeRecords(new SnapshotWriter(1, context.storage()), blobIndexes);
+    assertThat((long) blobIndexes.size()).isLessThan(4 * waiting.getByteCount() / CHUNK_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void keepsTheOrderOfPartitionsWhoseLogTimesDecrease(long seed) {
+    var random = new Random(seed);
+    var waiting = new WaitingRecords(context, true);
+    for (int time = 0; time < 3000; time++) {
+      appendRecord(waiting, random.nextInt(2), time, time + (random.nextInt(200) == 0 ? 500 : 0));
+      if (random.nextInt(10) == 0) {
+        releaseRecords(waiting, time);
+      }
+    }
+    releaseRecords(waiting, Times.END);
+    assertThat(releasedOffsets).allSatisfy(offsets -> assertThat(offsets).isSorted());
+    assertThat(releasedOffsets.stream().mapToInt(List::size).sum()).isEqualTo(3000);
+  }
+
+  private void appendRecord(WaitingRecords waiting, int origin, long offset, long logTime) {
+    record.origin = origin;
+    record.offset = offset;
+    record.logTime = logTime;
+    var tail = waiting.getTail();
+    Records.finishRecord(tail, Records.startRecord(tail, record, new byte[1], 0, 1));
+  }
+
+  private void releaseRecords(WaitingRecords waiting, long logTime) {
+    var cursor = new RecordCursor(record);
+    waiting.startPass();
+    while (waiting.releaseRecords(logTime, cursor)) {
+      while (cursor.advance()) {
+        assertThat(record.logTime).isLessThan(logTime);
+        releasedOffsets.get(record.origin).add(record.offset);
+      }
+    }
+  }
+
+  private static Blob createBlob(byte[] bytes) {
+    return TestTasks.createStub(Blob.class, Map.of("getLength", bytes.length, "readBytes", bytes));
+  }
+}

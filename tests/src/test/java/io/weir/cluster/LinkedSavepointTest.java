@@ -40,8 +40,18 @@ final class LinkedSavepointTest {
       writeAndVerify(cluster, "--readings 15000 --start-ms 1767225600000 --no-close");
 
       Path exported = directory.resolve("exported");
+      assertThat(cluster.runWeir("job stop linked --savepoint " + history).output())
+          .contains("not empty");
+      Path managed = directory.resolve("cluster/store/jobs/backup");
+      assertThat(cluster.runWeir("job stop linked --savepoint " + managed).output())
+          .contains("below jobs/");
+      assertThat(cluster.runWeir("job list").output()).doesNotContain("STOPPED");
       cluster.runWeir("job stop linked --savepoint " + exported).requireSuccess();
       Path pinnedLink = directory.resolve("cluster/store/pinned-link");
+      Path moved = Files.move(history, directory.resolve("moved"));
+      assertThat(cluster.runWeir("savepoint create linked --pin").output())
+          .contains("lacks the object");
+      Files.move(moved, history);
       cluster.runWeir("savepoint create linked --pin --to " + pinnedLink).requireSuccess();
       cluster.runWeir("job cancel linked").requireSuccess();
       checkEqualState(pinnedLink, exported);

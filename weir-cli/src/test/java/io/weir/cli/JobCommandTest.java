@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.weir.network.ClusterSecret;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -19,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 final class JobCommandTest {
+  private static final String SECRET = "s".repeat(43);
+
   private final List<String> changedPaths = new CopyOnWriteArrayList<>();
 
   @ParameterizedTest
@@ -35,8 +38,7 @@ final class JobCommandTest {
     try {
       var arguments = new ArrayList<>(List.of(command.split(" ")));
       arguments.add("--coordinators=a=127.0.0.1:" + (server.getAddress().getPort() - 1));
-      arguments.add(
-          "--secret-file=" + Files.writeString(directory.resolve("secret"), "s".repeat(43)));
+      arguments.add("--secret-file=" + Files.writeString(directory.resolve("secret"), SECRET));
       assertThat(new CommandLine(new Main()).execute(arguments.toArray(String[]::new))).isZero();
     } finally {
       server.stop(0);
@@ -47,6 +49,10 @@ final class JobCommandTest {
   /** The name passes to another job at each change, and a cancellation needs two requests. */
   private void answerRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
+      String challenge = exchange.getRequestHeaders().getFirst("Weir-Challenge");
+      exchange
+          .getResponseHeaders()
+          .set("Weir-Proof", new ClusterSecret(SECRET).createProof("plaintext-api:" + challenge));
       if (exchange.getRequestMethod().equals("POST")) {
         changedPaths.add(exchange.getRequestURI().getPath());
       }

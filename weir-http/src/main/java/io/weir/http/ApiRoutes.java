@@ -36,6 +36,9 @@ final class ApiRoutes {
   /** The body of a savepoint request. */
   record SavepointRequest(@Nullable String location, @Nullable Boolean pin) {}
 
+  /** The body of a stop, which is refused unless a savepoint can be written to the location. */
+  record StopRequest(@Nullable String checkedLocation) {}
+
   /** The body of a cancellation. */
   record CancelRequest(@Nullable Boolean allowDroppedOutput) {}
 
@@ -107,6 +110,11 @@ final class ApiRoutes {
         yield Map.of("done", true, "warnings", request.listWarnings(planned));
       }
       case "POST/stop" -> {
+        String location =
+            body.length == 0 ? null : parseRequest(body, StopRequest.class).checkedLocation();
+        if (location != null) {
+          control.checkSavepointLocation(location);
+        }
         var _ = control.stopJob(jobId);
         yield Map.of(
             "done",

@@ -39,6 +39,9 @@ public interface ClusterControl {
   /** A null {@code location} selects one in the cluster's store. */
   SavepointStatus createSavepoint(String jobId, @Nullable String location, boolean pinFiles);
 
+  /** Refuses a location to which {@link #createSavepoint} cannot write now. */
+  void checkSavepointLocation(String location);
+
   boolean setDrained(Set<String> workerIds, boolean drained);
 
   PlannedJob updateJob(String jobId, UnaryOperator<JobSpec> update);

@@ -79,6 +79,9 @@ public final class LeaderControl implements ClusterControl {
         "true".equals(spec.parameters().get(RuntimeParameters.LINK_SAVEPOINT))
             ? SavepointLocations.getPrefix(storeLocation, savepointLocation)
             : null;
+    if (linkPrefix != null) {
+      SavepointLocations.checkUnmanaged(savepointLocation, storeLocation);
+    }
     try (ObjectStore source = SavepointLocations.openLocation(savepointLocation, false)) {
       boolean pinned = !source.listObjects(PinnedCheckpoints.OBJECT_NAME, "").isEmpty();
       if (pinned && linkPrefix != null) {
@@ -105,7 +108,7 @@ public final class LeaderControl implements ClusterControl {
                 getJob(jobId).record().deployment().job().name(),
                 System.currentTimeMillis());
     String pinPrefix = pinFiles ? SavepointLocations.getPrefix(storeLocation, target) : null;
-    try (ObjectStore store = SavepointLocations.openLocation(target, true)) {
+    try (ObjectStore store = openTarget(target)) {
       Savepoint savepoint =
           callWithSavepoint(
               store, pinPrefix, (leader, view) -> leader.createSavepoint(jobId, view));
@@ -115,6 +118,15 @@ public final class LeaderControl implements ClusterControl {
           savepoint.jobStopped(),
           SavepointStatus.listWarnings(
               Savepoint.readRegions(store).values().stream().map(Savepoint::createBase).toList()));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  @Override
+  public void checkSavepointLocation(String location) {
+    try (ObjectStore store = openTarget(location)) {
+      var _ = callLeader(leader -> leader.checkSavepointLocation(store));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -153,6 +165,11 @@ public final class LeaderControl implements ClusterControl {
   @Override
   public boolean cancelJob(String jobId, boolean allowDroppedOutput) {
     return callLeader(leader -> leader.cancelJob(jobId, allowDroppedOutput));
+  }
+
+  private ObjectStore openTarget(String location) {
+    SavepointLocations.checkUnmanaged(location, storeLocation);
+    return SavepointLocations.openLocation(location, true);
   }
 
   /** {@code pinPrefix} locates a savepoint with pinned files in the cluster's store. */

@@ -1,15 +1,24 @@
 package io.weir.http;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.leader.RefusalException;
+import io.weir.coordinator.membership.ClusterIdentity;
 import io.weir.store.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Names and opens the stores that hold savepoints. */
-final class SavepointLocations {
+public final class SavepointLocations {
+  /** The directories of a cluster's store whose objects the cluster deletes or interprets. */
+  private static final List<String> MANAGED_DIRECTORIES =
+      List.of("coordinator", "jobs", "restores", "savepoint-references");
+
   private SavepointLocations() {}
 
   /** Returns a new location within the cluster's store. */
@@ -34,6 +43,70 @@ final class SavepointLocations {
               + ", with the same URI parameters");
     }
     return path.substring(storePath.length());
+  }
+
+  /**
+   * Throws a {@link RefusalException} if {@code location} is in a directory that some cluster
+   * manages.
+   *
+   * @param storeLocation a cluster's store, whose directories may be symbolic links, or null
+   */
+  public static void checkUnmanaged(String location, @Nullable String storeLocation) {
+    try {
+      for (String name : MANAGED_DIRECTORIES) {
+        if (isInDirectory(location, name, storeLocation)) {
+          throw new RefusalException(
+              "the savepoint's location is below %s/ in a cluster's store, whose objects that cluster manages: choose another, such as one below savepoints/"
+                  .formatted(name));
+        }
+      }
+    } catch (IOException | IllegalArgumentException exception) {
+      throw createOpenRefusal(exception);
+    }
+  }
+
+  private static boolean isInDirectory(String location, String name, @Nullable String storeLocation)
+      throws IOException {
+    String realPath = resolveLinks(location);
+    if (storeLocation != null
+        && getQuery(location).equals(getQuery(storeLocation))
+        && realPath.startsWith(resolveLinks(normalizePath(storeLocation) + name))) {
+      return true;
+    }
+    String segment = "/" + name + "/";
+    for (String path : List.of(normalizePath(location), realPath)) {
+      for (int index = path.indexOf(segment);
+          index >= 0;
+          index = path.indexOf(segment, index + 1)) {
+        if (isClusterStore(path.substring(0, index + 1) + getQuery(location))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean isClusterStore(String location) {
+    try (ObjectStore store = ObjectStores.openStore(location)) {
+      return ClusterIdentity.readBytes(store).isPresent();
+    } catch (IOException | IllegalArgumentException _) {
+      // The parent of a location need not exist or be readable.
+      return false;
+    }
+  }
+
+  /** Like {@link #normalizePath}, with the symbolic links in the existing part resolved. */
+  private static String resolveLinks(String location) throws IOException {
+    String normalized = normalizePath(location);
+    if (ObjectStores.findDirectory(location).isEmpty()) {
+      return normalized;
+    }
+    Path path = Path.of(normalized);
+    Path existing = path;
+    while (!Files.exists(existing)) {
+      existing = requireNonNull(existing.getParent());
+    }
+    return normalizePath(existing.toRealPath().resolve(existing.relativize(path)).toString());
   }
 
   /** Returns {@code location} without its query, and with one trailing slash. */
@@ -64,9 +137,13 @@ final class SavepointLocations {
       }
       return ObjectStores.openStore(location);
     } catch (IOException | IllegalArgumentException exception) {
-      throw new RefusalException(
-          "cannot open the savepoint's location: "
-              + (exception instanceof IOException ? exception : exception.getMessage()));
+      throw createOpenRefusal(exception);
     }
+  }
+
+  private static RefusalException createOpenRefusal(Exception cause) {
+    return new RefusalException(
+        "cannot open the savepoint's location: "
+            + (cause instanceof IOException ? cause : cause.getMessage()));
   }
 }

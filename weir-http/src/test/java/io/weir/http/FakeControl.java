@@ -69,6 +69,9 @@ final class FakeControl implements ClusterControl {
   }
 
   @Override
+  public void checkSavepointLocation(String location) {}
+
+  @Override
   public Map<NodeAddress, Exclusion> listExclusions() {
     return Map.of();
   }

@@ -2,9 +2,13 @@ package io.weir.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.weir.coordinator.leader.RefusalException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +47,40 @@ final class SavepointLocationsTest {
   void refusesPrefixOutsideStore(String storeLocation, String location) {
     assertThatThrownBy(() -> SavepointLocations.getPrefix(storeLocation, location))
         .isInstanceOf(RefusalException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "store/jobs, true",
+    "store/jobs/grid-5/backup, true",
+    "store/savepoints/../coordinator/jobs/backup, true",
+    "alias/grid-5/backup, true",
+    "volume/backup, true",
+    "other/jobs/grid-5/backup, true",
+    "store/savepoints/jobs/backup, false",
+    "store/jobs-backup, false",
+    "jobs/backup, false"
+  })
+  void refusesLocationsThatAClusterManages(String path, boolean managed, @TempDir Path directory)
+      throws IOException {
+    for (String name : List.of("store", "other")) {
+      Files.createFile(
+          Files.createDirectories(directory.resolve(name + "/coordinator")).resolve("cluster"));
+    }
+    Files.createSymbolicLink(
+        directory.resolve("store/jobs"), Files.createDirectory(directory.resolve("volume")));
+    Files.createSymbolicLink(
+        directory.resolve("alias"), Files.createDirectory(directory.resolve("other/jobs")));
+    Throwable refusal =
+        catchThrowable(
+            () ->
+                SavepointLocations.checkUnmanaged(
+                    directory.resolve(path).toString(), directory.resolve("store").toString()));
+    if (managed) {
+      assertThat(refusal).hasMessageContaining("in a cluster's store");
+    } else {
+      assertThat(refusal).isNull();
+    }
   }
 
   @Test

@@ -126,8 +126,9 @@ public final class DirectoryStore implements ScanningStore {
     }
     for (Path directory : directories) {
       try {
+        // The deletion of a symbolic link would succeed whatever its target holds.
         for (Path empty = directory;
-            !empty.equals(root);
+            !empty.equals(root) && !Files.isSymbolicLink(empty);
             empty = requireNonNull(empty.getParent())) {
           Files.deleteIfExists(empty);
         }

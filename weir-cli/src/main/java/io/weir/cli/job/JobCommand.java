@@ -175,7 +175,12 @@ public final class JobCommand {
       throws IOException {
     ApiClient client = target.createClient();
     String jobId = resolveJobId(client, job);
-    printWarnings(client.postBody(getPath(jobId) + "/stop", NO_BODY, false));
+    byte[] request =
+        savepoint == null
+            ? NO_BODY
+            : JsonFormat.MAPPER.writeValueAsBytes(
+                Map.of("checked_location", SavepointCommand.resolveLocation(savepoint)));
+    printWarnings(client.postBody(getPath(jobId) + "/stop", request, false));
     System.out.println("job " + job + " has stopped");
     if (savepoint != null) {
       System.out.println(

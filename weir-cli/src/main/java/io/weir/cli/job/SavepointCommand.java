@@ -3,8 +3,10 @@ package io.weir.cli.job;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.weir.api.Job;
 import io.weir.api.store.ObjectStore;
+import io.weir.coordinator.leader.RefusalException;
 import io.weir.http.ApiClient;
 import io.weir.http.JsonFormat;
+import io.weir.http.SavepointLocations;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.runtime.bootstrap.SavepointBuilder;
 import io.weir.runtime.bootstrap.SavepointMerger;
@@ -88,6 +90,11 @@ public final class SavepointCommand {
       throws IOException {
     var values = new io.weir.api.Parameters(parameters == null ? Map.of() : parameters);
     RuntimeParameters.checkNames(values.asMap().keySet());
+    try {
+      SavepointLocations.checkUnmanaged(location, null);
+    } catch (RefusalException exception) {
+      throw new IllegalArgumentException(exception.getMessage(), exception);
+    }
     Job job = JarJobLoader.loadJob(jar);
     Optional<Path> targetDirectory = ObjectStores.findDirectory(location);
     if (targetDirectory.isPresent()) {

@@ -6,6 +6,7 @@ import io.weir.cli.process.LogRotation;
 import io.weir.cli.process.MemoryGuard;
 import io.weir.cli.process.MemoryPlan;
 import io.weir.coordinator.membership.SameStoreNetwork;
+import io.weir.coordinator.membership.WorkerRegistration;
 import io.weir.coordinator.session.CoordinatorSession;
 import io.weir.network.ClusterSecret;
 import io.weir.network.NodeNetwork;
@@ -19,6 +20,7 @@ import io.weir.store.PrivateFiles;
 import io.weir.store.VerifiedStore;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +81,11 @@ public final class WorkerCommand {
     NodeOptions.prepareProcess();
     InetSocketAddress address = options.parseListenAddress(listen);
     ClusterSecret secret = options.readSecret();
+    if (options.coordinators.containsKey(options.id)) {
+      throw new IllegalArgumentException(
+          "id=" + options.id + " is that of a coordinator: choose another --id");
+    }
+    FileChannel directoryLock = DataDirectoryLock.lockDirectory(options.dataDirectory);
     ClusterStore clusterStore = ClusterStore.waitForIdentity(ObjectStores.openStore(options.store));
     clusterStore.startMonitor(STORE_CHECK_INTERVAL, VerifiedStore::verifyIdentity);
     ObjectStore store = clusterStore.store();
@@ -91,6 +98,9 @@ public final class WorkerCommand {
             clusterStore.deriveNodeSecret(secret),
             true,
             options.loadTlsContext());
+    // No peer knows this incarnation before its first heartbeat.
+    network.startNetwork();
+    WorkerRegistration.registerWorker(network, store);
     var session =
         new CoordinatorSession(
             scheduler,
@@ -109,10 +119,12 @@ public final class WorkerCommand {
             backend,
             new JarJobLoader(store, options.dataDirectory.resolve("jars")),
             plan.getBufferBytes()));
-    network.startNetwork();
+
     Runtime.getRuntime().addShutdownHook(new Thread(network::close));
     options.logStart("worker", address);
-    LogRotation.rotateUntilExit();
+    try (directoryLock) {
+      LogRotation.rotateUntilExit();
+    }
   }
 
   private static StateBackend createBackend(

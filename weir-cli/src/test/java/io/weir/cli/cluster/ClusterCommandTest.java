@@ -85,6 +85,14 @@ class ClusterCommandTest {
   }
 
   @Test
+  void refusesAWorkerWithTheIdOrTheDataDirectoryOfAnother() throws IOException {
+    startCluster("a", "").requireSuccess();
+    assertThat(runSecondWorker("worker-1", "second")).contains("has id=worker-1");
+    assertThat(runSecondWorker("coordinator-1", "second")).contains("that of a coordinator");
+    assertThat(runSecondWorker("worker-2", "a/nodes/worker-1")).contains("another worker uses");
+  }
+
+  @Test
   void concurrentStartsWithoutMajorityLaunchOneProcess() throws IOException {
     startCluster("a", "").requireSuccess();
     runWeir("a", "cluster stop").requireSuccess();
@@ -227,11 +235,36 @@ class ClusterCommandTest {
         .toList();
   }
 
+  /** Returns the output of a worker that must not start. */
+  private String runSecondWorker(String id, String dataDirectory) throws IOException {
+    Process worker =
+        startWeir(
+            ("worker run --id %s --listen 127.0.0.1:%d --coordinators coordinator-1=127.0.0.1:%d"
+                    + " --secret-file %s --store %s --data-directory %s")
+                .formatted(
+                    id,
+                    TestPorts.reservePorts(),
+                    basePort,
+                    directory.resolve("a/secret"),
+                    directory.resolve("a/store"),
+                    directory.resolve(dataDirectory)));
+    try {
+      assertThat(worker.onExit()).succeedsWithin(Duration.ofMinutes(1));
+      return awaitResult(worker).requireFailure();
+    } finally {
+      worker.destroyForcibly();
+    }
+  }
+
   private Result runWeir(String name, String arguments) throws IOException {
     return awaitResult(startWeir(name, arguments));
   }
 
   private Process startWeir(String name, String arguments) throws IOException {
+    return startWeir(arguments + " --directory " + directory.resolve(name));
+  }
+
+  private Process startWeir(String arguments) throws IOException {
     var builder =
         new ProcessBuilder(
             Stream.of(
@@ -240,8 +273,7 @@ class ClusterCommandTest {
                         "-XX:+UseSerialGC",
                         "-XX:TieredStopAtLevel=1",
                         Main.class.getName()),
-                    Pattern.compile(" ").splitAsStream(arguments),
-                    Stream.of("--directory", directory.resolve(name).toString()))
+                    Pattern.compile(" ").splitAsStream(arguments))
                 .flatMap(Function.identity())
                 .toList());
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));

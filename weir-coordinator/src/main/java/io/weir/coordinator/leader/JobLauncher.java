@@ -112,10 +112,25 @@ final class JobLauncher {
         .thenApply(restore::adaptRegions)
         .thenCompose(this::reserveId)
         .thenCompose(
-            planned ->
-                restore
-                    .importState(planned, linkPrefix)
-                    .thenCompose(bases -> addJob(planned, bases)));
+            planned -> {
+              var history =
+                  new RestoreHistory(source, context.services.store().getObjectStore(), planned);
+              // A built savepoint continues no job's output.
+              boolean built = savepoint.jobSequence() == 0;
+              return runUnless(built || repetitionAllowed, history::checkFirstRestore)
+                  .thenCompose(_ -> restore.importState(planned, linkPrefix))
+                  .thenCompose(
+                      bases ->
+                          runUnless(built, history::recordRestore)
+                              .thenCompose(_ -> addJob(planned, bases)));
+            });
+  }
+
+  /** The result completes in the mailbox. */
+  private CompletableFuture<?> runUnless(boolean skipped, LeaderContext.BlockingAction action) {
+    return skipped
+        ? CompletableFuture.completedFuture(null)
+        : context.runInStore(action).thenRunAsync(() -> {}, context);
   }
 
   private static JobSpec applyChannelDefaults(

@@ -88,6 +88,11 @@ public final class Leader {
     return savepoints.createSavepoint(jobs.findJob(nameOrId), target, jobs.createSequence());
   }
 
+  /** Fails unless {@code target} is empty and writable. The result is true. */
+  public CompletableFuture<Boolean> checkSavepointLocation(ObjectStore target) {
+    return savepoints.checkLocation(target).thenApply(_ -> true);
+  }
+
   /**
    * Continues a running or stopped job with its state under the spec that {@code update} returns.
    * An incompatible one leaves it untouched.

@@ -9,6 +9,7 @@ import io.weir.coordinator.state.JobStore;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Savepoint;
+import io.weir.protocol.job.SavepointClaim;
 import io.weir.protocol.job.SavepointLink;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.CheckpointReferences;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies checkpoints between jobs and savepoints. Results complete in the mailbox. */
 final class Savepoints {
+  private static final String OCCUPIED_MESSAGE = "the savepoint's location is not empty";
   private static final int PARALLEL_COPY_COUNT = 8;
   private static final int MIN_NAMES_PER_LISTING = 10_000;
 
@@ -69,7 +72,7 @@ final class Savepoints {
               return job.requestHalt(new HaltRequest.Pin(pinId), JointRequest.Cut.PREFERRED);
             },
             context)
-        .thenCompose(pins -> exportRegions(job, pins, target))
+        .thenCompose(pins -> exportUnderClaim(job, pins, target))
         .whenCompleteAsync(
             (_, _) -> {
               for (String regionId : regionIds) {
@@ -77,6 +80,15 @@ final class Savepoints {
               }
             },
             context);
+  }
+
+  /** Refuses a {@code target} that {@link #createSavepoint} would refuse now, or cannot write. */
+  CompletableFuture<?> checkLocation(ObjectStore target) {
+    return context.runInStore(
+        () -> {
+          checkEmpty(target);
+          acquireLocation(target).releaseClaim();
+        });
   }
 
   /** Returns the descriptions by region name. */
@@ -121,6 +133,35 @@ final class Savepoints {
       throws IOException {
     var source = new Location(store, jobId);
     var _ = listCopies(source, base, listRequiredNames(source, base), null);
+  }
+
+  /**
+   * A write that has failed may still take effect, so only success and refusal release the claim.
+   */
+  private CompletableFuture<Savepoint> exportUnderClaim(
+      RegionGroup job, Map<JobSupervisor, Deployment.Base> pins, ObjectStore target) {
+    return context
+        .callStore(() -> acquireLocation(target))
+        .thenComposeAsync(
+            claim -> {
+              CompletableFuture<Savepoint> exported = exportRegions(job, pins, target);
+              return exported
+                  .handle(
+                      (_, failure) ->
+                          failure == null || failure.getCause() instanceof RefusalException)
+                  .thenCompose(
+                      settled ->
+                          context
+                              .runInStore(
+                                  () -> {
+                                    if (settled) {
+                                      claim.releaseClaim();
+                                    }
+                                  })
+                              .handle((_, _) -> settled))
+                  .thenCompose(_ -> exported);
+            },
+            context);
   }
 
   /** The main region is the last, since its description completes the savepoint. */
@@ -183,9 +224,15 @@ final class Savepoints {
     CompletableFuture<?> exported =
         target instanceof PinningStore pinning
             ? context.runInStore(
-                () ->
-                    pinning.addCheckpoint(
-                        regionId, spec.id(), base.checkpointId(), base.placement().countObjects()))
+                () -> {
+                  // The pin protects no file of a linked savepoint, which its owner may have
+                  // deleted.
+                  if (SavepointLink.readFrom(jobStore.getObjectStore(), spec.id()) != null) {
+                    checkComplete(jobStore.getObjectStore(), spec.id(), base);
+                  }
+                  pinning.addCheckpoint(
+                      regionId, spec.id(), base.checkpointId(), base.placement().countObjects());
+                })
             : copyCheckpoint(
                 new Location(jobStore.getObjectStore(), spec.id()),
                 base,
@@ -298,9 +345,21 @@ final class Savepoints {
     }
   }
 
+  private static SavepointClaim acquireLocation(ObjectStore target) throws IOException {
+    var claim = new SavepointClaim(target, UUID.randomUUID().toString());
+    if (!claim.tryAcquire()) {
+      throw new RefusalException(OCCUPIED_MESSAGE);
+    }
+    if (target.listObjects("", "").size() > 1) {
+      claim.releaseClaim();
+      throw new RefusalException(OCCUPIED_MESSAGE);
+    }
+    return claim;
+  }
+
   private static void checkEmpty(ObjectStore target) throws IOException {
     if (!target.listObjects("", "").isEmpty()) {
-      throw new RefusalException("the savepoint's location is not empty");
+      throw new RefusalException(OCCUPIED_MESSAGE);
     }
   }
 }

@@ -16,6 +16,9 @@ public interface Network {
   /** The first byte of messages between coordinator replicas. */
   byte RAFT_PROTOCOL = 2;
 
+  /** The first byte of messages between two workers with one id. */
+  byte DUPLICATE_ID_PROTOCOL = 3;
+
   /** The period of pings and of the reports of a silent peer. */
   long TICK_MILLIS = Long.getLong("weir.network-tick-ms", 250);
 

@@ -6,14 +6,13 @@ import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.api.state.Bootstrap;
 import io.weir.api.state.StateWriter;
-import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.codec.Codecs;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.protocol.job.Savepoint;
-import io.weir.protocol.job.StoreLayout;
+import io.weir.protocol.job.SavepointClaim;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.StateCatalog;
 import io.weir.state.checkpoint.JobStorage;
@@ -22,6 +21,7 @@ import io.weir.state.keyed.BulkLoader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,14 +51,15 @@ public final class SavepointBuilder implements Bootstrap.Operators {
 
   private final PhysicalGraph graph;
   private final Settings settings;
-  private final int partIndex;
+  private final String filePrefix;
   private final StateBackend backend;
   private final JobStorage storage;
   private final Map<String, OperatorWriter<?>> writers = new LinkedHashMap<>();
 
   private SavepointBuilder(
       PhysicalGraph graph, Settings settings, int partIndex, StateBackend backend) {
-    this.partIndex = partIndex;
+    // Each run has its own files, and the merge deletes those of the runs that did not finish.
+    filePrefix = "p%d-%08x-".formatted(partIndex, new SecureRandom().nextInt());
     this.graph = graph;
     this.settings = settings;
     this.backend = backend;
@@ -95,7 +96,7 @@ public final class SavepointBuilder implements Bootstrap.Operators {
               + KeyGroupRange.ALL.end()
               + "]");
     }
-    preparePart(target, partIndex);
+    checkPartAbsent(target, partIndex);
     var graph = new PhysicalGraph(job, parameters);
     try (var scheduler = new ThreadScheduler("bootstrap", 1)) {
       var backend =
@@ -103,7 +104,13 @@ public final class SavepointBuilder implements Bootstrap.Operators {
       var builder = new SavepointBuilder(graph, settings, partIndex, backend);
       try {
         bootstrap.writeState(builder, new Parameters(parameters));
-        builder.finishPart(job.getClass().getSimpleName()).writeTo(target, partIndex);
+        SavepointPart part = builder.finishPart(job.getClass().getSimpleName());
+        if (!createClaim(target).tryAcquire()) {
+          throw new IllegalArgumentException("a job's savepoint has been written to the location");
+        }
+        part.writeTo(target, partIndex);
+        // A merge deletes the parts, so it may have used another run of this one.
+        checkUnfinished(target);
       } catch (UncheckedIOException exception) {
         throw exception.getCause();
       } finally {
@@ -118,21 +125,16 @@ public final class SavepointBuilder implements Bootstrap.Operators {
     }
   }
 
-  /** Deletes the files of a failed run of the part. */
-  private static void preparePart(ObjectStore target, int partIndex) throws IOException {
+  /** All parts share the claim, since they write no common object. */
+  static SavepointClaim createClaim(ObjectStore target) {
+    return new SavepointClaim(target, "build");
+  }
+
+  private static void checkPartAbsent(ObjectStore target, int partIndex) throws IOException {
     checkUnfinished(target);
     if (partIndex < 0 || SavepointPart.readFrom(target, partIndex) != null) {
       throw new IllegalArgumentException("part=" + partIndex + " is negative or exists");
     }
-    String prefix =
-        StoreLayout.getJobPrefix(Savepoint.JOB_ID)
-            + StoreLayout.getStateFilePrefix(CHECKPOINT_ID)
-            + getPartPrefix(partIndex);
-    target.deleteObjects(target.listObjects(prefix, "").stream().map(ObjectInfo::name).toList());
-  }
-
-  private static String getPartPrefix(int partIndex) {
-    return "p" + partIndex + "-";
   }
 
   @Override
@@ -184,7 +186,7 @@ public final class SavepointBuilder implements Bootstrap.Operators {
                     storage.createBulkLoader(
                         CHECKPOINT_ID,
                         KeyGroupRange.getTaskRange(index, parallelism),
-                        getPartPrefix(partIndex) + writers.size() + "-" + index))
+                        filePrefix + writers.size() + "-" + index))
             .toList();
     return new OperatorWriter<>(planned, Codecs.forType(keyType), loaders, this::flushIfFull);
   }

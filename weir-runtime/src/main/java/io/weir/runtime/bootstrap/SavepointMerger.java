@@ -53,6 +53,7 @@ public final class SavepointMerger {
       merger.writeCheckpoint(backend.openJob(Savepoint.JOB_ID)).writeTo(target);
     }
     target.deleteObjects(partObjects.stream().map(ObjectInfo::name).toList());
+    SavepointBuilder.createClaim(target).releaseClaim();
   }
 
   private void addPart(ObjectStore store, int partIndex) throws IOException {

@@ -1,12 +1,12 @@
 package io.weir.runtime.bootstrap;
 
-import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.StoredFormat;
 import io.weir.state.keyed.Manifest;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +28,11 @@ record SavepointPart(String jobName, List<OperatorState> operators) {
   }
 
   void writeTo(ObjectStore store, int partIndex) throws IOException {
-    store.putObject(
-        OBJECT_PREFIX + partIndex,
-        ObjectContent.wrapBytes(StoredFormat.encodeValue(SavepointPart.class, this)));
+    String name = OBJECT_PREFIX + partIndex;
+    byte[] bytes = StoredFormat.encodeValue(SavepointPart.class, this);
+    if (!store.putIfAbsent(name, bytes) && !Arrays.equals(store.readObject(name), bytes)) {
+      throw new IllegalArgumentException(
+          "part=" + partIndex + " exists: another run has finished it");
+    }
   }
 }

@@ -17,6 +17,7 @@ import io.weir.runtime.bootstrap.SavepointMerger;
 import io.weir.store.MemoryStore;
 import io.weir.testing.job.StatefulJob.Event;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -81,6 +82,34 @@ final class BootstrapTest {
       assertThat(driver.readOutput("profile-sink", String.class))
           .hasSize(StatefulJob.KEY_COUNT)
           .containsOnly("unknown 0 2 [0, 1, 2] {}");
+    }
+  }
+
+  @Test
+  void keepsTheFilesOfTheFirstFinishedRunOfAPart() throws IOException {
+    var overtaken =
+        new StatefulJob() {
+          @Override
+          public void writeState(Operators operators, Parameters parameters) {
+            try {
+              buildPart(0, 3, false);
+            } catch (IOException exception) {
+              throw new UncheckedIOException(exception);
+            }
+            StateWriter<String> writer = operators.getOperator("profile", String.class);
+            writer.setTimestamp(5000);
+            writer.setValue(LAST, 0, "k0", -1L);
+          }
+        };
+    var settings = new SavepointBuilder.Settings(3, directory.resolve("overtaken"), 20_000);
+    assertThatThrownBy(
+            () -> SavepointBuilder.buildPart(overtaken, Map.of(), savepoint, settings, 0))
+        .hasMessageContaining("another run has finished it");
+    mergeParts(1);
+    try (var driver = new JobTestDriver(new StatefulJob(), Map.of(), Map.of(), savepoint)) {
+      driver.pipeInputAt("left", 0, 5000, new Event("k0", 8));
+      assertThat(driver.readOutput("profile-sink", String.class))
+          .containsExactly("unknown 0 0 [0] {}");
     }
   }
 

@@ -31,6 +31,15 @@ class DirectoryStoreTest extends ObjectStoreContract {
     return ObjectStores.openStore(root.toUri().toString());
   }
 
+  @Test
+  void keepsASymbolicLinkToADirectoryWithObjects(@TempDir Path volume) throws IOException {
+    Files.createSymbolicLink(root.resolve("jobs"), volume);
+    getStore().putIfAbsent("jobs/a/object", new byte[1]);
+    getStore().putIfAbsent("jobs/b/object", new byte[1]);
+    getStore().deleteObjects(List.of("jobs/a/object"));
+    assertThat(getStore().readObject("jobs/b/object")).hasSize(1);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {-1, 0, 1, 4096, 2_097_151, 3_000_001})
   void storesEveryByteOfAnObjectAroundTheSizeForDirectWrites(int excessBytes) throws IOException {

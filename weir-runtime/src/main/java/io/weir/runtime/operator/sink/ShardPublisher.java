@@ -33,6 +33,9 @@ final class ShardPublisher {
 
   private static final long CONFIRMATION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A call that lasts this long is reported, since its own timeout may take minutes. */
+  private static final long STALLED_CALL_SECONDS = 5;
+
   private final OperatorContext context;
   private final ShardIdentity shard;
   private final ShardClaimer claimer;
@@ -41,6 +44,7 @@ final class ShardPublisher {
   private final Mailbox mailbox;
   private volatile boolean closed;
   private volatile @Nullable String stallCause;
+  private volatile @Nullable Long callStartNanos;
   private volatile @Nullable SinkWriter writer;
   private ShardOwnership ownership;
   private volatile long publishedSequence;
@@ -81,7 +85,7 @@ final class ShardPublisher {
    * destination lacks.
    */
   void publishChunks(ChunkRange chunks) {
-    mailbox.execute(() -> attemptPublication(chunks));
+    executeCall(() -> attemptPublication(chunks));
   }
 
   /**
@@ -89,7 +93,7 @@ final class ShardPublisher {
    * must belong to one checkpoint, and fit in one publication.
    */
   void prepareChunks(ChunkRange chunks, long committedSequence) {
-    mailbox.execute(() -> attemptPreparation(chunks, committedSequence));
+    executeCall(() -> attemptPreparation(chunks, committedSequence));
   }
 
   void announceChunk(byte[] chunk, long sequence) {
@@ -105,14 +109,38 @@ final class ShardPublisher {
     }
   }
 
-  /** Returns the error, without secrets, of the last call unless that has succeeded. */
+  /**
+   * Returns the error, without secrets, of the last call unless that has succeeded, or else the
+   * duration of a long call.
+   */
   @Nullable String getStallCause() {
-    return stallCause;
+    String cause = stallCause;
+    Long startNanos = callStartNanos;
+    if (cause != null || startNanos == null) {
+      return cause;
+    }
+    long seconds = TimeUnit.NANOSECONDS.toSeconds(context.scheduler().getNanoTime() - startNanos);
+    return seconds < STALLED_CALL_SECONDS
+        ? null
+        : "the sink has waited %d s for its destination, which is unreachable, locked or slow"
+            .formatted(seconds);
   }
 
   void close() {
     closed = true;
-    mailbox.execute(this::closeWriter);
+    executeCall(this::closeWriter);
+  }
+
+  private void executeCall(Runnable call) {
+    mailbox.execute(
+        () -> {
+          callStartNanos = context.scheduler().getNanoTime();
+          try {
+            call.run();
+          } finally {
+            callStartNanos = null;
+          }
+        });
   }
 
   private void attemptPreparation(ChunkRange chunks, long committedSequence) {
@@ -133,7 +161,7 @@ final class ShardPublisher {
 
   private void expirePreparation(long lastSequence) {
     if (publishedSequence < lastSequence) {
-      mailbox.execute(
+      executeCall(
           () -> {
             if (publishedSequence < lastSequence) {
               closeWriter();
@@ -166,7 +194,7 @@ final class ShardPublisher {
           .scheduler()
           .scheduleAction(
               TimeUnit.MILLISECONDS.toNanos(backoffMillis),
-              () -> mailbox.execute(() -> attemptPublication(chunks)));
+              () -> executeCall(() -> attemptPublication(chunks)));
       return;
     } catch (RuntimeException | LinkageError exception) {
       stopPublishing(exception);
@@ -182,7 +210,7 @@ final class ShardPublisher {
             CONFIRMATION_DELAY_NANOS,
             () -> {
               if (!closed && publishedSequence == sequence) {
-                mailbox.execute(this::attemptConfirmation);
+                executeCall(this::attemptConfirmation);
               }
             });
   }

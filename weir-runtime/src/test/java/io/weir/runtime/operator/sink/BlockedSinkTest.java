@@ -1,0 +1,58 @@
+package io.weir.runtime.operator.sink;
+
+import static io.weir.runtime.TestTasks.createStub;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.connector.Sink;
+import io.weir.api.connector.SinkWriter;
+import io.weir.protocol.concurrent.Scheduler;
+import io.weir.runtime.TestTasks;
+import io.weir.runtime.snapshot.RestoredState;
+import io.weir.state.checkpoint.JobStorage;
+import java.lang.reflect.InvocationHandler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+
+final class BlockedSinkTest {
+  @Test
+  void reportsACallWhileItBlocks() {
+    var nanos = new AtomicLong();
+    var actions = new ArrayDeque<Runnable>();
+    var operator = new AtomicReference<SinkOperator>();
+    var causes = new ArrayList<String>();
+    InvocationHandler getTime = (_, _, _) -> nanos.get();
+    InvocationHandler addAction = (_, _, arguments) -> actions.add((Runnable) arguments[0]);
+    InvocationHandler openSlowly =
+        (_, _, _) -> {
+          for (int count = 0; count < 2; count++) {
+            nanos.addAndGet(TimeUnit.SECONDS.toNanos(4));
+            causes.add(String.valueOf(operator.get().getStallCause()));
+          }
+          return createStub(SinkWriter.class, Map.of("getPublishedSequence", 0L));
+        };
+    operator.set(
+        new SinkOperator(
+            TestTasks.createContext(
+                new RestoredState(List.of(), false),
+                createStub(JobStorage.class, Map.of()),
+                createStub(
+                    Scheduler.class, Map.of("getNanoTime", getTime, "executeBlocking", addAction)),
+                1024),
+            createStub(Sink.class, Map.of("openWriter", openSlowly)),
+            false));
+
+    while (!actions.isEmpty()) {
+      actions.remove().run();
+    }
+
+    assertThat(causes.getFirst()).isEqualTo("null");
+    assertThat(causes.getLast()).contains("waited 8 s for its destination");
+    assertThat(operator.get().getStallCause()).isNull();
+  }
+}

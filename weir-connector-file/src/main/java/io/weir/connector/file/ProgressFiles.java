@@ -69,10 +69,21 @@ final class ProgressFiles {
             : findLatest(entries, context.jobSequence())
                 .filter(entry -> entry.progress().sequence() == sequence);
     long submission = continued.map(Entry::submission).orElse(context.jobSequence());
+    var segments = new SegmentFiles(Files.createDirectories(directory), getShardName(submission));
+    // A sink that is added again lacks the next chunk of the removed one, which may be half
+    // written.
+    boolean continuesSegment =
+        !claim.isReset()
+            && continued.isPresent()
+            && claim.mayHoldChunk(
+                new SinkProgress(
+                    continued.get().jobSequence(),
+                    continued.get().attempt(),
+                    continued.get().progress().sequence() + 1));
     ShardProgress progress =
-        continued.isPresent() && !claim.isReset()
+        continuesSegment
             ? continued.get().progress().withSequence(sequence)
-            : new ShardProgress(sequence, findLastSegment(submission), 0, 0);
+            : new ShardProgress(sequence, findLastSegment(entries, submission, segments), 0, 0);
     Path file = createFile(submission, progress);
     try {
       replaceEntries(entries, file);
@@ -83,8 +94,8 @@ final class ProgressFiles {
       }
       throw exception;
     }
-    return new SegmentWriter(
-        directory, getShardName(submission), file, progress, claim.formatResetCommand());
+    Path pendingFile = progressDirectory.resolve(getPendingPrefix() + UUID.randomUUID());
+    return new SegmentWriter(segments, file, pendingFile, progress, claim.formatResetCommand());
   }
 
   private Path createFile(long submission, ShardProgress progress) throws IOException {
@@ -102,19 +113,31 @@ final class ProgressFiles {
     return file;
   }
 
-  /** Fences the writers of {@code entries}, and fails if another job has published meanwhile. */
+  /**
+   * Fences the writers of {@code entries}, and fails if one has stored progress meanwhile or
+   * another has claimed the shard.
+   */
   private void replaceEntries(List<Entry> entries, Path ownFile) throws IOException {
     for (Entry entry : entries) {
-      if (entry.owner() && entry.jobSequence() != context.jobSequence()) {
+      if (entry.owner()) {
         String name = entry.file().getFileName().toString();
         Path renamed = ownFile.resolveSibling(name.substring(0, name.lastIndexOf('@')));
         if (!entry.progress().isStoredIn(Files.move(entry.file(), renamed))) {
-          throw new IOException("another job has changed file=" + entry.file());
+          throw new IOException("another writer has changed file=" + entry.file());
         }
         SegmentWriter.syncDirectory(progressDirectory);
       }
     }
-    for (Entry entry : entries) {
+    List<Entry> others =
+        readEntries().stream().filter(entry -> !entry.file().equals(ownFile)).toList();
+    if (others.stream().anyMatch(Entry::owner)) {
+      throw new IOException(
+          "another writer has claimed shard=" + shard + " of directory=" + directory);
+    }
+    for (Matcher name : listMatches(progressDirectory, Pattern.quote(getPendingPrefix()) + ".+")) {
+      Files.deleteIfExists(progressDirectory.resolve(name.group()));
+    }
+    for (Entry entry : others) {
       if (entry.jobSequence() == context.jobSequence()) {
         Files.deleteIfExists(entry.file());
       }
@@ -144,12 +167,18 @@ final class ProgressFiles {
     return entries;
   }
 
-  private int findLastSegment(long submission) throws IOException {
-    String pattern = Pattern.quote(getShardName(submission)) + "-([0-9]{6,9})\\..*";
-    return listMatches(Files.createDirectories(directory), pattern).stream()
-        .mapToInt(name -> Integer.parseInt(name.group(1)))
-        .max()
-        .orElse(0);
+  /** The progress still names a segment that has been moved. */
+  private static int findLastSegment(List<Entry> entries, long submission, SegmentFiles segments)
+      throws IOException {
+    return entries.stream()
+        .filter(entry -> entry.submission() == submission)
+        .mapToInt(entry -> entry.progress().segment())
+        .reduce(segments.findLastSegment(), Math::max);
+  }
+
+  /** Starts the names of the empty files that this shard's writers rename to segments. */
+  private String getPendingPrefix() {
+    return "pending@%s@%s@%s@".formatted(context.operatorId(), shard, context.jobName());
   }
 
   private String getShardName(long submission) {
@@ -163,16 +192,22 @@ final class ProgressFiles {
         .orElse(null);
   }
 
+  /** Of equal sequences, the one that has moved on to another segment is the later. */
   private static Optional<Entry> findLatest(List<Entry> entries, long jobSequence) {
     return selectJob(entries, jobSequence)
-        .max(Comparator.comparingLong(entry -> entry.progress().sequence()));
+        .max(
+            Comparator.comparing(
+                Entry::progress,
+                Comparator.comparingLong(ShardProgress::sequence)
+                    .thenComparingInt(ShardProgress::segment)
+                    .thenComparing(progress -> progress.segmentLength() == 0)));
   }
 
   private static Stream<Entry> selectJob(List<Entry> entries, long jobSequence) {
     return entries.stream().filter(entry -> entry.jobSequence() == jobSequence);
   }
 
-  private static List<Matcher> listMatches(Path directory, String regex) throws IOException {
+  static List<Matcher> listMatches(Path directory, String regex) throws IOException {
     Pattern pattern = Pattern.compile(regex);
     try (Stream<Path> files = Files.list(directory)) {
       return files

@@ -16,4 +16,9 @@ interface BlockParser<T> {
    * Adds the complete records of {@code block} to {@code rows}, and returns the consumed length.
    */
   int parseBlock(Block block, Collection<Row<T>> rows) throws IOException;
+
+  /** Called if {@link #parseBlock} has found no complete record in the lines at {@code offset}. */
+  default QuoteSearch createQuoteSearch(long offset) {
+    throw new UnsupportedOperationException("each line is a record");
+  }
 }

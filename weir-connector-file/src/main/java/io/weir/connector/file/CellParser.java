@@ -26,7 +26,12 @@ record CellParser(
   private static final int MAX_QUOTED_LENGTH = 200;
   private static final Pattern POINT_NUMBER = createNumberPattern("\\.", ",");
   private static final Pattern COMMA_NUMBER = createNumberPattern(",", ".");
-  private static final Pattern ROUNDED_INTEGER = Pattern.compile(".*[.,][0-9]+[eE]\\+[0-9]+");
+
+  /**
+   * A spreadsheet rounds integers of 12 or more digits to such forms, and omits a zero fraction.
+   */
+  private static final Pattern ROUNDED_INTEGER =
+      Pattern.compile(".*[.,][0-9]+[eE]\\+[0-9]+|.*[eE]\\+0*1[1-9]");
 
   CellParser(char decimalSeparator, Map<String, TimeColumn> timeColumns) {
     this(decimalSeparator, timeColumns, true);
@@ -88,7 +93,7 @@ record CellParser(
 
   private String convertText(String text, CsvColumn column) throws MalformedRecordException {
     if (column.type().isEnum()) {
-      String constant = column.constants().get(CsvColumn.normalizeName(text));
+      String constant = column.constants().get(CsvColumn.normalizeConstant(text));
       if (constant == null) {
         throw new MalformedRecordException(
             "is not one of " + new TreeSet<>(column.constants().values()));

@@ -11,17 +11,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a file still starts with the bytes that were read from it. It reads them all again
- * after a restore and after each change, except that it compares only the tail of a long prefix
- * when the same file has grown, so that following a file takes linear time.
+ * after a restore and after each change. When the same file has grown and its prefix is long, only
+ * the tail is compared at once, and the rest within a {@link RecheckBudget}, so that following a
+ * file takes linear time.
  */
 final class ContentValidator {
   private static final int STEP_BYTES = 256 * 1024;
 
-  private record Version(@Nullable Object fileKey, long sizeBytes, FileTime modifiedTime) {
-    boolean extendsVersion(Version earlier) {
-      return Objects.equals(fileKey, earlier.fileKey) && sizeBytes > earlier.sizeBytes;
-    }
-  }
+  private record Version(@Nullable Object fileKey, long sizeBytes, FileTime modifiedTime) {}
+
+  /** A further pass over the bytes of {@code target}, which a change does not restart. */
+  private record Recheck(ReadPrefix prefix, Fingerprint target) {}
 
   private final int partition;
   private final TextFile file;
@@ -37,6 +37,17 @@ final class ContentValidator {
 
   /** The version that {@link #prefix} belongs to. */
   private @Nullable Version prefixVersion;
+
+  private @Nullable Recheck recheck;
+
+  /** True if the file has changed since the latest pass started. */
+  private boolean changed;
+
+  /**
+   * True while the last change has added no bytes. That is a rewrite, or an append that has set the
+   * modification time and not yet the size.
+   */
+  private boolean awaitsRecheck;
 
   ContentValidator(int partition, TextFile file, Fingerprint expected) {
     this.partition = partition;
@@ -75,28 +86,33 @@ final class ContentValidator {
    * first.
    */
   boolean validateTo(long offset) throws IOException {
-    if (prefixVersion != null
-        && checkedVersion != null
-        && !checkedVersion.equals(prefixVersion)
-        && (!checkedVersion.extendsVersion(prefixVersion) || expected.length() <= STEP_BYTES)) {
-      prefix = new ReadPrefix();
+    if (prefixVersion != null && checkedVersion != null && !checkedVersion.equals(prefixVersion)) {
+      recordChange(prefixVersion, checkedVersion);
     }
     prefixVersion = checkedVersion;
-    if (prefix.getLength() < expected.length()) {
-      readStep(expected.length());
-      if (prefix.getLength() < expected.length()) {
-        return false;
-      }
-      if (!prefix.getFingerprint().equals(expected)) {
-        prefix = new ReadPrefix();
-        throw createMismatch();
-      }
+    if (prefix.getLength() < expected.length() && !compareStep(prefix, expected)) {
+      return false;
+    }
+    if (awaitsRecheck && needsRecheck()) {
+      runRecheckStep();
+      return false;
     }
     if (prefix.getLength() < offset) {
-      readStep(offset);
+      readStep(prefix, offset);
       expected = prefix.getFingerprint();
     }
     return prefix.getLength() >= offset;
+  }
+
+  /** Returns true if it has read a part of a grown file again. Call {@link #validateTo} first. */
+  boolean continueRecheck(RecheckBudget budget) throws IOException {
+    if (!needsRecheck() || !budget.allowsStep()) {
+      return false;
+    }
+    long startNanos = System.nanoTime();
+    runRecheckStep();
+    budget.chargeStep(startNanos);
+    return true;
   }
 
   /**
@@ -112,10 +128,47 @@ final class ContentValidator {
     }
   }
 
-  private void readStep(long endOffset) throws IOException {
-    checkSize(Files.size(file.path), endOffset);
-    int length = (int) Math.min(STEP_BYTES, endOffset - prefix.getLength());
-    prefix.appendBytes(file.readBytes(prefix.getLength(), length), 0, length);
+  private void recordChange(Version earlier, Version current) {
+    changed =
+        Objects.equals(current.fileKey(), earlier.fileKey()) && expected.length() > STEP_BYTES;
+    awaitsRecheck = current.sizeBytes() <= earlier.sizeBytes();
+    if (!changed) {
+      prefix = new ReadPrefix();
+      recheck = null;
+    }
+  }
+
+  private boolean needsRecheck() {
+    return changed || recheck != null;
+  }
+
+  private void runRecheckStep() throws IOException {
+    if (recheck == null) {
+      recheck = new Recheck(new ReadPrefix(), expected);
+      changed = false;
+    }
+    if (compareStep(recheck.prefix(), recheck.target())) {
+      recheck = null;
+    }
+  }
+
+  /** Returns true once {@code partial} is complete and equals {@code target}. */
+  private boolean compareStep(ReadPrefix partial, Fingerprint target) throws IOException {
+    readStep(partial, target.length());
+    if (partial.getLength() < target.length()) {
+      return false;
+    }
+    if (!partial.getFingerprint().equals(target)) {
+      prefix = new ReadPrefix();
+      throw createMismatch();
+    }
+    return true;
+  }
+
+  private void readStep(ReadPrefix partial, long endOffset) throws IOException {
+    checkSize(file.fetchSize(), endOffset);
+    int length = (int) Math.min(STEP_BYTES, endOffset - partial.getLength());
+    partial.appendBytes(file.readBytes(partial.getLength(), length), 0, length);
   }
 
   private void checkSize(long sizeBytes, long offset) throws InvalidPositionException {

@@ -5,6 +5,7 @@ import io.weir.codec.json.JsonNaming;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
+import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -26,6 +27,11 @@ record CsvColumn(
       Set.of(Boolean.class, Integer.class, Long.class, Double.class, String.class);
   private static final Pattern IGNORED_CHARACTERS = Pattern.compile("[^\\p{L}\\p{N}]");
 
+  /** A plus, or a minus that touches a letter or digit on exactly one side. */
+  private static final Pattern SIGN =
+      Pattern.compile(
+          "\\+|(?<=%1$s)[-\u2212](?!%1$s)|(?<!%1$s)[-\u2212](?=%1$s)".formatted("[\\p{L}\\p{N}]"));
+
   static List<CsvColumn> describeRecord(Class<?> recordType, JsonNaming naming) {
     return RecordType.of(recordType).components().stream()
         .map(component -> describeComponent(component, naming))
@@ -34,7 +40,21 @@ record CsvColumn(
 
   /** Returns a form in which {@code Page Views} and {@code page_views} are equal. */
   static String normalizeName(String name) {
-    return IGNORED_CHARACTERS.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+    String composed = Normalizer.normalize(name, Normalizer.Form.NFC);
+    return IGNORED_CHARACTERS.matcher(composed).replaceAll("").toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the characters that tell {@code A+} from {@code A-}. */
+  static String extractSigns(String name) {
+    return SIGN.matcher(name)
+        .results()
+        .map(sign -> sign.group().equals("+") ? "+" : "-")
+        .collect(Collectors.joining());
+  }
+
+  /** Like {@link #normalizeName}, but {@code A-} is not the constant {@code A}. */
+  static String normalizeConstant(String name) {
+    return normalizeName(name) + extractSigns(name);
   }
 
   @Nullable Object getValue(Record row) {
@@ -61,7 +81,7 @@ record CsvColumn(
         type.isEnum()
             ? Arrays.stream(type.getEnumConstants())
                 .map(naming::convertConstant)
-                .collect(Collectors.toMap(CsvColumn::normalizeName, constant -> constant))
+                .collect(Collectors.toMap(CsvColumn::normalizeConstant, constant -> constant))
             : Map.of(),
         accessor);
   }

@@ -105,7 +105,12 @@ public final class CsvFormat<T extends Record> extends FileFormat<T> {
   @Override
   BlockParser<T> createParser(Block head) throws IOException {
     CsvHeader header = CsvHeader.findHeader(head, columns);
-    return new CsvParser<>(type, naming, header, cellParser.adaptToDelimiter(header.delimiter()));
+    return new CsvParser<>(
+        type,
+        naming,
+        header,
+        header.findMaxCellCount(head),
+        cellParser.adaptToDelimiter(header.delimiter()));
   }
 
   private List<String> listLongColumns() {

@@ -3,22 +3,28 @@ package io.weir.connector.file;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file's header row.
  *
  * @param end the offset after the row
  * @param cellIndexes by column, or -1 for a nullable column that the file lacks
+ * @param ambiguity why the cells and the columns do not match one to one, or null
  */
 record CsvHeader(
     char delimiter,
     int end,
     List<String> cells,
     List<CsvColumn> columns,
-    List<Integer> cellIndexes) {
+    List<Integer> cellIndexes,
+    @Nullable String ambiguity) {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_ROW_COUNT = 100;
+  private static final String BYTE_ORDER_MARK = CsvRows.encodeCell("\ufeff");
 
   /** Finds the first row that names all required columns; what is above it is a title. */
   static CsvHeader findHeader(Block head, List<CsvColumn> columns) throws IOException {
@@ -39,10 +45,14 @@ record CsvHeader(
         }
       }
       if (closest.countMatches() > 0 && closest.listMissingNames().isEmpty()) {
-        closest.checkNoDuplicates();
+        closest.checkEncoding();
+        if (closest.ambiguity != null) {
+          throw new IOException(closest.ambiguity);
+        }
         return closest;
       }
     }
+    closest.checkEncoding();
     throw new IOException(
         "no header in the first %d rows has columns=%s%s"
             .formatted(
@@ -55,19 +65,98 @@ record CsvHeader(
 
   private static CsvHeader matchColumns(
       char delimiter, int end, List<String> cells, List<CsvColumn> columns) {
-    List<String> names = normalizeCells(cells);
-    return new CsvHeader(
-        delimiter,
-        end,
-        cells,
-        columns,
+    List<String> names = cells.stream().map(CsvRows::decodeCell).toList();
+    List<String> normalizedNames = names.stream().map(CsvColumn::normalizeName).toList();
+    List<List<Integer>> candidates =
         columns.stream()
-            .map(column -> names.indexOf(CsvColumn.normalizeName(column.name())))
-            .toList());
+            .map(column -> listCandidates(column, columns, names, normalizedNames))
+            .toList();
+    List<Integer> cellIndexes =
+        candidates.stream().map(indexes -> indexes.isEmpty() ? -1 : indexes.getFirst()).toList();
+    String ambiguity = null;
+    for (int index = 0; index < columns.size() && ambiguity == null; index++) {
+      int cellIndex = cellIndexes.get(index);
+      if (candidates.get(index).size() > 1) {
+        ambiguity =
+            "the header has column=" + CellParser.quoteCell(cells.get(cellIndex)) + " twice";
+      } else if (cellIndex >= 0 && cellIndexes.lastIndexOf(cellIndex) != index) {
+        ambiguity =
+            "the header's column=%s fits both %s and %s: spell it like one of them"
+                .formatted(
+                    CellParser.quoteCell(cells.get(cellIndex)),
+                    columns.get(index).name(),
+                    columns.get(cellIndexes.lastIndexOf(cellIndex)).name());
+      }
+    }
+    return new CsvHeader(delimiter, end, cells, columns, cellIndexes, ambiguity);
   }
 
-  private static List<String> normalizeCells(List<String> cells) {
-    return cells.stream().map(CsvRows::decodeCell).map(CsvColumn::normalizeName).toList();
+  /**
+   * Returns the cells with the column's name in any letter case. If there are none, returns those
+   * that differ in punctuation, unless they name another column or have the opposite sign.
+   */
+  private static List<Integer> listCandidates(
+      CsvColumn column, List<CsvColumn> columns, List<String> names, List<String> normalizedNames) {
+    String normalizedName = CsvColumn.normalizeName(column.name());
+    List<Integer> similar =
+        IntStream.range(0, names.size())
+            .filter(index -> normalizedNames.get(index).equals(normalizedName))
+            .boxed()
+            .toList();
+    List<Integer> equal =
+        similar.stream().filter(index -> names.get(index).equalsIgnoreCase(column.name())).toList();
+    if (!equal.isEmpty()) {
+      return equal;
+    }
+    String signs = CsvColumn.extractSigns(column.name());
+    return similar.stream()
+        .filter(
+            index -> {
+              String name = names.get(index);
+              String cellSigns = CsvColumn.extractSigns(name);
+              return !name.isEmpty()
+                  && (signs.isEmpty() || cellSigns.isEmpty() || signs.equals(cellSigns))
+                  && columns.stream().noneMatch(other -> name.equalsIgnoreCase(other.name()));
+            })
+        .toList();
+  }
+
+  /**
+   * Returns how many cells a row may have, with empty ones after the header's. An unquoted
+   * delimiter before an empty last value looks like a delimiter at the row's end. So if the last
+   * value may be empty, a row may have only as many cells as most of the file's first rows.
+   */
+  int findMaxCellCount(Block head) throws IOException {
+    int columnIndex = cellIndexes.indexOf(cells.size() - 1);
+    if (columnIndex >= 0
+        && !columns.get(columnIndex).nullable()
+        && columns.get(columnIndex).type() != String.class) {
+      return Integer.MAX_VALUE;
+    }
+    var rowCountByCellCount = new TreeMap<Integer, Integer>();
+    for (CsvRows.Row row : CsvRows.splitBlock(head, delimiter, 2 * MAX_ROW_COUNT).getRows()) {
+      if (row.start() >= end && row.countUsedCells() > 0 && !isRepeatedIn(row)) {
+        rowCountByCellCount.merge(Math.max(row.cells().length, cells.size()), 1, Integer::sum);
+      }
+    }
+    return rowCountByCellCount.entrySet().stream()
+        .reduce((first, second) -> second.getValue() > first.getValue() ? second : first)
+        .map(Map.Entry::getKey)
+        .orElse(cells.size());
+  }
+
+  /** Returns true if {@code row} is this header again, as in concatenated files. */
+  boolean isRepeatedIn(CsvRows.Row row) {
+    String[] other = row.cells();
+    for (int index = cells.size() - 1; index > 0 && other.length == cells.size(); index--) {
+      if (!other[index].equals(cells.get(index))) {
+        return false;
+      }
+    }
+    return other.length == cells.size()
+        && (other[0].equals(cells.getFirst())
+            || (other[0].startsWith(BYTE_ORDER_MARK)
+                && other[0].replace("\"", "").equals(BYTE_ORDER_MARK + cells.getFirst())));
   }
 
   private long countMatches() {
@@ -81,12 +170,18 @@ record CsvHeader(
         .toList();
   }
 
-  private void checkNoDuplicates() throws IOException {
-    List<String> names = normalizeCells(cells);
-    for (int index : cellIndexes) {
-      if (index >= 0 && names.lastIndexOf(names.get(index)) != index) {
-        throw new IOException(
-            "the header has column=" + CellParser.quoteCell(cells.get(index)) + " twice");
+  /** A name that is not ASCII may be absent only because the header has another encoding. */
+  private void checkEncoding() throws IOException {
+    for (int index = 0; index < columns.size(); index++) {
+      String name = columns.get(index).name();
+      if (cellIndexes.get(index) < 0 && !CsvRows.encodeCell(name).equals(name)) {
+        for (String cell : cells) {
+          if (!CsvRows.encodeCell(CsvRows.decodeCell(cell)).equals(cell)) {
+            throw new IOException(
+                "the header lacks column=%s, and its cell %s is not UTF-8: save the file as UTF-8 text"
+                    .formatted(name, CellParser.quoteCell(cell)));
+          }
+        }
       }
     }
   }

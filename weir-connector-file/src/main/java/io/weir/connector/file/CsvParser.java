@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the rows of one CSV file. Each is converted to JSON, whose decoder checks UTF-8, the
@@ -16,12 +18,15 @@ import java.util.List;
 final class CsvParser<T extends Record> implements BlockParser<T> {
   private final Decoder<T> jsonDecoder;
   private final CsvHeader header;
+  private final int maxCellCount;
   private final CellParser cellParser;
   private final List<String> fieldPrefixes;
 
-  CsvParser(Class<T> type, JsonNaming naming, CsvHeader header, CellParser cellParser) {
+  CsvParser(
+      Class<T> type, JsonNaming naming, CsvHeader header, int maxCellCount, CellParser cellParser) {
     this.jsonDecoder = Json.createDecoder(type, naming);
     this.header = header;
+    this.maxCellCount = maxCellCount;
     this.cellParser = cellParser;
     this.fieldPrefixes =
         header.columns().stream()
@@ -38,22 +43,52 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   public int parseBlock(Block block, Collection<Row<T>> rows) throws IOException {
     CsvRows split = CsvRows.splitBlock(block, header.delimiter(), Integer.MAX_VALUE);
     for (CsvRows.Row row : split.getRows()) {
-      if (row.error() != null || hasData(row.cells())) {
+      Decoder<T> decoder = selectDecoder(row, block);
+      if (decoder != null) {
         int end = row.end();
         while (TextFile.isLineBreak(block.array()[end - 1])) {
           end--;
         }
-        rows.add(new Row<>(row.start(), end, (_, _, _) -> decodeRow(row)));
+        rows.add(new Row<>(row.start(), end, decoder));
       }
     }
     return split.getLength();
   }
 
-  /** Returns false for an empty row, and for the repeated header of concatenated files. */
-  private boolean hasData(String[] cells) {
-    return countUsedCells(cells) > 0
-        && !(cells[cells.length - 1].equals(header.cells().getLast())
-            && header.cells().equals(List.of(cells)));
+  @Override
+  public QuoteSearch createQuoteSearch(long offset) {
+    return new QuoteSearch(header.delimiter(), offset);
+  }
+
+  /**
+   * Returns null for an empty row and for the repeated header of concatenated files, unless the row
+   * can be a record.
+   */
+  private @Nullable Decoder<T> selectDecoder(CsvRows.Row row, Block block) {
+    if (row.error() == null && row.countUsedCells() == 0) {
+      boolean quoted =
+          IntStream.range(row.start(), row.end()).anyMatch(index -> block.array()[index] == '"');
+      if (!quoted || !isRecord(row)) {
+        return null;
+      }
+    } else if (header.isRepeatedIn(row)) {
+      return isRecord(row)
+          ? (_, _, _) -> {
+            throw new MalformedRecordException(
+                "the row equals the header, so it may be the header of a concatenated file: if it is a record, write the header in another letter case");
+          }
+          : null;
+    }
+    return (_, _, _) -> decodeRow(row);
+  }
+
+  private boolean isRecord(CsvRows.Row row) {
+    try {
+      var _ = decodeRow(row);
+      return true;
+    } catch (MalformedRecordException _) {
+      return false;
+    }
   }
 
   private T decodeRow(CsvRows.Row row) throws MalformedRecordException {
@@ -61,10 +96,10 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
       throw new MalformedRecordException(row.error());
     }
     String[] cells = row.cells();
-    if (countUsedCells(cells) > header.cells().size()) {
+    if (row.countUsedCells() > header.cells().size() || cells.length > maxCellCount) {
       throw new MalformedRecordException(
           "the row has cellCount=%d and the header has %d: quote values that contain the delimiter"
-              .formatted(countUsedCells(cells), header.cells().size()));
+              .formatted(cells.length, header.cells().size()));
     }
     var json = new StringBuilder(256);
     for (int index = 0; index < fieldPrefixes.size(); index++) {
@@ -80,13 +115,5 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
     }
     byte[] bytes = json.append('}').toString().getBytes(StandardCharsets.ISO_8859_1);
     return jsonDecoder.decodeValue(bytes, 0, bytes.length);
-  }
-
-  private static int countUsedCells(String[] cells) {
-    int count = cells.length;
-    while (count > 0 && cells[count - 1].isBlank()) {
-      count--;
-    }
-    return count;
   }
 }

@@ -24,7 +24,10 @@ final class CsvRows {
   private static final int READ_AHEAD_LENGTH = 16 * 1024;
 
   /** Each unclosed quote can cause a scan to the end of the block, which takes quadratic time. */
-  private static final long MAX_RESCANNED_LENGTH = 2L * FileSource.MAX_RECORD_BYTES;
+  static final long MAX_RESCANNED_LENGTH = 2L * FileSource.MAX_RECORD_BYTES;
+
+  static final String INVALID_QUOTE =
+      "a quote is not closed, or a closing quote is followed by text: write a quote in a quoted value as \"\"";
 
   /**
    * One row, with the offset after its line break as {@code end}.
@@ -32,7 +35,16 @@ final class CsvRows {
    * @param error why the row has no cells, or null
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Row(int start, int end, String[] cells, @Nullable String error) {}
+  record Row(int start, int end, String[] cells, @Nullable String error) {
+    /** Returns the count without the blank cells at the end. */
+    int countUsedCells() {
+      int count = cells.length;
+      while (count > 0 && cells[count - 1].isBlank()) {
+        count--;
+      }
+      return count;
+    }
+  }
 
   /** Reports how far the parser has read. */
   private static final class TrackingReader extends CharArrayReader {
@@ -90,6 +102,12 @@ final class CsvRows {
     return length;
   }
 
+  static IOException createRescanError(long searchedBytes) {
+    return new IOException(
+        "the search for closing quotes has taken %d bytes: many rows have an unclosed quote"
+            .formatted(searchedBytes));
+  }
+
   static String encodeCell(String text) {
     return new String(text.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
   }
@@ -109,23 +127,18 @@ final class CsvRows {
         addRow(parser.getCurrentLineNumber() - lineCount, records.next().values(), null);
       }
       return false;
-    } catch (UncheckedIOException exception) {
+    } catch (UncheckedIOException _) {
       if (reader.reachedEnd && !block.last()) {
         return false;
       }
       rescannedLength += Math.max(0, reader.getPosition() - length - READ_AHEAD_LENGTH);
       if (rescannedLength > MAX_RESCANNED_LENGTH) {
-        throw new IOException(
-            "the search for closing quotes exceeds %d bytes: many rows have an unclosed quote"
-                .formatted(MAX_RESCANNED_LENGTH),
-            exception);
+        throw createRescanError(rescannedLength);
       }
       addRow(
           1,
           new String[0],
-          reader.reachedEnd
-              ? "a quote is not closed before the file ends"
-              : "a quote is not closed, or a closing quote is followed by text: write a quote in a quoted value as \"\"");
+          reader.reachedEnd ? "a quote is not closed before the file ends" : INVALID_QUOTE);
       return true;
     }
   }

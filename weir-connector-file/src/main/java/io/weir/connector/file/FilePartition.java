@@ -1,5 +1,8 @@
 package io.weir.connector.file;
 
+import static io.weir.connector.file.BlockReader.BLOCK_BYTES;
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.connector.InvalidPositionException;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceRecord;
@@ -12,14 +15,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one file, a block at a time. Offsets are byte offsets. */
 final class FilePartition<T extends Record> implements Decoder<T> {
-  private static final int BLOCK_BYTES = 128 * 1024;
-
   final TextFile file;
   private final FileFormat<T> format;
   private final ContentValidator validator;
+  private final BlockReader blockReader;
   private final SourceRecord record = new SourceRecord();
   private final ArrayDeque<BlockParser.Row<T>> rows = new ArrayDeque<>();
   private @Nullable BlockParser<T> parser;
+
+  /** True if rows can still be appended to the block from which the parser infers the layout. */
+  private boolean headIncomplete;
+
   private long blockOffset;
   private long nextBlockOffset;
   private long sizeBytes = -1;
@@ -34,6 +40,7 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     this.file = file;
     this.format = format;
     validator = new ContentValidator(partition, file, fingerprint);
+    blockReader = new BlockReader(file);
     record.partition = partition;
     nextBlockOffset = Math.max(0, startOffset);
   }
@@ -52,6 +59,10 @@ final class FilePartition<T extends Record> implements Decoder<T> {
 
   long getLag() {
     return Math.max(0, sizeBytes - nextBlockOffset);
+  }
+
+  String getStallCause() {
+    return blockReader.describeWait(getIndex());
   }
 
   void checkHeader() throws IOException {
@@ -83,15 +94,15 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   /**
    * Reads the next block or validates earlier ones, and returns false if there is nothing to do.
    */
-  boolean readRows() throws IOException {
+  boolean readRows(RecheckBudget budget) throws IOException {
     try {
-      if (!validateTo(nextBlockOffset)) {
+      if (!validateTo(nextBlockOffset) || validator.continueRecheck(budget)) {
         return true;
       }
       if (parser == null) {
         openParser();
       }
-      return parser == null ? finished : readRows(parser);
+      return parser == null ? finished : readBlock(parser);
     } catch (IOException exception) {
       throw addFileName(exception);
     }
@@ -130,29 +141,26 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     }
   }
 
-  private boolean readRows(BlockParser<T> opened) throws IOException {
+  private boolean readBlock(BlockParser<T> opened) throws IOException {
     blockOffset = nextBlockOffset;
-    for (int maxLength = BLOCK_BYTES; ; maxLength *= 2) {
-      Block block = file.readBlock(blockOffset, maxLength);
-      // The file can have been replaced since the last validation.
-      if (!validateTo(blockOffset)) {
-        return true;
-      }
-      nextBlockOffset += block.length() == 0 ? 0 : opened.parseBlock(block, rows);
-      finished = block.last();
-      if (finished || nextBlockOffset > blockOffset) {
-        record.array = block.array();
-        return true;
-      }
-      if (block.array().length < maxLength) {
-        return false;
-      }
-      if (maxLength >= FileSource.MAX_RECORD_BYTES) {
-        throw new IOException(
-            "the record at line=%d exceeds %d bytes: a line break or a closing quote may be missing"
-                .formatted(file.findLineNumber(blockOffset), FileSource.MAX_RECORD_BYTES));
-      }
+    Block block = blockReader.readLines(blockOffset);
+    // The file can have been replaced since the last validation.
+    if (!validateTo(blockOffset)) {
+      return true;
     }
+    boolean headGrew = headIncomplete && block.length() > 0;
+    if (headGrew) {
+      openParser();
+    }
+    Block parsed =
+        blockReader.parseRows(headGrew ? requireNonNull(parser) : opened, block, blockOffset, rows);
+    nextBlockOffset += parsed.length();
+    finished = parsed.last();
+    if (finished || parsed.length() > 0) {
+      record.array = parsed.array();
+      return true;
+    }
+    return blockReader.isSearching();
   }
 
   private boolean validateTo(long offset) throws IOException {
@@ -170,6 +178,7 @@ final class FilePartition<T extends Record> implements Decoder<T> {
       return;
     }
     parser = format.createParser(head);
+    headIncomplete = file.following && head.array().length < BLOCK_BYTES;
     nextBlockOffset = Math.max(nextBlockOffset, (long) textStart + parser.getHeaderLength());
   }
 

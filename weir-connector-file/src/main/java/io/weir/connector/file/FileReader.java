@@ -7,6 +7,7 @@ import io.weir.api.connector.SourceReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +33,11 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   private final ArrayDeque<FilePartition<T>> partitions = new ArrayDeque<>();
   private final Map<Integer, FilePartition<T>> partitionsByIndex = new HashMap<>();
   private final AtomicBoolean wakeUpScheduled = new AtomicBoolean();
+  private final RecheckBudget recheckBudget = new RecheckBudget();
   private List<Path> files = List.of();
+  private String nestedFile = "";
+  private @Nullable FileTime checkedModifiedTime;
+  private long orderCheckNanos = System.nanoTime() - REQUESTED_LISTING_INTERVAL_NANOS;
   private @Nullable CompletableFuture<Integer> requestedCount;
   private long listingNanos = System.nanoTime() - LISTING_INTERVAL_NANOS;
 
@@ -56,6 +61,7 @@ final class FileReader<T extends Record> implements SourceReader<T> {
     if (source.following) {
       // Another task may be reading a rotated file again under its new name. That must not commit.
       getPartition(partition).checkContent();
+      checkFileOrder();
     }
     return getPartition(partition).getFingerprint().formatText();
   }
@@ -94,7 +100,7 @@ final class FileReader<T extends Record> implements SourceReader<T> {
     }
     for (int count = partitions.size(); count > 0; count--) {
       FilePartition<T> partition = partitions.getFirst();
-      boolean progressed = partition.hasRows() || partition.readRows();
+      boolean progressed = partition.hasRows() || partition.readRows(recheckBudget);
       partition.emitRows(output);
       if (!partition.hasRows()) {
         partitions.removeFirst();
@@ -133,6 +139,15 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   }
 
   @Override
+  public String getStallCause() {
+    return partitions.stream()
+        .map(FilePartition::getStallCause)
+        .filter(cause -> !cause.isEmpty())
+        .findFirst()
+        .orElse(nestedFile);
+  }
+
+  @Override
   public void close() {}
 
   private FilePartition<T> openPartition(
@@ -162,6 +177,18 @@ final class FileReader<T extends Record> implements SourceReader<T> {
     }
   }
 
+  /** A new name that sorts before one of this reader makes another task read that file again. */
+  private void checkFileOrder() throws IOException {
+    if (System.nanoTime() - orderCheckNanos >= REQUESTED_LISTING_INTERVAL_NANOS) {
+      FileTime modifiedTime = source.fetchModifiedTime();
+      if (!modifiedTime.equals(checkedModifiedTime)) {
+        updateFiles();
+        checkedModifiedTime = modifiedTime;
+      }
+      orderCheckNanos = System.nanoTime();
+    }
+  }
+
   private Path getFile(int partition) {
     try {
       if (partition >= files.size()) {
@@ -174,7 +201,8 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   }
 
   private void updateFiles() throws IOException {
-    List<Path> listed = source.listFiles();
+    InputListing listing = source.listInput(files);
+    List<Path> listed = listing.files();
     for (int index = 0; index < files.size(); index++) {
       if (index == listed.size() || !listed.get(index).equals(files.get(index))) {
         throw new IOException(
@@ -183,5 +211,6 @@ final class FileReader<T extends Record> implements SourceReader<T> {
       }
     }
     files = listed;
+    nestedFile = source.following ? listing.describeNestedFile() : "";
   }
 }

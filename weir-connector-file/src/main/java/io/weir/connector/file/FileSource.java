@@ -7,14 +7,15 @@ import io.weir.api.connector.SourceReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Reads a file, or the files of a directory, that all workers see under the same absolute path.
  * Each file is a partition, numbered in name order, and offsets are byte offsets. Names that start
- * with a dot or an underscore are ignored. A change other than appending fails the job.
+ * with a dot or an underscore are ignored, and files in other subdirectories are refused. A change
+ * other than appending fails the job.
  *
  * <p>Files have no log time, so a job with windows needs {@code EventTime.withBoundedDisorder}.
  */
@@ -58,7 +59,12 @@ public final class FileSource<T extends Record> implements Source<T> {
   /** Also checks the start of each file, so that a wrong header is refused at submission. */
   @Override
   public int fetchPartitionCount() throws IOException {
-    List<Path> files = listFiles();
+    InputListing listing = listInput(List.of());
+    String nestedFile = listing.describeNestedFile();
+    if (!nestedFile.isEmpty()) {
+      throw new IOException(nestedFile);
+    }
+    List<Path> files = listing.files();
     for (Path file : files) {
       new FilePartition<>(0, new TextFile(file, following), format, 0, ReadPrefix.Fingerprint.EMPTY)
           .checkHeader();
@@ -82,26 +88,32 @@ public final class FileSource<T extends Record> implements Source<T> {
     return new FileReader<>(this, wakeUp);
   }
 
-  List<Path> listFiles() throws IOException {
+  /** Lists the input. The result {@code knownFiles} of an earlier call can spare a second read. */
+  InputListing listInput(List<Path> knownFiles) throws IOException {
     checkAbsolute(path);
     if (Files.isRegularFile(path)) {
-      return List.of(path);
+      return new InputListing(List.of(path), List.of());
     }
     if (!Files.isDirectory(path)) {
       throw new IOException("input path=" + path + " is not a file or a directory");
     }
-    try (Stream<Path> entries = Files.list(path)) {
-      List<Path> files =
-          entries
-              .filter(entry -> "._".indexOf(entry.getFileName().toString().charAt(0)) < 0)
-              .filter(Files::isRegularFile)
-              .sorted()
-              .toList();
-      if (files.isEmpty()) {
-        throw new IOException("input directory=" + path + " has no files");
-      }
-      return files;
+    InputListing listing =
+        InputListing.listFiles(() -> InputListing.readDirectory(path), knownFiles);
+    if (listing.files().isEmpty()) {
+      throw new IOException(
+          "input directory=%s has no files. %s"
+              .formatted(path, listing.describeNestedFile())
+              .strip());
     }
+    return listing;
+  }
+
+  FileTime fetchModifiedTime() throws IOException {
+    return Files.getLastModifiedTime(path);
+  }
+
+  private List<Path> listFiles() throws IOException {
+    return listInput(List.of()).files();
   }
 
   static Path selectFile(List<Path> files, int partition) throws IOException {

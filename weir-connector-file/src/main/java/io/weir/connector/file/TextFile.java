@@ -12,7 +12,7 @@ final class TextFile {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
   final Path path;
-  private final boolean following;
+  final boolean following;
   private long countedOffset;
   private long lineNumber = 1;
   private int lastCountedByte;
@@ -25,6 +25,10 @@ final class TextFile {
 
   static boolean isLineBreak(byte value) {
     return value == '\n' || value == '\r';
+  }
+
+  long fetchSize() throws IOException {
+    return Files.size(path);
   }
 
   /** Reads the whole lines in the {@code maxLength} bytes from {@code offset}. */

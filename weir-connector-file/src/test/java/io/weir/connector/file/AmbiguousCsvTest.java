@@ -1,0 +1,140 @@
+package io.weir.connector.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weir.api.connector.SourceReader;
+import io.weir.codec.json.JsonName;
+import io.weir.testing.connector.RecordingOutput;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A row or header with two readings gets the right one, or a message. */
+class AmbiguousCsvTest {
+  enum Grade {
+    A,
+    NOT_GRADED
+  }
+
+  record Order(String shop, double amount, @Nullable String note) {}
+
+  record Word(String word) {}
+
+  record Meter(long id, @JsonName("Zählerstand") @Nullable Double reading) {}
+
+  record Energy(
+      long id, @JsonName("A+") @Nullable Long imported, @JsonName("A-") @Nullable Long exported) {}
+
+  record Imported(long id, @JsonName("A+ (kWh)") @Nullable Long energy) {}
+
+  record Result(long id, Grade grade) {}
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Oslo,1.5,\nOslo,2.5,paid\nTurku,1,234.50,\n",
+        "Turku,1,234.50,\nOslo,1.5,\nOslo,2.5,paid\n",
+        "Oslo,1.5,,\nTurku,1,234.50,,\nOslo,2.5,paid,\n",
+        "Oslo,1.5\nTurku,1,234.50,\nOslo,2.5,paid"
+      })
+  void rejectsARowWithMoreCellsThanTheOthers(String rows) throws IOException {
+    RecordingOutput<Order> output = readText("shop,amount,note\n" + rows, Order.class);
+
+    assertThat(output.listValues())
+        .containsExactly(new Order("Oslo", 1.5, null), new Order("Oslo", 2.5, "paid"));
+    assertThat(output.errors).singleElement().asString().contains("the header has 3");
+  }
+
+  @Test
+  void followsAFileWhoseRowsAllEndInADelimiter() throws IOException {
+    Path file = Files.writeString(directory.resolve("input"), "shop,amount,note\n");
+    SourceReader<Order> reader =
+        FileSource.followFiles(file, FileFormat.ofCsv(Order.class))
+            .createReader(TestFiles.CONTEXT, () -> {});
+    reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
+    var output = new RecordingOutput<Order>();
+    for (String row : List.of("", "Oslo,1.5,paid,\n", "Turku,1,234.50,,\n", "Oslo,2.5,,\n")) {
+      Files.writeString(file, row, StandardOpenOption.APPEND);
+      reader.pollRecords(output);
+    }
+
+    assertThat(output.listValues())
+        .containsExactly(new Order("Oslo", 1.5, "paid"), new Order("Oslo", 2.5, null));
+    assertThat(output.errors).hasSize(1);
+  }
+
+  @Test
+  void rejectsARepeatedHeaderOnlyIfItCanBeARecord() throws IOException {
+    RecordingOutput<Word> words = readText("word\na\nword\n\ufeffword\n", Word.class);
+    assertThat(words.listValues()).containsExactly(new Word("a"));
+    assertThat(words.errors).hasSize(2).allMatch(error -> error.contains("equals the header"));
+
+    assertThat(readText("Word\nword\n", Word.class).listValues()).containsExactly(new Word("word"));
+    assertThat(readText("shop,amount\na,1\n\ufeffshop,amount\n", Order.class).errors).isEmpty();
+  }
+
+  @Test
+  void readsAQuotedEmptyValueAsARecord() throws IOException {
+    assertThat(readText("word\n\"\"\n\n\" \"\n", Word.class).listValues())
+        .containsExactly(new Word(""), new Word(" "));
+    assertThat(readText("shop,amount\n\"\",\"\"\n", Order.class).errors).isEmpty();
+  }
+
+  @Test
+  void refusesAHeaderWhoseEncodingHidesAColumn() throws IOException {
+    Path file = directory.resolve("input");
+    Files.writeString(file, "ID;Zählerstand\n1;10,5\n", StandardCharsets.ISO_8859_1);
+    assertThatThrownBy(() -> TestFiles.readFiles(file, FileFormat.ofCsv(Meter.class)))
+        .hasMessageContainingAll("column=Zählerstand", "save the file as UTF-8");
+
+    Files.writeString(file, "shop,amount,Größe\na,1,2\n", StandardCharsets.ISO_8859_1);
+    assertThat(TestFiles.readFiles(file, FileFormat.ofCsv(Order.class)).entries).hasSize(1);
+  }
+
+  @Test
+  void matchesANameWithACombiningCharacter() throws IOException {
+    assertThat(readText("ID;Za\u0308hlerstand\n1;10,5\n", Meter.class).listValues())
+        .containsExactly(new Meter(1, 10.5));
+  }
+
+  @Test
+  void tellsColumnsApartByTheirSigns() throws IOException {
+    assertThat(readText("id,a-,a+\n1,2,3\n", Energy.class).listValues())
+        .containsExactly(new Energy(1, 3L, 2L));
+    assertThat(readText("id,A-\n1,2\n", Energy.class).listValues())
+        .containsExactly(new Energy(1, null, 2L));
+    assertThat(readText("id,A- [kWh],A+ [kWh]\n1,2,3\n", Imported.class).listValues())
+        .containsExactly(new Imported(1, 3L));
+    assertThat(readText("id,A- (kWh)\n1,2\n", Imported.class).listValues())
+        .containsExactly(new Imported(1, null));
+    assertThatThrownBy(() -> readText("id,A\n1,2\n", Energy.class))
+        .hasMessageContaining("fits both A+ and A-");
+  }
+
+  @Test
+  void rejectsAConstantWithASignAndARoundedInteger() throws IOException {
+    RecordingOutput<Result> output =
+        readText("id,grade\n1,A-\n1E+11,A\n1e+05,Not-graded\n", Result.class);
+
+    assertThat(output.listValues()).containsExactly(new Result(100_000, Grade.NOT_GRADED));
+    assertThat(output.errors.getFirst()).contains("is not one of");
+    assertThat(output.errors.getLast()).contains("has lost digits");
+  }
+
+  private <T extends Record> RecordingOutput<T> readText(String text, Class<T> type)
+      throws IOException {
+    return TestFiles.readFiles(
+        Files.writeString(directory.resolve("input"), text), FileFormat.ofCsv(type));
+  }
+}

@@ -38,6 +38,15 @@ public interface ShardClaim {
     return true;
   }
 
+  /**
+   * Returns true if the writer will receive the last chunk of {@code progress} as a committed one,
+   * whose publication may have started and was never confirmed. A sink that cannot verify it must
+   * refuse the claim unless {@link #isReset}.
+   */
+  default boolean isPublicationUnconfirmed(SinkProgress progress) {
+    return false;
+  }
+
   /** Returns true if an operator has accepted the loss of output that the destination lacks. */
   default boolean isReset() {
     return false;

@@ -13,6 +13,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -21,6 +22,8 @@ import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.requests.CreateTopicsResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.requests.ListPartitionReassignmentsRequest;
+import org.apache.kafka.common.requests.ListPartitionReassignmentsResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
@@ -131,7 +134,28 @@ final class BrokerClient implements AutoCloseable {
   @SuppressWarnings("TypeParameterUnusedInFormals")
   <R extends AbstractResponse> R sendToAnyBroker(AbstractRequest.Builder<?> request)
       throws IOException {
-    return connections.sendToAnyBroker(request);
+    return connections.<R>sendToAnyBroker(request).getValue();
+  }
+
+  /**
+   * Returns a broker that has just reached the controller. Only the controller answers the request,
+   * also if it denies the permission.
+   */
+  Node findConnectedBroker(String topic) throws IOException {
+    var request =
+        new ListPartitionReassignmentsRequestData()
+            .setTimeoutMs(requestTimeoutMillis)
+            .setTopics(
+                List.of(
+                    new ListPartitionReassignmentsRequestData.ListPartitionReassignmentsTopics()
+                        .setName(topic)));
+    Map.Entry<Node, ListPartitionReassignmentsResponse> result =
+        connections.sendToAnyBroker(new ListPartitionReassignmentsRequest.Builder(request));
+    short errorCode = result.getValue().data().errorCode();
+    if (errorCode != Errors.CLUSTER_AUTHORIZATION_FAILED.code()) {
+      checkError(errorCode, "reach the controller");
+    }
+    return result.getKey();
   }
 
   long getThrottleMillis() {

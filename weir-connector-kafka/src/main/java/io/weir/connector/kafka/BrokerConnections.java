@@ -18,11 +18,15 @@ import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.KafkaChannel;
+import org.apache.kafka.common.network.NetworkReceive;
+import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Queues each broker's requests while it connects or throttles, so that it delays no other
@@ -47,11 +51,16 @@ final class BrokerConnections implements AutoCloseable {
     final ArrayDeque<PendingRequest> unsent = new ArrayDeque<>();
     final ArrayDeque<PendingRequest> inFlight = new ArrayDeque<>();
 
-    /** The time of the last response, or of the request that ended an idle period. */
+    /** The time of the last received byte, or of the request that ended an idle period. */
     long activityMillis = Time.SYSTEM.milliseconds();
+
+    /** The length of the incomplete response at the last poll. */
+    int receivedBytes;
 
     /** False during the handshake, which the library does not count as part of the setup. */
     boolean established;
+
+    @Nullable InetAddress host;
 
     Connection(Node node) {
       this.node = node;
@@ -70,6 +79,7 @@ final class BrokerConnections implements AutoCloseable {
 
   private final BrokerAddresses addresses;
   private final Metrics metrics = new Metrics();
+  private final Selector selector;
   private final NetworkClient client;
   private final int requestTimeoutMillis;
   private final long connectTimeoutMillis;
@@ -92,7 +102,8 @@ final class BrokerConnections implements AutoCloseable {
     requestTimeoutMillis = config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG);
     connectTimeoutMillis =
         config.getLong(AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG);
-    client = NetworkClients.createClient(config, metrics, responseBuffers, this::resolveHost);
+    selector = NetworkClients.createSelector(config, metrics, responseBuffers);
+    client = NetworkClients.createClient(config, selector, this::resolveHost);
   }
 
   /**
@@ -152,6 +163,9 @@ final class BrokerConnections implements AutoCloseable {
     long nowMillis = Time.SYSTEM.milliseconds();
     long waitMillis = Math.min(timeoutMillis, getProbeDeadline() - nowMillis);
     for (Connection connection : connections.values()) {
+      if (!connection.inFlight.isEmpty()) {
+        waitMillis = Math.min(waitMillis, getRequestDeadline(connection) - nowMillis);
+      }
       if (!connection.unsent.isEmpty()) {
         long throttleMillis = client.throttleDelayMs(connection.node, nowMillis);
         transmitRequests(connection, nowMillis);
@@ -163,6 +177,7 @@ final class BrokerConnections implements AutoCloseable {
     nowMillis = Time.SYSTEM.milliseconds();
     for (Connection connection : connections.values()) {
       checkFailure(connection);
+      checkTimeout(connection, nowMillis);
       transmitRequests(connection, nowMillis);
       if (!connection.established
           && !connection.isIdle()
@@ -178,12 +193,11 @@ final class BrokerConnections implements AutoCloseable {
   }
 
   /**
-   * Returns the first response. The request goes to one more broker per interval, so that a silent
-   * one does not cost a timeout.
+   * Returns the first response, and its broker. The request goes to one more broker per interval,
+   * so that a silent one does not cost a timeout.
    */
-  @SuppressWarnings("TypeParameterUnusedInFormals")
-  <R extends AbstractResponse> R sendToAnyBroker(AbstractRequest.Builder<?> builder)
-      throws IOException {
+  <R extends AbstractResponse> Map.Entry<Node, R> sendToAnyBroker(
+      AbstractRequest.Builder<?> builder) throws IOException {
     var candidates = new ArrayDeque<>(addresses.listAddresses());
     var started = new LinkedHashMap<InetSocketAddress, PendingRequest>();
     var failures = new ArrayList<String>();
@@ -196,7 +210,7 @@ final class BrokerConnections implements AutoCloseable {
           R response = Objects.requireNonNull(started.remove(address)).getResponse();
           addresses.reportResponse(address);
           started.keySet().forEach(this::cancelRequests);
-          return response;
+          return Map.entry(getMetadataNode(address), response);
         } catch (IOException exception) {
           failures.add(exception.getMessage());
           hedgeMillis = 0;
@@ -227,7 +241,10 @@ final class BrokerConnections implements AutoCloseable {
   }
 
   static IOException createUnreachableError(List<String> failures) {
-    return new IOException("no broker of bootstrap-servers responded: " + failures);
+    return new IOException(
+        "no broker of bootstrap-servers responded: "
+            + failures
+            + "; if they run, check the addresses and kafka.security.protocol");
   }
 
   /** Thread-safe. */
@@ -249,8 +266,11 @@ final class BrokerConnections implements AutoCloseable {
   }
 
   private InetAddress[] resolveHost(String name) throws UnknownHostException {
-    InetAddress host = fixedHosts.get(connectingNodeId);
-    return host == null ? InetAddress.getAllByName(name) : new InetAddress[] {host};
+    Connection connection = Objects.requireNonNull(connections.get(connectingNodeId));
+    InetAddress fixed = fixedHosts.get(connectingNodeId);
+    InetAddress host = fixed == null ? addresses.resolveHost(name) : fixed;
+    connection.host = host;
+    return new InetAddress[] {host};
   }
 
   private void transmitRequests(Connection connection, long nowMillis) {
@@ -258,6 +278,9 @@ final class BrokerConnections implements AutoCloseable {
     while (!connection.unsent.isEmpty() && client.ready(connection.node, nowMillis)) {
       PendingRequest request = connection.unsent.remove();
       connection.established = true;
+      if (connection.inFlight.isEmpty()) {
+        connection.activityMillis = Math.max(connection.activityMillis, nowMillis);
+      }
       connection.inFlight.add(request);
       client.send(
           client.newClientRequest(
@@ -265,11 +288,34 @@ final class BrokerConnections implements AutoCloseable {
               request.builder,
               nowMillis,
               true,
-              requestTimeoutMillis,
+              Integer.MAX_VALUE,
               response -> completeRequest(connection, request, response)),
           nowMillis);
     }
     checkFailure(connection);
+  }
+
+  private long getRequestDeadline(Connection connection) {
+    return connection.activityMillis + requestTimeoutMillis;
+  }
+
+  /**
+   * The library's timeout would also end a response that is still arriving, so that a large one
+   * never passed a slow link.
+   */
+  private void checkTimeout(Connection connection, long nowMillis) {
+    if (connection.inFlight.isEmpty()) {
+      return;
+    }
+    KafkaChannel channel = selector.channel(connection.node.idString());
+    NetworkReceive receive = channel == null ? null : channel.currentReceive();
+    int receivedBytes = receive == null ? 0 : receive.bytesRead();
+    if (receivedBytes != connection.receivedBytes) {
+      connection.receivedBytes = receivedBytes;
+      connection.activityMillis = Math.max(connection.activityMillis, nowMillis);
+    } else if (nowMillis >= getRequestDeadline(connection)) {
+      closeConnection(connection, new IOException("timeout of a request to " + connection.node));
+    }
   }
 
   private void checkFailure(Connection connection) {
@@ -288,8 +334,7 @@ final class BrokerConnections implements AutoCloseable {
     if (response.versionMismatch() != null) {
       request.setFailure(response.versionMismatch());
     } else if (response.wasDisconnected()) {
-      String cause = response.wasTimedOut() ? "timeout of a request to " : "disconnected from ";
-      request.setFailure(new IOException(cause + connection.node));
+      request.setFailure(new IOException("disconnected from " + connection.node));
     } else {
       request.setResponse(response.responseBody());
       int throttleMillis = response.responseBody().throttleTimeMs();
@@ -305,6 +350,9 @@ final class BrokerConnections implements AutoCloseable {
   }
 
   private void closeConnection(Connection connection, Exception failure) {
+    if (!connection.established && connection.host != null) {
+      addresses.reportFailure(connection.host);
+    }
     client.close(connection.node.idString());
     Stream.concat(connection.inFlight.stream(), connection.unsent.stream())
         .forEach(request -> request.setFailure(failure));

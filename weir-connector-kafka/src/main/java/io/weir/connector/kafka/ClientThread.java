@@ -33,6 +33,7 @@ final class ClientThread {
   private final AtomicBoolean started = new AtomicBoolean();
   private volatile @Nullable BrokerClient activeClient;
   private volatile boolean stopped;
+  private volatile String stallCause = "";
 
   /** A permanent error ends the thread and goes to {@code failureHandler}. */
   ClientThread(
@@ -69,6 +70,16 @@ final class ClientThread {
     return stopped;
   }
 
+  /** Returns the last transient error, or "" if the session has cleared it since. */
+  String getStallCause() {
+    return stallCause;
+  }
+
+  /** The session passes "" once the work that has failed succeeds, or is no longer needed. */
+  void setStallCause(String cause) {
+    stallCause = cause;
+  }
+
   private void runSessions() {
     long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
     int failureCount = 0;
@@ -78,6 +89,7 @@ final class ClientThread {
         activeClient = client;
         session.runSession(client);
       } catch (IOException | CorruptRecordException exception) {
+        stallCause = String.valueOf(exception.getMessage());
         long nowNanos = System.nanoTime();
         if (nowNanos - lastWarningNanos >= WARNING_INTERVAL_NANOS) {
           lastWarningNanos = nowNanos;

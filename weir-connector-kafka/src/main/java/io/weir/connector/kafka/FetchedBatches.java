@@ -58,7 +58,12 @@ record FetchedBatches(
                 + batch.magic()
                 + ", and only 2 is supported");
       }
-      batch.ensureValid();
+      if (!batch.isValid()) {
+        if (nextOffset > startOffset) {
+          break; // The next fetch starts at the corrupt batch, and reports its offset.
+        }
+        batch.ensureValid();
+      }
       if (batch.baseOffset() >= endOffset) {
         nextOffset = Math.max(nextOffset, endOffset);
         break;

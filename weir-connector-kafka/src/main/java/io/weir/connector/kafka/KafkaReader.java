@@ -51,8 +51,9 @@ final class KafkaReader<T> implements SourceReader<T> {
 
   @Override
   public String getLogIdentity(int partition) {
-    return new PartitionIdentity(
-            requireNonNull(cursors.get(partition)).identity.topicId(),
+    return requireNonNull(cursors.get(partition))
+        .identity
+        .withLastBatch(
             current != null && current.partition() == partition
                 ? current.findBatch(records.record.offset)
                 : lastBatches.get(partition))
@@ -137,7 +138,8 @@ final class KafkaReader<T> implements SourceReader<T> {
 
   @Override
   public String getStallCause() {
-    return fetcher.getStallCause();
+    String cause = fetcher.getStallCause();
+    return cause.isEmpty() ? monitor.getStallCause() : cause;
   }
 
   @Override

@@ -122,6 +122,11 @@ final class LogRequests {
 
   /** Returns a read_uncommitted request for each partition's offset at its timestamp. */
   static ListOffsetsRequest.Builder createListOffsets(String topic, Map<Integer, Long> timestamps) {
+    return createListOffsets(topic, timestamps, IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  static ListOffsetsRequest.Builder createListOffsets(
+      String topic, Map<Integer, Long> timestamps, IsolationLevel isolation) {
     var request = new ListOffsetsRequestData.ListOffsetsTopic().setName(topic);
     timestamps.forEach(
         (partition, timestamp) ->
@@ -131,7 +136,7 @@ final class LogRequests {
                     new ListOffsetsRequestData.ListOffsetsPartition()
                         .setPartitionIndex(partition)
                         .setTimestamp(timestamp)));
-    return ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
+    return ListOffsetsRequest.Builder.forConsumer(false, isolation)
         .setTargetTimes(List.of(request));
   }
 

@@ -12,7 +12,6 @@ import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.config.SaslConfigs;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.security.JaasContext;
 import org.apache.kafka.common.utils.Time;
@@ -23,28 +22,35 @@ final class NetworkClients {
   private static final int MAX_IN_FLIGHT_REQUESTS = 5;
   private static final long RECONNECT_BACKOFF_MILLIS = 20;
 
+  /**
+   * Exceeds the largest batch that a broker accepts, whose requests have at most 100 MiB by
+   * default. The first bytes of a TLS alert or of text read as a larger size, which would be
+   * allocated.
+   */
+  private static final int MAX_RESPONSE_BYTES = 128 * 1024 * 1024;
+
   private NetworkClients() {}
 
-  static NetworkClient createClient(
-      AdminClientConfig config,
-      Metrics metrics,
-      MemoryPool responseBuffers,
-      HostResolver resolver) {
+  static Selector createSelector(
+      AdminClientConfig config, Metrics metrics, MemoryPool responseBuffers) {
     checkJaasConfig(config);
     var logContext = new LogContext();
-    var selector =
-        new Selector(
-            NetworkReceive.UNLIMITED,
-            Selector.NO_IDLE_TIMEOUT_MS,
-            metrics,
-            Time.SYSTEM,
-            "weir",
-            Map.of(),
-            false,
-            false,
-            ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext),
-            responseBuffers,
-            logContext);
+    return new Selector(
+        MAX_RESPONSE_BYTES,
+        Selector.NO_IDLE_TIMEOUT_MS,
+        metrics,
+        Time.SYSTEM,
+        "weir",
+        Map.of(),
+        false,
+        false,
+        ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext),
+        responseBuffers,
+        logContext);
+  }
+
+  static NetworkClient createClient(
+      AdminClientConfig config, Selector selector, HostResolver resolver) {
     long connectTimeoutMillis =
         config.getLong(AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG);
     return new NetworkClient(
@@ -64,7 +70,7 @@ final class NetworkClients {
         true,
         new ApiVersions(),
         null,
-        logContext,
+        new LogContext(),
         resolver,
         null,
         Long.MAX_VALUE,

@@ -1,23 +1,35 @@
 package io.weir.connector.kafka;
 
+import io.weir.api.connector.ConnectorContext;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetCommitResponse;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Commits the latest acknowledged offsets to a consumer group, a few times a second. The job never
- * reads them back, so a failure does not stop it.
+ * continues from them, so a failure does not stop it.
+ *
+ * <p>Kafka fences no commit from outside a group's members. So each offset's metadata names its
+ * attempt, and a committer first reads whether a later one has replaced it.
  */
 final class OffsetCommitter {
   private static final Logger LOGGER = LoggerFactory.getLogger(OffsetCommitter.class);
@@ -26,10 +38,17 @@ final class OffsetCommitter {
   /** Unchanged offsets are repeated, since they expire and an older attempt may overwrite them. */
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** After a longer time, as after a pause, a later attempt may have committed since the read. */
+  private static final long MAX_READ_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final Pattern METADATA =
+      Pattern.compile("weir jobSequence=(\\d{1,18}) attempt=(\\d{1,9})");
+
   private static final int FAILURES_PER_WARNING = 20;
 
   private final String topic;
   private final String group;
+  private final ConnectorContext context;
   private volatile Map<Integer, Long> acknowledged = Map.of();
   private Map<Integer, Long> committed = Map.of();
   private @Nullable Node coordinator;
@@ -37,9 +56,10 @@ final class OffsetCommitter {
   private boolean inFlight;
   private int failureCount;
 
-  OffsetCommitter(String topic, String group) {
+  OffsetCommitter(String topic, ConnectorContext context) {
     this.topic = topic;
-    this.group = group;
+    this.context = context;
+    group = "weir-" + context.jobName();
   }
 
   /** Thread-safe. */
@@ -71,8 +91,12 @@ final class OffsetCommitter {
       if (coordinator == null) {
         coordinator = client.findCoordinator(FindCoordinatorRequest.CoordinatorType.GROUP, group);
       }
+      Node node = coordinator;
+      long startNanos = System.nanoTime();
       client.startFallibleRequest(
-          coordinator, createRequest(offsets), outcome -> handleOutcome(outcome, offsets));
+          node,
+          createFetchRequest(offsets.keySet()),
+          outcome -> commitUnlessReplaced(client, node, outcome, offsets, startNanos));
       inFlight = true;
     } catch (IOException | IllegalStateException exception) {
       handleFailure(exception.toString());
@@ -80,14 +104,73 @@ final class OffsetCommitter {
     lastAttemptNanos = System.nanoTime();
   }
 
+  private OffsetFetchRequest.Builder createFetchRequest(Set<Integer> partitions) {
+    var topicPartitions =
+        new OffsetFetchRequestData.OffsetFetchRequestTopics()
+            .setName(topic)
+            .setPartitionIndexes(List.copyOf(partitions));
+    var request =
+        new OffsetFetchRequestData.OffsetFetchRequestGroup()
+            .setGroupId(group)
+            .setTopics(List.of(topicPartitions));
+    return OffsetFetchRequest.Builder.forTopicNames(
+        new OffsetFetchRequestData().setGroups(List.of(request)), false);
+  }
+
+  private void commitUnlessReplaced(
+      BrokerClient client,
+      Node node,
+      PendingRequest read,
+      Map<Integer, Long> offsets,
+      long startNanos) {
+    inFlight = false;
+    var remaining = new HashMap<>(offsets);
+    try {
+      var stored = read.<OffsetFetchResponse>getResponse().group(group);
+      BrokerClient.checkError(stored.errorCode(), "read the offsets");
+      stored.topics().stream()
+          .flatMap(each -> each.partitions().stream())
+          .filter(each -> isReplaced(each, offsets.getOrDefault(each.partitionIndex(), 0L)))
+          .forEach(each -> remaining.remove(each.partitionIndex()));
+    } catch (IOException | IllegalStateException exception) {
+      handleFailure(exception.toString());
+      return;
+    }
+    if (remaining.isEmpty()) {
+      committed = offsets;
+    } else if (System.nanoTime() - startNanos > MAX_READ_AGE_NANOS) {
+      handleFailure("the read of the offsets is too old");
+    } else {
+      client.startFallibleRequest(
+          node, createRequest(remaining), outcome -> handleOutcome(outcome, offsets));
+      inFlight = true;
+    }
+  }
+
+  /** Regions count their attempts separately, so a higher attempt yields to a higher offset. */
+  private boolean isReplaced(
+      OffsetFetchResponseData.OffsetFetchResponsePartitions stored, long offset) {
+    Matcher writer = METADATA.matcher(Objects.requireNonNullElse(stored.metadata(), ""));
+    if (!writer.matches()) {
+      return false;
+    }
+    long jobSequence = Long.parseLong(writer.group(1));
+    return jobSequence > context.jobSequence()
+        || (jobSequence == context.jobSequence()
+            && Integer.parseInt(writer.group(2)) > context.attempt()
+            && stored.committedOffset() >= offset);
+  }
+
   private OffsetCommitRequest.Builder createRequest(Map<Integer, Long> offsets) {
+    String metadata = "weir jobSequence=" + context.jobSequence() + " attempt=" + context.attempt();
     var partitions =
         offsets.entrySet().stream()
             .map(
                 offset ->
                     new OffsetCommitRequestData.OffsetCommitRequestPartition()
                         .setPartitionIndex(offset.getKey())
-                        .setCommittedOffset(offset.getValue()))
+                        .setCommittedOffset(offset.getValue())
+                        .setCommittedMetadata(metadata))
             .toList();
     var topicOffsets =
         new OffsetCommitRequestData.OffsetCommitRequestTopic()

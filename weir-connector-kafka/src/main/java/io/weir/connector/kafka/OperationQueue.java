@@ -51,6 +51,13 @@ final class OperationQueue<I, R> {
     return operation.result();
   }
 
+  /** Returns the last error while operations wait that no round has completed since, or "". */
+  String getStallCause() {
+    return operations.stream().allMatch(operation -> operation.result().isDone())
+        ? ""
+        : thread.getStallCause();
+  }
+
   void close() {
     thread.requestStop();
     failOperations(new IllegalStateException("the log of topic=" + topic + " is closed"));
@@ -61,9 +68,11 @@ final class OperationQueue<I, R> {
     while (!thread.isStopped()) {
       operations.removeIf(operation -> operation.result().isDone());
       if (operations.isEmpty()) {
+        thread.setStallCause("");
         client.pollResponses(IDLE_WAIT_MILLIS);
       } else {
         executor.executeRound(client, layout, List.copyOf(operations));
+        thread.setStallCause("");
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.weir.connector.kafka;
 
 import static io.weir.connector.kafka.TransactionOutcome.ABORTED;
+import static io.weir.connector.kafka.TransactionOutcome.REMOVED;
 import static io.weir.connector.kafka.TransactionOutcome.UNKNOWN;
 import static java.util.Objects.requireNonNull;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
@@ -70,24 +71,32 @@ final class OutputLog {
     return topic.name();
   }
 
+  boolean hasPartition(int partition) {
+    return partition < topic.leaders().size();
+  }
+
   /**
    * Returns the outcome by partition. It is unknown if the records never arrived, or if the topic's
-   * cleanup has removed them.
+   * cleanup has removed them but not all later markers.
    *
    * @throws IOException if the transaction is still open in a partition
    */
   Map<Integer, TransactionOutcome> fetchOutcomes(ProgressRecord.Transaction transaction)
       throws IOException {
     Map<Integer, Long> minOffsets = transaction.getMinOffsets();
+    var outcomes = new TreeMap<Integer, TransactionOutcome>();
+    minOffsets.keySet().forEach(each -> outcomes.put(each, REMOVED));
+    minOffsets.keySet().removeIf(each -> !hasPartition(each));
     Map<Integer, Long> endOffsets = scanner.fetchEndOffsets(minOffsets.keySet());
-    Map<Integer, Long> startOffsets = fetchStartOffsets(transaction, endOffsets);
+    Map<Integer, Long> logStartOffsets =
+        scanner.fetchOffsets(minOffsets.keySet(), EARLIEST_TIMESTAMP);
+    Map<Integer, Long> startOffsets = fetchStartOffsets(transaction, logStartOffsets, endOffsets);
     var searches = new HashMap<Integer, MarkerSearch>();
     minOffsets.keySet().forEach(each -> searches.put(each, new MarkerSearch(transaction)));
     scanner.scanBatches(
         startOffsets,
         endOffsets,
         (partition, batch) -> requireNonNull(searches.get(partition)).visitBatch(batch));
-    var outcomes = new TreeMap<Integer, TransactionOutcome>();
     for (var entry : minOffsets.entrySet()) {
       MarkerSearch search = requireNonNull(searches.get(entry.getKey()));
       if (search.state == MarkerSearch.State.BEFORE_MARKER) {
@@ -99,18 +108,26 @@ final class OutputLog {
       boolean onlyAborts =
           entry.getValue().equals(startOffsets.get(entry.getKey()))
               && search.markersWithoutRecords.equals(Set.of(ABORTED));
-      outcomes.put(
-          entry.getKey(), search.outcome == UNKNOWN && onlyAborts ? ABORTED : search.outcome);
+      // Each of the transaction's partitions gets a marker, even if no record has arrived.
+      long logStartOffset = requireNonNull(logStartOffsets.get(entry.getKey()));
+      boolean removed =
+          logStartOffset > entry.getValue()
+              && logStartOffset == requireNonNull(startOffsets.get(entry.getKey()))
+              && search.markersWithoutRecords.isEmpty();
+      TransactionOutcome withoutRecords = onlyAborts ? ABORTED : removed ? REMOVED : UNKNOWN;
+      outcomes.put(entry.getKey(), search.outcome == UNKNOWN ? withoutRecords : search.outcome);
     }
     return outcomes;
   }
 
   private Map<Integer, Long> fetchStartOffsets(
-      ProgressRecord.Transaction transaction, Map<Integer, Long> endOffsets) throws IOException {
+      ProgressRecord.Transaction transaction,
+      Map<Integer, Long> logStartOffsets,
+      Map<Integer, Long> endOffsets)
+      throws IOException {
     Map<Integer, Long> offsets = transaction.getMinOffsets();
-    scanner
-        .fetchOffsets(offsets.keySet(), EARLIEST_TIMESTAMP)
-        .forEach((partition, offset) -> offsets.merge(partition, offset, Math::max));
+    offsets.keySet().retainAll(logStartOffsets.keySet());
+    logStartOffsets.forEach((partition, offset) -> offsets.merge(partition, offset, Math::max));
     String timestampType = topic.configuration().get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG);
     // A broker's clock may be behind that of minTimestamp.
     if (TimestampType.CREATE_TIME.name.equals(timestampType)) {

@@ -1,5 +1,6 @@
 package io.weir.connector.kafka;
 
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
@@ -46,8 +47,15 @@ final class OutputOffsets {
     minOffsets.putIfAbsent(partition, endOffsets.computeIfAbsent(partition, _ -> 0L));
   }
 
-  void recordAppend(int partition, long nextOffset) {
-    endOffsets.put(partition, nextOffset);
+  /** Throws if the log has shrunk, since a recovery would then not find the transaction. */
+  void recordAppend(int partition, long baseOffset, int recordCount) throws IOException {
+    long minOffset = minOffsets.getOrDefault(partition, 0L);
+    if (baseOffset < minOffset) {
+      throw new IOException(
+          "output partition=%d was truncated or recreated: it assigned offset=%d after endOffset=%d"
+              .formatted(partition, baseOffset, minOffset));
+    }
+    endOffsets.put(partition, baseOffset + recordCount);
   }
 
   /** Removes the partitions that have refused all records of the transaction. */

@@ -7,6 +7,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
@@ -24,13 +26,53 @@ final class PartitionCounts {
     Map<Node, View> fetchViews(Set<Node> brokers) throws IOException;
   }
 
+  /** Limits the controller's load. */
+  private static final long CONTROLLER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+
   private PartitionCounts() {}
 
   static int fetchMaxCount(BrokerClient client, String topic) throws IOException {
     MetadataResponse response = client.fetchMetadata(topic);
     var first =
         new View(BrokerClient.getLeaders(response, topic).size(), Set.copyOf(response.brokers()));
-    return findMaxCount(first, brokers -> fetchViews(client, topic, brokers));
+    var silentBrokers = new HashSet<Node>();
+    int count =
+        findMaxCount(
+            first,
+            brokers -> {
+              Map<Node, View> views = fetchViews(client, topic, brokers);
+              brokers.stream().filter(each -> !views.containsKey(each)).forEach(silentBrokers::add);
+              return views;
+            });
+    return silentBrokers.isEmpty() && !hasFencedReplica(response)
+        ? count
+        : Math.max(count, fetchCurrentCount(client, topic));
+  }
+
+  private static boolean hasFencedReplica(MetadataResponse response) {
+    Set<Integer> brokerIds = response.brokersById().keySet();
+    return response.topicMetadata().iterator().next().partitionMetadata().stream()
+        .anyMatch(partition -> !brokerIds.containsAll(partition.replicaIds));
+  }
+
+  /**
+   * A broker that is fenced only in stale views may have returned, and lead an added partition. So
+   * this asks a broker that the controller still answers.
+   */
+  private static int fetchCurrentCount(BrokerClient client, String topic) throws IOException {
+    LockSupport.parkNanos(CONTROLLER_INTERVAL_NANOS);
+    try {
+      MetadataResponse response =
+          client.sendRequest(
+              client.findConnectedBroker(topic),
+              new MetadataRequest.Builder(List.of(topic), false));
+      return BrokerClient.getLeaders(response, topic).size();
+    } catch (IOException exception) {
+      throw new IOException(
+          "while a broker is fenced, the watermark waits for one that reaches Kafka's controller, unless the source has EventTime.withFixedPartitions(): "
+              + exception.getMessage(),
+          exception);
+    }
   }
 
   /** Throws an IOException while a broker neither responds nor is fenced. */

@@ -1,9 +1,10 @@
 package io.weir.connector.kafka;
 
 import java.util.Optional;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
 
 /** The fetch position in one partition. Only the fetch thread modifies it. */
 final class PartitionCursor {
@@ -20,6 +21,15 @@ final class PartitionCursor {
   volatile PartitionIdentity identity;
   Validation validation = Validation.PENDING;
   boolean fetching;
+
+  /** True once a fetch has succeeded in this session. */
+  boolean fetched;
+
+  /** True if the leader does not know the epoch of the last batch, which compaction has removed. */
+  boolean epochRemoved;
+
+  /** Like {@link #unfetchedCount}, and also current between fetches. */
+  volatile long lag;
 
   /** The number of committed offsets after {@link #offset}. */
   volatile long unfetchedCount;
@@ -49,26 +59,45 @@ final class PartitionCursor {
         FetchRequest.INVALID_LOG_START_OFFSET,
         maxBytes,
         Optional.of(currentLeaderEpoch).filter(epoch -> epoch >= 0),
-        identity.getLeaderEpoch());
+        epochRemoved ? Optional.empty() : identity.getLeaderEpoch());
   }
 
   /** Returns the batches of a fetch, and moves past them. */
   FetchedBatches acceptData(FetchResponseData.PartitionData data) {
-    FetchedBatches fetched = FetchedBatches.selectCommitted(data, offset, endOffset);
-    offset = fetched.nextOffset();
-    finished = fetched.finished();
-    if (fetched.lastBatch() != null) {
-      Uuid topicId = identity.topicId();
-      identity = new PartitionIdentity(topicId, fetched.lastBatch());
+    FetchedBatches batches = FetchedBatches.selectCommitted(data, offset, endOffset);
+    if (batches.lastBatch() != null) {
+      identity = identity.addBatches(offset, findMaxTimestamp(data, batches), batches.lastBatch());
+      epochRemoved = false;
     }
-    unfetchedCount = Math.max(0, Math.min(endOffset, data.lastStableOffset()) - offset);
-    if (!fetched.batches().isEmpty()) {
+    offset = batches.nextOffset();
+    fetched = true;
+    finished = batches.finished();
+    updateLag(data.lastStableOffset());
+    unfetchedCount = lag;
+    if (!batches.batches().isEmpty()) {
       long endTime =
-          Math.clamp(fetched.batches().getLast().getLong(BatchFormat.MAX_TIMESTAMP), 0, 1L << 61);
+          Math.clamp(batches.batches().getLast().getLong(BatchFormat.MAX_TIMESTAMP), 0, 1L << 61);
       fetchSpanMillis = time == UNKNOWN_TIME ? 0 : Math.max(0, endTime - time);
       time = endTime;
     }
-    return fetched;
+    return batches;
+  }
+
+  void updateLag(long lastStableOffset) {
+    lag = offset < 0 ? 0 : Math.max(0, Math.min(endOffset, lastStableOffset) - offset);
+  }
+
+  /** Includes the aborted and control batches that {@code accepted} has passed. */
+  private static long findMaxTimestamp(
+      FetchResponseData.PartitionData data, FetchedBatches accepted) {
+    long maxTimestamp = RecordBatch.NO_TIMESTAMP;
+    for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
+      maxTimestamp = Math.max(maxTimestamp, batch.maxTimestamp());
+      if (batch.nextOffset() >= accepted.nextOffset()) {
+        break;
+      }
+    }
+    return maxTimestamp;
   }
 
   boolean isFinished() {

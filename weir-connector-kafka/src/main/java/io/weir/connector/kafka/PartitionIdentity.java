@@ -11,9 +11,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param topicId zero if unknown
  * @param lastBatch the batch that has the offset before the position, if known
+ * @param bound null in the text of release 0.2.0
  */
-record PartitionIdentity(Uuid topicId, @Nullable BatchSignature lastBatch) {
-  static final PartitionIdentity UNKNOWN = new PartitionIdentity(Uuid.ZERO_UUID, null);
+record PartitionIdentity(
+    Uuid topicId, @Nullable BatchSignature lastBatch, @Nullable TimestampBound bound) {
+  static final PartitionIdentity UNKNOWN = new PartitionIdentity(Uuid.ZERO_UUID, null, null);
+
+  /**
+   * No batch from {@code startOffset} to the position had a timestamp above {@code maxTimestamp}.
+   */
+  record TimestampBound(long startOffset, long maxTimestamp) {}
 
   static PartitionIdentity parseText(String text) {
     String[] fields = text.split(" ", -1);
@@ -26,21 +33,43 @@ record PartitionIdentity(Uuid topicId, @Nullable BatchSignature lastBatch) {
                 Long.parseLong(fields[2]),
                 Long.parseLong(fields[3]),
                 Integer.parseInt(fields[4]),
-                Long.parseLong(fields[5])));
+                Long.parseLong(fields[5])),
+        fields.length < 8
+            ? null
+            : new TimestampBound(Long.parseLong(fields[6]), Long.parseLong(fields[7])));
+  }
+
+  PartitionIdentity withTopicId(Uuid id) {
+    return new PartitionIdentity(id, lastBatch, bound);
+  }
+
+  PartitionIdentity withLastBatch(@Nullable BatchSignature batch) {
+    return new PartitionIdentity(topicId, batch, bound);
+  }
+
+  /** Returns the identity after the batches from {@code startOffset} through {@code batch}. */
+  PartitionIdentity addBatches(long startOffset, long maxTimestamp, BatchSignature batch) {
+    return new PartitionIdentity(
+        topicId,
+        batch,
+        bound == null
+            ? new TimestampBound(startOffset, maxTimestamp)
+            : new TimestampBound(bound.startOffset, Math.max(bound.maxTimestamp, maxTimestamp)));
   }
 
   String formatText() {
     return lastBatch == null
         ? topicId.toString()
         : Stream.of(
-                topicId,
-                lastBatch.leaderEpoch(),
-                lastBatch.baseOffset(),
-                lastBatch.lastOffset(),
-                lastBatch.recordCount(),
-                lastBatch.maxTimestamp())
-            .map(String::valueOf)
-            .collect(Collectors.joining(" "));
+                    topicId,
+                    lastBatch.leaderEpoch(),
+                    lastBatch.baseOffset(),
+                    lastBatch.lastOffset(),
+                    lastBatch.recordCount(),
+                    lastBatch.maxTimestamp())
+                .map(String::valueOf)
+                .collect(Collectors.joining(" "))
+            + (bound == null ? "" : " " + bound.startOffset + " " + bound.maxTimestamp);
   }
 
   Optional<Integer> getLeaderEpoch() {

@@ -6,13 +6,18 @@ import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.SourceReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a cursor still points into the log that it came from. It wraps an {@link
@@ -41,7 +46,7 @@ final class PositionValidator {
           "belongs to topicId=%s, and the topic now has topicId=%s: it was recreated, or this is another Kafka cluster"
               .formatted(expectedId, topicId));
     }
-    cursor.identity = new PartitionIdentity(topicId, cursor.identity.lastBatch());
+    cursor.identity = cursor.identity.withTopicId(topicId);
   }
 
   /** Returns true if {@code data} continues the cursor's log, and false to fetch again. */
@@ -52,6 +57,13 @@ final class PositionValidator {
       FetchResponseData.PartitionData data)
       throws IOException {
     boolean diverged = FetchResponse.isDivergingEpoch(data);
+    if (diverged && data.divergingEpoch().endOffset() >= cursor.offset) {
+      // A replica that was copied after a compaction lacks the epochs whose batches are all gone.
+      // Only the batches tell that from a longer log of an earlier epoch.
+      cursor.epochRemoved = true;
+      cursor.validation = PartitionCursor.Validation.PENDING;
+      return false;
+    }
     if (diverged
         || data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()
         || TopicMonitor.isBeyondLog(client, layout, data, cursor.offset - 1)) {
@@ -113,18 +125,59 @@ final class PositionValidator {
       return;
     }
     BatchSignature expected = cursor.identity.lastBatch();
-    if (expected != null
-        && firstBatch instanceof DefaultRecordBatch batch
-        && batch.baseOffset() < cursor.offset
-        && !expected.isSameBatch(BatchSignature.ofBatch(batch))) {
-      client.confirmLeaders(layout, Set.of(cursor.partition), 1);
-      throw createFailure(
-          cursor,
-          Reason.LOG_CHANGED,
-          "followed %s, and now follows %s: the log was truncated and written again"
-              .formatted(expected, BatchSignature.ofBatch(batch)));
+    if (expected != null) {
+      String evidence =
+          firstBatch.baseOffset() < cursor.offset
+              ? compareBatch(expected, firstBatch)
+              : searchCompactedLog(client, layout, cursor, expected);
+      if (evidence != null) {
+        client.confirmLeaders(layout, Set.of(cursor.partition), 1);
+        throw createFailure(
+            cursor, Reason.LOG_CHANGED, evidence + ": the log was truncated and written again");
+      }
     }
     cursor.validation = PartitionCursor.Validation.DONE;
+  }
+
+  private static @Nullable String compareBatch(BatchSignature expected, RecordBatch actual) {
+    return actual instanceof DefaultRecordBatch batch
+            && !expected.isSameBatch(BatchSignature.ofBatch(batch))
+        ? "followed %s, and now follows %s".formatted(expected, BatchSignature.ofBatch(batch))
+        : null;
+  }
+
+  /**
+   * Returns evidence of an unread batch before the position of a log whose compaction has removed
+   * the batch at that position, or null.
+   */
+  private @Nullable String searchCompactedLog(
+      BrokerClient client, TopicLayout layout, PartitionCursor cursor, BatchSignature expected)
+      throws IOException {
+    Node leader = layout.leaders().get(cursor.partition);
+    var partition = new TopicPartition(topic, cursor.partition);
+    PartitionIdentity.TimestampBound bound = cursor.identity.bound();
+    if (bound != null && bound.maxTimestamp() < Long.MAX_VALUE) {
+      long offset = LogRequests.fetchOffset(client, leader, partition, bound.maxTimestamp() + 1);
+      if (offset >= bound.startOffset() && offset < cursor.offset) {
+        return "followed only timestamps up to %d, and offset=%d now has a later one"
+            .formatted(bound.maxTimestamp(), offset);
+      }
+    }
+    FetchResponse response =
+        client.sendRequest(
+            leader,
+            LogRequests.createFetch(topic, Map.of(cursor.partition, expected.baseOffset()), 0, 1));
+    for (var data : LogRequests.getPartitions(response, topic)) {
+      if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+        return null;
+      }
+      BrokerClient.checkError(data.errorCode(), "read " + partition);
+      RecordBatch batch = ((MemoryRecords) FetchResponse.recordsOrFail(data)).firstBatch();
+      if (batch != null && batch.baseOffset() < cursor.offset) {
+        return compareBatch(expected, batch);
+      }
+    }
+    return null;
   }
 
   private UncheckedIOException createFailure(PartitionCursor cursor, Reason reason, String detail) {

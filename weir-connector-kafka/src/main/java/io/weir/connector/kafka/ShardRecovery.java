@@ -2,6 +2,7 @@ package io.weir.connector.kafka;
 
 import static io.weir.connector.kafka.TransactionOutcome.ABORTED;
 import static io.weir.connector.kafka.TransactionOutcome.COMMITTED;
+import static io.weir.connector.kafka.TransactionOutcome.REMOVED;
 import static io.weir.connector.kafka.TransactionOutcome.UNKNOWN;
 import static java.util.Objects.requireNonNull;
 
@@ -117,23 +118,34 @@ final class ShardRecovery {
     return new JobOutput(committed, committed.toPosition(committed.sequence()), false);
   }
 
-  /** Returns null unless an output partition contradicts the {@code outcome} of {@code record}. */
+  /**
+   * Returns null if no output partition contradicts the {@code outcome} of {@code record}, and none
+   * may have done so before its cleanup.
+   */
   private @Nullable ShardPosition findPartialCommit(
       ProgressRecord record, TransactionOutcome outcome) throws IOException {
     ProgressRecord.Transaction transaction = requireNonNull(record.transaction());
     Map<Integer, TransactionOutcome> outcomes = fetchOutcomes(transaction);
-    if (!outcomes.containsValue(outcome == COMMITTED ? ABORTED : COMMITTED)) {
+    boolean contradicted = outcomes.containsValue(outcome == COMMITTED ? ABORTED : COMMITTED);
+    boolean removed = outcomes.containsValue(REMOVED);
+    boolean unknown = removed || outcomes.containsValue(UNKNOWN);
+    // An aborted transaction's records may never have arrived.
+    boolean unverifiable =
+        (outcome == COMMITTED ? unknown : removed)
+            && claim.isPublicationUnconfirmed(record.toProgress(record.sequence()));
+    if (!contradicted && !unverifiable) {
       return null;
     }
     String description =
-        "Kafka has committed the transaction up to sequence=%d partially: it is %s in %s, and topic=%s has the outcomes %s by partition"
+        "Kafka %s committed the transaction up to sequence=%d partially: it is %s in %s, and topic=%s has the outcomes %s by partition"
             .formatted(
+                contradicted ? "has" : "may have",
                 record.sequence(),
                 outcome,
                 progressLog.getPartition(),
                 outputLog.getTopic(),
                 outcomes);
-    if (outcomes.containsValue(UNKNOWN) && !claim.isReset()) {
+    if (unknown && !claim.isReset()) {
       throw new IllegalStateException(
           "%s. An outcome is unknown once the topic has removed the records. Run `%s` to publish them again"
               .formatted(description, claim.formatResetCommand()));
@@ -158,6 +170,7 @@ final class ShardRecovery {
       raiseHighWatermarks(
           exception,
           transaction.getMinOffsets().keySet().stream()
+              .filter(outputLog::hasPartition)
               .map(partition -> new TopicPartition(outputLog.getTopic(), partition))
               .collect(Collectors.toSet()));
       throw exception;

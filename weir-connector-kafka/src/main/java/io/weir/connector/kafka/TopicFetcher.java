@@ -26,6 +26,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -76,7 +77,6 @@ final class TopicFetcher {
   private final Map<Node, Long> lastFetchNanos = new HashMap<>();
   private volatile int partitionCount;
   private volatile @Nullable RuntimeException failure;
-  private volatile String stallCause = "";
   private volatile long pacingNanos = MIN_PACING_NANOS;
   private int rotation;
 
@@ -91,7 +91,7 @@ final class TopicFetcher {
       Runnable wakeUp) {
     this.topic = topic;
     this.bounded = bounded;
-    this.committer = new OffsetCommitter(topic, "weir-" + context.jobName());
+    this.committer = new OffsetCommitter(topic, context);
     this.validator = new PositionValidator(topic);
     this.fetchBytes = Math.clamp(context.memoryBytes() / 3, MIN_FETCH_BYTES, MAX_FETCH_BYTES);
     this.maxDeferredBytes = context.memoryBytes();
@@ -101,7 +101,7 @@ final class TopicFetcher {
         new ClientThread(
             settings,
             "kafka-fetch-" + topic,
-            this::runSession,
+            this::fetchUntilStopped,
             exception -> {
               failure = exception;
               wakeUp.run();
@@ -127,7 +127,7 @@ final class TopicFetcher {
   }
 
   String getStallCause() {
-    return stallCause;
+    return thread.getStallCause();
   }
 
   /** Deferred batches replace the join's buffer of waiting records, so they have its budget. */
@@ -143,7 +143,7 @@ final class TopicFetcher {
   long getLag() {
     long lag = 0;
     for (PartitionCursor cursor : cursors) {
-      lag += cursor.unfetchedCount;
+      lag += cursor.lag;
     }
     for (FetchedBatches fetched : queue) {
       lag += fetched.nextOffset() - fetched.startOffset();
@@ -189,22 +189,15 @@ final class TopicFetcher {
     lastBatch = nextBatch;
   }
 
-  private void runSession(BrokerClient client) throws IOException {
-    try {
-      fetchUntilStopped(client);
-    } catch (IOException exception) {
-      stallCause = String.valueOf(exception.getMessage());
-      throw exception;
-    }
-  }
-
   private void fetchUntilStopped(BrokerClient client) throws IOException {
     fetchingNodes.clear();
     for (PartitionCursor cursor : cursors) {
       cursor.fetching = false;
+      cursor.fetched = false;
       cursor.validation = PartitionCursor.Validation.PENDING;
     }
     committer.forgetCoordinator();
+    var lagMonitor = new LagMonitor(client);
     while (!thread.isStopped()) {
       // A cursor that is added later needs later metadata.
       List<PartitionCursor> active = List.copyOf(cursors);
@@ -217,6 +210,7 @@ final class TopicFetcher {
         partitionCount = leaders.size();
         wakeUp.run();
       }
+      lagMonitor.startRequests(layout, active);
       int maxBytes = (int) (fetchBytes / countLeaders(leaders));
       thread.responseBuffers.setFetchBytes(maxBytes);
       long intervalNanos =
@@ -232,8 +226,11 @@ final class TopicFetcher {
                 : MAX_WAIT_MILLIS);
       }
       int leaderless = leaders.indexOf(Node.noNode());
-      stallCause =
-          leaderless < 0 ? "" : "topic=" + topic + " partition=" + leaderless + " has no leader";
+      if (leaderless >= 0) {
+        thread.setStallCause("topic=" + topic + " partition=" + leaderless + " has no leader");
+      } else if (active.stream().noneMatch(cursor -> cursor.fetching && !cursor.fetched)) {
+        thread.setStallCause("");
+      }
     }
     committer.commitLatest(client);
     client.awaitResponses();
@@ -385,10 +382,24 @@ final class TopicFetcher {
       PartitionCursor cursor,
       FetchResponseData.PartitionData data)
       throws IOException {
-    if (!validator.checkResponse(client, layout, cursor, data)) {
-      return;
+    FetchedBatches fetched;
+    try {
+      if (!validator.checkResponse(client, layout, cursor, data)) {
+        return;
+      }
+      fetched = cursor.acceptData(data);
+    } catch (CorruptRecordException exception) {
+      cursor.updateLag(data.lastStableOffset());
+      throw new IOException(
+          "cannot read topic=%s partition=%d offset=%d from broker=%s: %s"
+              .formatted(
+                  topic,
+                  cursor.partition,
+                  cursor.offset,
+                  layout.leaders().get(cursor.partition),
+                  exception.getMessage()),
+          exception);
     }
-    FetchedBatches fetched = cursor.acceptData(data);
     if (fetched.lastBatch() != null || fetched.finished()) {
       queuedBytes.addAndGet(fetched.sizeBytes());
       queue.add(fetched);

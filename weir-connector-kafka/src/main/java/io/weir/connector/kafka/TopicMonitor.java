@@ -148,6 +148,11 @@ final class TopicMonitor {
     return endOffsets.submitOperation(partition);
   }
 
+  String getStallCause() {
+    String cause = partitionCounts.getStallCause();
+    return cause.isEmpty() ? endOffsets.getStallCause() : cause;
+  }
+
   void close() {
     partitionCounts.close();
     endOffsets.close();

@@ -7,7 +7,10 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 enum TransactionOutcome {
   COMMITTED,
   ABORTED,
-  UNKNOWN;
+  UNKNOWN,
+
+  /** The partition no longer has the transaction's offsets, or no longer exists. */
+  REMOVED;
 
   /** Returns {@link #UNKNOWN} for a data batch, and for a marker that compaction has emptied. */
   static TransactionOutcome parseMarker(RecordBatch batch) {

@@ -326,7 +326,7 @@ final class Transactions {
           progressLog.checkAppend(result.baseOffset());
         } else {
           outputOffsets.recordAppend(
-              result.index(), result.baseOffset() + BatchFormat.getRecordCount(batch));
+              result.index(), result.baseOffset(), BatchFormat.getRecordCount(batch));
         }
       }
     }
@@ -336,7 +336,7 @@ final class Transactions {
     Node leader = leaders.get(partition);
     if (leader == null) {
       throw new IllegalStateException(
-          "topic=%s lacks partition=%d, which it had when the job was submitted"
+          "topic=%s lacks partition=%d, for which the job has output: add partitions to the topic until it has as many as before"
               .formatted(partition.topic(), partition.partition()));
     }
     return leader;

@@ -15,11 +15,15 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
@@ -27,6 +31,7 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -66,6 +71,12 @@ final class FakeBroker implements AutoCloseable {
   volatile Uuid topicId = TOPIC_ID;
   volatile int partitionCount = 1;
 
+  /** The pause after each byte of a response to a fetch. */
+  volatile Duration fetchByteDelay = Duration.ZERO;
+
+  /** Returns the batch at an offset, or null if compaction has removed it. */
+  volatile LongFunction<MemoryRecords> batches = offset -> createBatch(offset, 0);
+
   private final ServerSocket server;
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private volatile List<FakeBroker> unfencedBrokers = List.of(this);
@@ -83,6 +94,8 @@ final class FakeBroker implements AutoCloseable {
         _ ->
             new DescribeConfigsResponseData()
                 .setResults(List.of(new DescribeConfigsResponseData.DescribeConfigsResult())));
+    handlers.put(
+        ApiKeys.LIST_PARTITION_REASSIGNMENTS, _ -> new ListPartitionReassignmentsResponseData());
     Thread.ofPlatform().daemon().start(this::acceptConnections);
   }
 
@@ -94,6 +107,12 @@ final class FakeBroker implements AutoCloseable {
             .map(broker -> broker.node.host() + ":" + broker.node.port())
             .collect(Collectors.joining(",")));
     return KafkaSettings.fromParameters(parameters);
+  }
+
+  /** Returns a batch of leader epoch 0 with one record, whose value is its offset. */
+  static MemoryRecords createBatch(long offset, long timestamp) {
+    var record = new SimpleRecord(timestamp, Long.toString(offset).getBytes(UTF_8));
+    return MemoryRecords.withRecords(offset, Compression.NONE, 0, record);
   }
 
   /** The {@code unfenced} brokers are in sync, and the first one leads. The replicas are 1 to 3. */
@@ -157,7 +176,14 @@ final class FakeBroker implements AutoCloseable {
                     response,
                     header.apiVersion()));
         output.writeInt(bytes.length);
-        output.write(bytes);
+        if (key == ApiKeys.FETCH && !fetchByteDelay.isZero()) {
+          for (byte each : bytes) {
+            output.write(each);
+            LockSupport.parkNanos(fetchByteDelay.toNanos());
+          }
+        } else {
+          output.write(bytes);
+        }
       }
     } catch (IOException _) {
       // The client has disconnected.
@@ -206,11 +232,22 @@ final class FakeBroker implements AutoCloseable {
     return response;
   }
 
+  private Stream<MemoryRecords> listBatches(long startOffset) {
+    return LongStream.range(startOffset, highWatermark).mapToObj(batches).filter(Objects::nonNull);
+  }
+
   private ApiMessage listOffsets(ListOffsetsRequest request) {
     var topic = request.topics().getFirst();
     var result = new ListOffsetsResponseData.ListOffsetsPartitionResponse();
-    if (topic.partitions().getFirst().timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
+    long timestamp = topic.partitions().getFirst().timestamp();
+    if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
       result.setOffset(0);
+    } else if (timestamp >= 0) {
+      listBatches(0)
+          .map(MemoryRecords::firstBatch)
+          .filter(batch -> batch.maxTimestamp() >= timestamp)
+          .findFirst()
+          .ifPresent(batch -> result.setOffset(batch.baseOffset()));
     } else if (request.replicaId() == ListOffsetsRequest.CONSUMER_REPLICA_ID
         && highWatermark < endOffset) {
       result.setErrorCode(Errors.OFFSET_NOT_AVAILABLE.code());
@@ -225,7 +262,7 @@ final class FakeBroker implements AutoCloseable {
                     .setPartitions(List.of(result))));
   }
 
-  /** Returns at most one record, whose value is its offset. */
+  /** Returns at most one batch. */
   FetchResponseData fetchRecords(FetchRequest request) {
     var topic = request.data().topics().getFirst();
     long offset = topic.partitions().getFirst().fetchOffset();
@@ -238,8 +275,7 @@ final class FakeBroker implements AutoCloseable {
     if (offset > endOffset) {
       result.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
     } else if (offset < readableOffset) {
-      var record = new SimpleRecord(0, Long.toString(offset).getBytes(UTF_8));
-      result.setRecords(MemoryRecords.withRecords(offset, Compression.NONE, 0, record));
+      listBatches(offset).findFirst().ifPresent(result::setRecords);
     } else {
       LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
     }

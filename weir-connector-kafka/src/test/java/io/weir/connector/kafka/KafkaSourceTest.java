@@ -272,7 +272,8 @@ final class KafkaSourceTest {
     var identity =
         new PartitionIdentity(
             PartitionIdentity.parseText(readIdentity(topic, 2)).topicId(),
-            PartitionIdentity.parseText(readIdentity(original, 1)).lastBatch());
+            PartitionIdentity.parseText(readIdentity(original, 1)).lastBatch(),
+            null);
 
     try (var reader = restoreReader(topic, 1, identity.formatText())) {
       assertThatThrownBy(() -> reader.readValues(1)).hasMessageContaining("written again");

@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
@@ -181,7 +182,7 @@ final class PartialCommitTest {
 
     assertThatThrownBy(this::openWriter)
         .isInstanceOf(IllegalStateException.class)
-        .hasMessageContainingAll("{0=COMMITTED, 1=ABORTED, 2=UNKNOWN}", "reset-sink");
+        .hasMessageContainingAll("{0=COMMITTED, 1=ABORTED, 2=REMOVED}", "reset-sink");
     var reset =
         new ShardClaim() {
           @Override
@@ -195,6 +196,47 @@ final class PartialCommitTest {
           }
         };
     assertPublication(claimShard(1, reset), 9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"P", "012"})
+  void stopsIfRetentionHasRemovedAllOutcomesOfAnUnconfirmedPublication(String committed)
+      throws IOException {
+    commitPartially(committed);
+    closeWriters();
+    kafka.readCommitted(topic);
+    IntStream.range(0, PARTITION_COUNT).forEach(each -> kafka.deleteRecords(topic, each, -1));
+
+    assertThatThrownBy(() -> claimShard(1, createUnconfirmedClaim()))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContainingAll("{0=REMOVED, 1=REMOVED, 2=REMOVED}", "reset-sink");
+    assertThat(openWriter().getPublishedSequence()).isEqualTo(committed.equals("P") ? 7 : 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 1", "P012, 7"})
+  void continuesIfRetentionHasRemovedOnlyEarlierRecords(String committed, long expectedSequence)
+      throws IOException {
+    commitPartially(committed);
+    closeWriters();
+    kafka.readCommitted(topic);
+    kafka.deleteRecords(topic, 0, 2);
+
+    assertThat(claimShard(1, createUnconfirmedClaim()).getPublishedSequence())
+        .isEqualTo(expectedSequence);
+  }
+
+  @Test
+  void opensOnATopicThatWasRecreatedWithFewerPartitions() throws IOException {
+    commitPartially("");
+    closeWriters();
+    kafka.deleteTopic(topic);
+    TestKafka.getResult(kafka.admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all());
+    kafka.waitForPartitions(topic, 1);
+
+    SinkWriter writer = openWriter();
+    assertThatThrownBy(() -> writer.publishChunks(createChunks(1, 2), 2))
+        .hasMessageContainingAll("lacks partition=1", "add partitions");
   }
 
   @Test
@@ -254,6 +296,20 @@ final class PartialCommitTest {
     writer.publishChunks(createChunks(0, 1), 1);
     writer.prepareChunks(createChunks(1, 7), 7);
     TestMarkers.writeMarkers(kafka, topic, true, parsePartitions(committed));
+  }
+
+  private static ShardClaim createUnconfirmedClaim() {
+    return new ShardClaim() {
+      @Override
+      public long resolveSequence(@Nullable SinkProgress current, History history) {
+        return current.sequence();
+      }
+
+      @Override
+      public boolean isPublicationUnconfirmed(SinkProgress progress) {
+        return progress.sequence() > 1;
+      }
+    };
   }
 
   private Predicate<TopicPartition> parsePartitions(String text) {

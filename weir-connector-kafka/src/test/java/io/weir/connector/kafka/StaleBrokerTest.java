@@ -82,6 +82,22 @@ final class StaleBrokerTest {
     }
   }
 
+  /** Broker 2 was down when the controller was lost, and may lead an added partition by now. */
+  @Test
+  void takesNoPartitionCountFromABrokerWithoutAController() throws Exception {
+    stale.setMetadata(0, stale);
+    var controller = stale.handlers.remove(ApiKeys.LIST_PARTITION_REASSIGNMENTS);
+    var shortTimeout = FakeBroker.createSettings(Map.of("kafka.request.timeout.ms", "300"), stale);
+    try (var reader = new TestReader(TestReader.createSource(shortTimeout, TOPIC), 0)) {
+      CompletableFuture<Integer> count = reader.reader.fetchPartitionCount();
+      waitUntil(
+          "a cause", () -> count.isDone() || reader.reader.getStallCause().contains("controller"));
+      stale.partitionCount = 2;
+      stale.handlers.put(ApiKeys.LIST_PARTITION_REASSIGNMENTS, controller);
+      assertThat(count.get()).isEqualTo(2);
+    }
+  }
+
   @Test
   void readsAnEdgesBatchFromTheCurrentLeader() throws Exception {
     byte[] batch = "4".getBytes(StandardCharsets.UTF_8);

@@ -16,9 +16,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param minSequence the last chunk that is known to be published
  * @param maxSequence the last chunk that may have been published
+ * @param confirmedSequence the last chunk whose publication the destination has confirmed. It
+ *     exceeds {@code minSequence} if that followed the job's last checkpoint, as at a stop.
  */
 record ProgressCheck(
-    ShardIdentity shard, ShardOwnership ownership, long minSequence, long maxSequence)
+    ShardIdentity shard,
+    ShardOwnership ownership,
+    long minSequence,
+    long maxSequence,
+    long confirmedSequence)
     implements ShardClaim {
   @Override
   public long resolveSequence(@Nullable SinkProgress current, History history) throws IOException {
@@ -62,6 +68,15 @@ record ProgressCheck(
     return findPredecessor(progress)
         .filter(predecessor -> progress.sequence() > minSequence + predecessor.sequenceOffset())
         .isPresent();
+  }
+
+  @Override
+  public boolean isPublicationUnconfirmed(SinkProgress progress) {
+    Optional<Predecessor> predecessor = findPredecessor(progress);
+    return mayHoldChunk(progress)
+        && progress.sequence()
+            > confirmedSequence + predecessor.map(Predecessor::sequenceOffset).orElse(0L)
+        && progress.sequence() <= predecessor.map(Predecessor::lastSequence).orElse(maxSequence);
   }
 
   @Override

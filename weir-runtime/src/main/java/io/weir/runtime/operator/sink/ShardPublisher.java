@@ -9,6 +9,7 @@ import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.Backoff;
 import io.weir.protocol.concurrent.Mailbox;
+import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.SecretMask;
 import io.weir.protocol.job.StoreLayout;
@@ -40,6 +41,10 @@ final class ShardPublisher {
   private final ShardIdentity shard;
   private final ShardClaimer claimer;
   private final long divertSequence;
+
+  /** The last restored chunk if the previous attempt has published all of them, and otherwise 0. */
+  private final long confirmedBaseSequence;
+
   private final ObjLongConsumer<ShardOwnership> listener;
   private final Mailbox mailbox;
   private volatile boolean closed;
@@ -76,6 +81,9 @@ final class ShardPublisher {
     publishedSequence = state.releasedSequence();
     attemptedSequence = state.getLastSequence();
     divertSequence = state.divertSequence();
+    Deployment.Base base = context.deployment().base();
+    confirmedBaseSequence =
+        base == null || base.savepoint() || base.unpublished() ? 0 : state.getLastSequence();
     claimer = new ShardClaimer(context, sink, ownership.progressName());
     mailbox = new Mailbox(context.scheduler()::executeBlocking);
   }
@@ -253,7 +261,8 @@ final class ShardPublisher {
       attemptedSequence = Math.max(attemptedSequence, announcedSequence);
       ShardClaimer.Claim claim =
           claimer.claimShard(
-              new ProgressCheck(shard, ownership, publishedSequence, attemptedSequence));
+              new ProgressCheck(
+                  shard, ownership, publishedSequence, attemptedSequence, confirmedBaseSequence));
       writer = claim.writer();
       failureCount = claim.sequence() > publishedSequence ? 0 : failureCount;
       publishedSequence = claim.sequence();

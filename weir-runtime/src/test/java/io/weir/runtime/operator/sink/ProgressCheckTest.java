@@ -43,7 +43,7 @@ final class ProgressCheckTest {
       Permission permission, @Nullable String current, @Nullable String retained, String expected)
       throws IOException {
     var ownership = ShardOwnership.of("job", Status.RECORDED).withPermission(permission);
-    assertOutcome(new ProgressCheck(SHARD, ownership, 5, 7), current, retained, expected);
+    assertOutcome(new ProgressCheck(SHARD, ownership, 5, 7, 0), current, retained, expected);
   }
 
   /** The savepoint of job 10 holds its unpublished chunks 6 and 7. */
@@ -68,7 +68,7 @@ final class ProgressCheckTest {
     var predecessor = new Predecessor("job-10", 10, 9, 5, 7);
     var ownership =
         new ShardOwnership("job", Status.RECORDED, List.of(predecessor), permission, "");
-    assertOutcome(new ProgressCheck(SHARD, ownership, 0, 2), current, retained, expected);
+    assertOutcome(new ProgressCheck(SHARD, ownership, 0, 2, 0), current, retained, expected);
   }
 
   /** The shard has published its chunk 1, which is chunk 6 of job 10. */
@@ -85,8 +85,27 @@ final class ProgressCheckTest {
   void reportsTheChunksThatTheWriterMayReceive(Status status, String progress, boolean expected) {
     var predecessor = new Predecessor("job-10", 10, 9, 5, 7);
     var ownership = new ShardOwnership("job", status, List.of(predecessor), Permission.NONE, "");
-    assertThat(new ProgressCheck(SHARD, ownership, 1, 2).mayHoldChunk(parseProgress(progress)))
+    assertThat(new ProgressCheck(SHARD, ownership, 1, 2, 0).mayHoldChunk(parseProgress(progress)))
         .isEqualTo(expected);
+  }
+
+  /** The shard has published its chunk 1, which is chunk 6 of job 10, and holds up to chunk 3. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 20/3/1, false",
+    "0, 20/3/2, true",
+    "0, 20/3/4, false",
+    "3, 20/3/3, false",
+    "0, 10/9/7, true",
+    "0, 10/9/8, false",
+    "2, 10/9/7, false"
+  })
+  void reportsTheCommittedChunksWithoutAConfirmation(
+      long confirmedSequence, String progress, boolean expected) {
+    var predecessors = List.of(new Predecessor("job-10", 10, 9, 5, 7));
+    var ownership = new ShardOwnership("job", Status.RECORDED, predecessors, Permission.NONE, "");
+    var check = new ProgressCheck(SHARD, ownership, 1, 3, confirmedSequence);
+    assertThat(check.isPublicationUnconfirmed(parseProgress(progress))).isEqualTo(expected);
   }
 
   private static void assertOutcome(

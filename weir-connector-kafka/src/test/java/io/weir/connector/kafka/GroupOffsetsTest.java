@@ -1,0 +1,66 @@
+package io.weir.connector.kafka;
+
+import static io.weir.connector.kafka.TestKafka.getResult;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.connector.ConnectorContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Attempt 2 of job 2 has committed offset 50, and then another reader commits. */
+@Timeout(120)
+final class GroupOffsetsTest {
+  @RegisterExtension static final SharedBroker BROKER = new SharedBroker();
+
+  private final TestKafka kafka = BROKER.getKafka();
+  private final String topic = kafka.createTopic(1);
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, 1, 10, 50",
+    "1, 9, 10, 50",
+    "1, 9, 90, 50",
+    "2, 3, 10, 10",
+    "3, 1, 10, 10",
+    "2, 1, 90, 90"
+  })
+  void keepsTheOffsetsOfTheLaterAttempt(
+      long jobSequence, int attempt, long offset, long expectedOffset) {
+    TestKafka.waitUntil("the first commit", () -> commitOffset(2, 2, 50) == 50);
+
+    if (expectedOffset == 50) {
+      assertThat(commitOffset(jobSequence, attempt, offset)).isEqualTo(50);
+    } else {
+      TestKafka.waitUntil(
+          "the second commit", () -> commitOffset(jobSequence, attempt, offset) == expectedOffset);
+    }
+  }
+
+  /** Makes one attempt, and returns the group's offset, or -1. */
+  private long commitOffset(long jobSequence, int attempt, long offset) {
+    var context = new ConnectorContext(topic, "id", jobSequence, attempt, "source", 1 << 20);
+    var committer = new OffsetCommitter(topic, context);
+    committer.acknowledgeOffsets(Map.of(0, offset));
+    try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
+      committer.commitLatest(client);
+      client.awaitResponses();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    OffsetAndMetadata stored =
+        getResult(
+                kafka
+                    .admin
+                    .listConsumerGroupOffsets("weir-" + topic)
+                    .partitionsToOffsetAndMetadata())
+            .get(new TopicPartition(topic, 0));
+    return stored == null ? -1 : stored.offset();
+  }
+}

@@ -1,0 +1,92 @@
+package io.weir.connector.kafka;
+
+import static io.weir.connector.kafka.FakeBroker.TOPIC;
+import static io.weir.connector.kafka.TestKafka.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A source that cannot read reports the cause and its lag, and one that can read progresses. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class SourceStallTest {
+  @AutoClose private final FakeBroker broker = new FakeBroker(1);
+
+  SourceStallTest() throws IOException {
+    broker.setRecordCount(3);
+  }
+
+  @Test
+  void namesACorruptBatchUntilItIsRepaired() throws Exception {
+    broker.batches =
+        offset -> {
+          MemoryRecords batch = FakeBroker.createBatch(offset, 0);
+          if (offset == 1) {
+            batch.buffer().put(batch.sizeInBytes() - 2, (byte) 'x');
+          }
+          return batch;
+        };
+    try (TestReader reader = createReader(Map.of())) {
+      assertThat(reader.readValues(1)).containsExactly("0");
+      waitUntil(
+          "a cause",
+          () -> reader.reader.getStallCause().contains("topic=topic partition=0 offset=1"));
+      assertThat(reader.reader.getLag()).isEqualTo(2);
+
+      broker.batches = offset -> FakeBroker.createBatch(offset, 0);
+      assertThat(reader.readValues(3)).containsExactly("0", "1", "2");
+      waitUntil("no cause", () -> reader.reader.getStallCause().isEmpty());
+    }
+  }
+
+  @Test
+  void namesTheUnreachableBrokerThatHoldsTheWatermark() throws Exception {
+    var unreachable = new FakeBroker(2);
+    unreachable.close();
+    broker.setMetadata(0, broker, unreachable);
+    try (TestReader reader = createReader(Map.of())) {
+      CompletableFuture<Integer> count = reader.reader.fetchPartitionCount();
+      waitUntil(
+          "a cause", () -> reader.reader.getStallCause().contains("broker=" + unreachable.node));
+
+      broker.setMetadata(0, broker);
+      assertThat(count.get()).isEqualTo(1);
+      assertThat(reader.reader.getStallCause()).isEmpty();
+    }
+  }
+
+  @Test
+  void updatesTheLagWhileTheTaskReadsNothing() throws Exception {
+    var largeRecord = new SimpleRecord(0, new byte[256 * 1024]);
+    broker.batches = offset -> MemoryRecords.withRecords(offset, Compression.NONE, 0, largeRecord);
+    try (TestReader reader = createReader(Map.of())) {
+      reader.readValues(1);
+      waitUntil("a full queue", () -> reader.reader.getLag() == 2);
+      broker.setRecordCount(1000);
+      waitUntil("the current lag", () -> reader.reader.getLag() == 999);
+      broker.setRecordCount(2000);
+      waitUntil("the current lag", () -> reader.reader.getLag() == 1999);
+    }
+  }
+
+  @Test
+  void readsAResponseThatTakesLongerThanTheRequestTimeout() throws Exception {
+    broker.fetchByteDelay = Duration.ofMillis(10);
+    try (TestReader reader = createReader(Map.of("kafka.request.timeout.ms", "700"))) {
+      assertThat(reader.readValues(1)).containsExactly("0");
+    }
+  }
+
+  private TestReader createReader(Map<String, String> parameters) {
+    return new TestReader(
+        TestReader.createSource(FakeBroker.createSettings(parameters, broker), TOPIC), 0);
+  }
+}

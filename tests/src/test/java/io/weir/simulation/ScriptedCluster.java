@@ -1,11 +1,14 @@
 package io.weir.simulation;
 
+import io.weir.api.store.ObjectContent;
 import io.weir.coordinator.leader.Coordinator;
 import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.StoreLayout;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +49,9 @@ final class ScriptedCluster {
 
   /** Returns the job's id. */
   String submitJob(String name) {
-    return callLeader(leader -> leader.submitJob(createSpec(name, Map.of()))).jobId();
+    String jobId = callLeader(leader -> leader.submitJob(createSpec(name, Map.of()))).jobId();
+    advanceClock(500);
+    return jobId;
   }
 
   JobView getJob(String nameOrId) {
@@ -87,6 +92,17 @@ final class ScriptedCluster {
     raft.clearLog();
     SimulatedCluster.COORDINATOR_IDS.forEach(this::startCoordinator);
     changeLeader();
+  }
+
+  /** Has each worker write the checkpoint of a job on all workers, and the root propose it. */
+  void commitCheckpoint(String jobId, long checkpointId) throws IOException {
+    for (int index = 0; index < workers.size(); index++) {
+      store.putObject(
+          StoreLayout.getCheckpointObject(jobId, checkpointId, index),
+          ObjectContent.wrapBytes(new byte[0]));
+    }
+    workers.getFirst().proposeCommit(checkpointId);
+    advanceClock(1000);
   }
 
   void advanceClock(int durationMillis) {

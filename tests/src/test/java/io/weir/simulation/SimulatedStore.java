@@ -43,6 +43,9 @@ final class SimulatedStore implements ObjectStore {
 
   final List<Runnable> delayedWrites = new ArrayList<>();
 
+  /** Selects the prefixes whose listing fails. */
+  Predicate<String> listingErrorFilter = _ -> false;
+
   int stripeBytes = ObjectStore.super.getStripeBytes();
 
   /** Receives the name of each object before {@link #putObject} writes it. */
@@ -66,6 +69,15 @@ final class SimulatedStore implements ObjectStore {
 
   void revealObjects() {
     unlistedNames.clear();
+  }
+
+  /** Returns an action that replaces all objects with the present ones. */
+  Runnable createBackup() {
+    var backup = new TreeMap<>(objects);
+    return () -> {
+      objects.clear();
+      objects.putAll(backup);
+    };
   }
 
   void undoDeletions() {
@@ -121,6 +133,9 @@ final class SimulatedStore implements ObjectStore {
   @Override
   public List<ObjectInfo> listObjects(String prefix, String startAfter) throws IOException {
     injectError();
+    if (listingErrorFilter.test(prefix)) {
+      throw new IOException("injected denial");
+    }
     return objects.subMap(prefix, prefix + Character.MAX_VALUE).entrySet().stream()
         .filter(object -> object.getKey().compareTo(startAfter) > 0)
         .filter(object -> !unlistedNames.contains(object.getKey()))

@@ -11,19 +11,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Checks periodically that the leader's store has an attempt's committed checkpoint. It lacks that
- * if a copy has replaced the store of a running worker, or the leader's own. No commit waits for a
- * check.
+ * Checks before each commit that the leader's store has the checkpoint. It lacks that if a copy has
+ * replaced the store of a running worker, or the leader's own. A region with a checkpoint log is
+ * checked once per consolidation.
  */
 final class CommitVerifier {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitVerifier.class);
-  private static final long INTERVAL_MILLIS = 2000;
+  private static final long MISMATCH_RETRY_MILLIS = 2000;
 
   private final LeaderContext context;
   private final Deployment deployment;
+  private long verifiedId;
   private long nextCheckMillis = Long.MIN_VALUE;
   private long checkCount;
   private @Nullable String mismatch;
+  private @Nullable String storeError;
 
   CommitVerifier(LeaderContext context, Deployment deployment) {
     this.context = context;
@@ -35,11 +37,22 @@ final class CommitVerifier {
     return mismatch;
   }
 
-  /** Starts a check if one is due. A store error keeps the previous result. */
-  void verifyCommit(long committedId) {
-    if (context.workers.getMillis() < nextCheckMillis
-        || CheckpointIds.getAttempt(committedId) != deployment.attempt()
-        || CheckpointIds.isAssembled(committedId)) {
+  /** Returns why the last check has no result, or null. */
+  @Nullable String getStoreError() {
+    return storeError;
+  }
+
+  /**
+   * Runs {@code listener} if {@code proposedId} may commit. It never runs if another check is in
+   * progress or this one fails, so the caller must try again.
+   */
+  void verifyProposal(long committedId, long proposedId, Runnable listener) {
+    long storedId = CheckpointLogs.getMinStoredId(deployment, proposedId);
+    if (storedId <= verifiedId || proposedId <= committedId) {
+      listener.run();
+      return;
+    }
+    if (context.workers.getMillis() < nextCheckMillis) {
       return;
     }
     if (++checkCount == 2) {
@@ -47,38 +60,53 @@ final class CommitVerifier {
       new LogRecovery(context, deployment).warmUpClient();
     }
     nextCheckMillis = Long.MAX_VALUE;
-    boolean includeReferences = mismatch != null;
+    long knownId = Math.max(committedId, verifiedId);
+    // If the log has lost the attempt's commits, its earlier checkpoints are collected.
+    long firstId =
+        CheckpointIds.getAttempt(knownId) == deployment.attempt() ? knownId + 1 : storedId;
+    boolean suspected = mismatch != null;
     var _ =
         context
-            .callStore(() -> findMissingObject(committedId, includeReferences))
+            .callStore(() -> findMissingObject(firstId, storedId, suspected))
             .whenCompleteAsync(
                 (evidence, failure) -> {
-                  nextCheckMillis = context.workers.getMillis() + INTERVAL_MILLIS;
+                  storeError =
+                      failure == null ? null : "the leader cannot read the store: " + failure;
                   if (failure == null) {
                     mismatch = evidence.map(CommitVerifier::describeMismatch).orElse(null);
                   }
+                  nextCheckMillis =
+                      mismatch == null
+                          ? Long.MIN_VALUE
+                          : context.workers.getMillis() + MISMATCH_RETRY_MILLIS;
                   if (mismatch != null) {
                     LOGGER.warn("job={} does not commit: {}", deployment.job().name(), mismatch);
+                  } else if (failure == null) {
+                    verifiedId = storedId;
+                    listener.run();
                   }
                 },
                 context);
   }
 
-  /** After a mismatch, a checkpoint in this store can refer to objects that only the copy has. */
-  private Optional<String> findMissingObject(long committedId, boolean includeReferences)
+  /** After a gap or a mismatch, a checkpoint can refer to objects that only the copy has. */
+  private Optional<String> findMissingObject(long firstId, long storedId, boolean suspected)
       throws IOException {
     JobStore store = context.services.store();
-    long minId = CheckpointLogs.getMinStoredId(deployment, committedId);
-    long durableId = store.findDurableCheckpoint(deployment, minId);
+    boolean logged = CheckpointLogs.isUsed(deployment);
+    if (!suspected && !logged && store.hasCheckpoints(deployment, firstId, storedId)) {
+      return Optional.empty();
+    }
+    long durableId = store.findDurableCheckpoint(deployment, storedId);
     if (durableId == 0) {
       // A listing is not atomic, so it can miss both a collected checkpoint and its successor.
-      durableId = store.findDurableCheckpoint(deployment, minId);
+      durableId = store.findDurableCheckpoint(deployment, storedId);
     }
     if (durableId == 0) {
-      return Optional.of("the committed checkpoint=" + minId + " is incomplete");
+      return Optional.of("checkpoint=" + storedId + " is incomplete");
     }
     try {
-      if (includeReferences) {
+      if (suspected || !logged) {
         Savepoints.checkComplete(
             store.getObjectStore(), deployment.job().id(), deployment.createBase(durableId));
       }

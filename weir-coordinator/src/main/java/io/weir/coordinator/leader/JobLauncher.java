@@ -204,6 +204,7 @@ final class JobLauncher {
               base,
               base == null ? 1 : CheckpointIds.getAttempt(base.checkpointId()) + 1));
     }
+    RecordSizes.checkGrowth(List.of(), records);
     records.sort(Comparator.comparing(JobRecord::getJobId));
     var result = new CompletableFuture<PlannedJob>();
     context.continueAfter(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.coordinator.session.ControlMessage;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.ReplicatedState;
+import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
@@ -79,6 +80,15 @@ final class JobSupervisor {
 
   JobRecord getRecord() {
     return record;
+  }
+
+  /**
+   * The log can have a commit of a later attempt than the record's if the store is from a backup.
+   */
+  int getLastAttempt() {
+    return Math.max(
+        record.deployment().attempt(),
+        CheckpointIds.getAttempt(getState().committedCheckpointId()));
   }
 
   RegionRole getRole() {
@@ -275,6 +285,10 @@ final class JobSupervisor {
   }
 
   private @Nullable String findStallCause(TaskReports reports) {
+    boolean hasWorkers = !context.workers.listAvailable().isEmpty();
+    if (failure != null && !failure.error().causedByJob() && !hasWorkers) {
+      return "no worker is available";
+    }
     if (failure != null || backoff.expectsFailure(migration.getAttemptMillis())) {
       JobRecord.Failure last = readHistory().listErrors().getLast();
       return "attempt " + last.attempt() + " failed: " + last.error().message();
@@ -286,7 +300,10 @@ final class JobSupervisor {
     if (taskStall != null || !isStalled()) {
       return taskStall;
     }
-    return context.workers.listAvailable().isEmpty()
+    if (root.verifier.getStoreError() != null) {
+      return root.verifier.getStoreError();
+    }
+    return !hasWorkers
         ? "no worker is available"
         : "no checkpoint has committed for %d s"
             .formatted(progress.getLastCommitAgeMillis(context.workers.getMillis()) / 1000);
@@ -374,25 +391,29 @@ final class JobSupervisor {
     JobObservation job = observeJob();
     TransitionSteps steps = startTransition();
     steps.fenceAttempt(
-        () ->
-            steps.findBase(
-                getState().committedCheckpointId(),
-                found -> {
-                  Deployment.Base base = halts.describeCheckpoint(found, job);
-                  var outcome =
-                      new JointRequest.Outcome(
-                          this, halts.planSuccessor(job, base), base, rebalance);
-                  if (outcome.successor().outcome()) {
-                    requireNonNull(group.findRequest()).addOutcome(outcome);
-                  } else {
-                    saveOutcome(outcome);
-                  }
-                },
-                cause -> handleLogFailure(steps, job, cause)));
+        () -> {
+          if (root.verifier.getMismatch() != null) {
+            // A later checkpoint may be complete, and refer to objects that only a copy has.
+            steps.limitBase(readHistory().getReportedCheckpointId());
+          }
+          steps.findBase(
+              getState().committedCheckpointId(),
+              found -> {
+                Deployment.Base base = halts.describeCheckpoint(found, job);
+                var outcome =
+                    new JointRequest.Outcome(this, halts.planSuccessor(job, base), base, rebalance);
+                if (outcome.successor().outcome()) {
+                  requireNonNull(group.findRequest()).addOutcome(outcome);
+                } else {
+                  saveOutcome(outcome);
+                }
+              },
+              cause -> handleBaseFailure(steps, job, cause));
+        });
   }
 
   /** Leaves the attempt fenced until a later transition, unless an operator accepts the loss. */
-  private void handleLogFailure(TransitionSteps steps, JobObservation job, Throwable cause) {
+  private void handleBaseFailure(TransitionSteps steps, JobObservation job, Throwable cause) {
     var log = new LogRecovery(context, record.deployment());
     if (LogRecovery.isLoss(cause) && halts.isResettingSink()) {
       steps.findStoredBase(
@@ -401,15 +422,24 @@ final class JobSupervisor {
             Successor successor = halts.planSuccessor(job, base).withRepairs(log.listSinkResets());
             requireNonNull(group.findRequest())
                 .addOutcome(new JointRequest.Outcome(this, successor, base, false));
-          });
-      return;
+          },
+          secondCause -> abortTransition(log.describeFailure(secondCause)));
+    } else {
+      abortTransition(log.describeFailure(cause));
     }
-    JobError error = log.describeFailure(cause);
+  }
+
+  private void abortTransition(JobError error) {
+    deferTransition(error);
+    halts.refuseRequest("cannot change, since " + error.message());
+    group.advanceRequest();
+  }
+
+  /** The attempt stays fenced, and a later transition replaces it. */
+  private void deferTransition(JobError error) {
     inTransition = false;
     recordFailure(error);
     restartMillis = context.workers.getMillis() + LogRecovery.RETRY_MILLIS;
-    halts.refuseRequest("cannot change, since " + error.message());
-    group.advanceRequest();
   }
 
   private void saveOutcome(JointRequest.Outcome outcome) {
@@ -417,7 +447,10 @@ final class JobSupervisor {
       group.saveRecords(
           List.of(createRecord(outcome, group.getNextAttempt())), outcome.successor().listener());
     } catch (RefusalException exception) {
-      context.endPeriod(String.valueOf(exception.getMessage()));
+      deferTransition(
+          failure != null
+              ? failure.error()
+              : new JobError(String.valueOf(exception.getMessage()), "", "", "", false));
     }
   }
 

@@ -207,6 +207,7 @@ final class JointRequest {
     var _ =
         attempt
             .thenCompose(number -> recordFactory.createRecords(decided, number))
+            .thenApply(job::checkSize)
             .whenComplete(
                 (records, error) -> {
                   if (error == null) {

@@ -56,7 +56,9 @@ final class LogRecovery {
         .thenCompose(
             _ ->
                 context.callStore(
-                    () -> Optional.ofNullable(store.findBase(deployment, committedId))));
+                    () ->
+                        Optional.ofNullable(
+                            store.findBase(deployment, committedId, Long.MAX_VALUE))));
   }
 
   /** Completes once the store has the durable {@code checkpoint}. */
@@ -84,7 +86,9 @@ final class LogRecovery {
   }
 
   static boolean isLoss(Throwable failure) {
-    return unwrapFailure(failure) instanceof LogTail.LostException;
+    Throwable cause = unwrapFailure(failure);
+    return cause instanceof LogTail.LostException
+        || cause instanceof JobStore.MissingCheckpointException;
   }
 
   /** Returns the repairs with which the region can continue from an earlier checkpoint. */
@@ -96,17 +100,37 @@ final class LogRecovery {
   }
 
   JobError describeFailure(Throwable failure) {
-    String cause = unwrapFailure(failure).getMessage();
+    Throwable cause = unwrapFailure(failure);
     String message =
-        isLoss(failure)
-            ? ("the checkpoint log is lost: %s. Restore it, or run `%s`, which continues from the"
-                    + " store's last checkpoint and repeats the later output of all sinks of region %s")
-                .formatted(
-                    cause,
-                    listSinkResets().getFirst().formatCommand(deployment.job().name()),
-                    deployment.job().region().name())
-            : "cannot copy the tail of the checkpoint log to the store: " + cause;
+        switch (cause) {
+          case LogTail.LostException _ ->
+              "the checkpoint log is lost: "
+                  + cause.getMessage()
+                  + ". Restore it"
+                  + describeReset();
+          case JobStore.MissingCheckpointException _ ->
+              cause.getMessage()
+                  + ", as after the restore of a backup or a write to a copy of the store. Add the later objects under jobs/"
+                  + describeReset();
+          default ->
+              CheckpointLogs.isUsed(deployment)
+                  ? "cannot copy the tail of the checkpoint log to the store: " + cause.getMessage()
+                  : "cannot list the checkpoints in the store: " + cause;
+        };
     return new JobError(maskSecrets(message), "", "", "", isLoss(failure));
+  }
+
+  private String describeReset() {
+    return listSinkResets().stream()
+        .findFirst()
+        .map(
+            reset ->
+                (", or run `%s`, which continues from the store's last checkpoint and repeats the later"
+                        + " output of all sinks of region %s")
+                    .formatted(
+                        reset.formatCommand(deployment.job().name()),
+                        deployment.job().region().name()))
+        .orElse("");
   }
 
   private CompletableFuture<?> storeObjects(ObjectReader reader) {

@@ -1,17 +1,26 @@
 package io.weir.coordinator.leader;
 
+import io.weir.coordinator.membership.ClusterIdentity;
 import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.coordinator.state.StoredJobs;
 import io.weir.protocol.job.Deployment;
+import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The start of a leadership period: brings the log up to date with the store's job records. */
 final class RecordAdoption {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecordAdoption.class);
+  private static final int MAX_LISTING_TRY_COUNT = 8;
+
   /**
    * An adopted record.
    *
@@ -54,12 +63,36 @@ final class RecordAdoption {
     ReplicatedState.Job known = context.services.state().getJob(record.getJobId());
     long committedId = known == null ? 0 : known.committedCheckpointId();
     return context.callStore(
-        () -> context.services.store().findDurableCheckpoint(record.deployment(), committedId));
+        () -> listDurableCheckpoint(context.services.store(), record, committedId));
+  }
+
+  /**
+   * Returns 0 if the store fails for this job alone, whose next transition then reports the cause.
+   */
+  private static long listDurableCheckpoint(JobStore store, JobRecord record, long committedId)
+      throws IOException {
+    for (int tryCount = 0; tryCount < MAX_LISTING_TRY_COUNT; tryCount++) {
+      try {
+        return store.findDurableCheckpoint(record.deployment(), committedId);
+      } catch (IOException exception) {
+        LOGGER.warn(
+            "cannot list the checkpoints of job={}: {}", record.getJobId(), exception.toString());
+        var _ = store.getObjectStore().listObjects(ClusterIdentity.OBJECT_NAME, "");
+      }
+    }
+    return 0;
   }
 
   private static Stream<CompletableFuture<Adopted>> adoptJob(
       LeaderContext context, List<JobRecord> stored) {
-    long version = JobRecord.findMaxVersion(stored) + 1;
+    // The log is ahead of a store from a backup, and would ignore a lower version.
+    List<JobRecord> logged =
+        stored.stream()
+            .map(record -> context.services.state().getJob(record.getJobId()))
+            .filter(Objects::nonNull)
+            .map(ReplicatedState.Job::record)
+            .toList();
+    long version = Math.max(JobRecord.findMaxVersion(stored), JobRecord.findMaxVersion(logged)) + 1;
     List<JobRecord> regions =
         stored.stream()
             .map(

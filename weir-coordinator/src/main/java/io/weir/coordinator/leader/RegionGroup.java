@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,8 +74,9 @@ final class RegionGroup {
   /** Attempts rise across regions, so that a sink that moves fences its former writers. */
   int getNextAttempt() {
     return 1
-        + records.values().stream()
-            .mapToInt(record -> record.deployment().attempt())
+        + IntStream.concat(
+                records.values().stream().mapToInt(record -> record.deployment().attempt()),
+                supervisors.values().stream().mapToInt(JobSupervisor::getLastAttempt))
             .max()
             .orElseThrow();
   }
@@ -158,6 +160,14 @@ final class RegionGroup {
     JointRequest pending = findRequest();
     return new SharedSources(listRegions().stream().map(JobSupervisor::describeCopy).toList())
         .createDirectives(region, pending == null ? null : pending.getSearch().getOffsetLimits());
+  }
+
+  /** Returns {@code changed}, unless {@link RecordSizes} refuses them. */
+  List<JobRecord> checkSize(List<JobRecord> changed) {
+    var next = new TreeMap<>(records);
+    changed.forEach(record -> next.put(record.getJobId(), record));
+    RecordSizes.checkGrowth(records.values(), next.values());
+    return changed;
   }
 
   /**

@@ -19,6 +19,7 @@ final class RootSession {
   private final JobRecord record;
   final CommitVerifier verifier;
   private long proposedCheckpointId;
+  private @Nullable CommitProposal latestProposal;
   private @Nullable CommitProposal committedProposal;
   private List<SourceDirective> sentDirectives = List.of();
 
@@ -31,7 +32,7 @@ final class RootSession {
   }
 
   boolean hasProposed() {
-    return proposedCheckpointId != 0;
+    return latestProposal != null;
   }
 
   boolean hasFinished() {
@@ -74,11 +75,21 @@ final class RootSession {
       answerProposal(proposal, listener);
       return;
     }
-    verifier.verifyCommit(getCommittedId());
-    if (verifier.getMismatch() != null) {
-      return;
-    }
-    proposedCheckpointId = proposal.checkpointId();
+    latestProposal = proposal;
+    verifier.verifyProposal(
+        getCommittedId(),
+        proposal.checkpointId(),
+        () -> {
+          commitProposal(proposal, progress, listener);
+          CommitProposal latest = requireNonNull(latestProposal);
+          if (latest.checkpointId() > proposedCheckpointId) {
+            handleProposal(latest, progress, listener);
+          }
+        });
+  }
+
+  private void commitProposal(CommitProposal proposal, CommitProgress progress, Runnable listener) {
+    proposedCheckpointId = Math.max(proposedCheckpointId, proposal.checkpointId());
     context.continueAfter(
         context
             .services

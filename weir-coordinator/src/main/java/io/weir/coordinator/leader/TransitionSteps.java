@@ -7,6 +7,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Placement;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class TransitionSteps {
   private final LeaderContext context;
   private final Deployment old;
+  private long maxCheckpointId = Long.MAX_VALUE;
 
   TransitionSteps(LeaderContext context, Deployment old) {
     this.context = context;
@@ -33,32 +35,53 @@ final class TransitionSteps {
         _ -> listener.run());
   }
 
-  /** A failure of the region's checkpoint log concerns no other job, so the period continues. */
+  /** Keeps the search in the store from choosing a checkpoint after {@code checkpointId}. */
+  void limitBase(long checkpointId) {
+    maxCheckpointId = checkpointId;
+  }
+
+  /**
+   * Finding a base changes nothing, so a failure concerns no other job, and the period continues.
+   */
   void findBase(
       long committedCheckpointId,
       Consumer<Deployment.@Nullable Base> listener,
-      Consumer<Throwable> logFailureListener) {
-    if (!CheckpointLogs.isUsed(old)) {
-      findStoredBase(committedCheckpointId, listener);
-      return;
+      Consumer<Throwable> failureListener) {
+    if (CheckpointLogs.isUsed(old)) {
+      reportBase(
+          new LogRecovery(context, old).findBase(committedCheckpointId), listener, failureListener);
+    } else {
+      findStoredBase(committedCheckpointId, listener, failureListener);
     }
-    context.continueAfter(
-        new LogRecovery(context, old)
-            .findBase(committedCheckpointId)
-            .<Runnable>handle(
-                (found, failure) ->
-                    failure == null
-                        ? () -> listener.accept(found.orElse(null))
-                        : () -> logFailureListener.accept(failure)),
-        Runnable::run);
   }
 
-  void findStoredBase(long committedCheckpointId, Consumer<Deployment.@Nullable Base> listener) {
-    context.continueAfter(
+  void findStoredBase(
+      long committedCheckpointId,
+      Consumer<Deployment.@Nullable Base> listener,
+      Consumer<Throwable> failureListener) {
+    reportBase(
         context.callStore(
             () ->
-                Optional.ofNullable(context.services.store().findBase(old, committedCheckpointId))),
-        found -> listener.accept(found.orElse(null)));
+                Optional.ofNullable(
+                    context
+                        .services
+                        .store()
+                        .findBase(old, committedCheckpointId, maxCheckpointId))),
+        listener,
+        failureListener);
+  }
+
+  private void reportBase(
+      CompletableFuture<Optional<Deployment.Base>> search,
+      Consumer<Deployment.@Nullable Base> listener,
+      Consumer<Throwable> failureListener) {
+    context.continueAfter(
+        search.<Runnable>handle(
+            (found, failure) ->
+                failure == null
+                    ? () -> listener.accept(found.orElse(null))
+                    : () -> failureListener.accept(failure)),
+        Runnable::run);
   }
 
   /** Returns null if no worker is available. */

@@ -14,11 +14,13 @@ import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.PinnedCheckpoints;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,17 @@ import org.slf4j.LoggerFactory;
  */
 public final class JobStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobStore.class);
+  private static final Pattern CHECKPOINT_NAME =
+      Pattern.compile("jobs/[^/]+/checkpoints/[0-9]{19}-[0-9]{1,9}");
+
+  /** The store answers, and has no complete checkpoint from the last committed one on. */
+  public static final class MissingCheckpointException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    MissingCheckpointException(String message) {
+      super(message);
+    }
+  }
 
   private final ObjectStore store;
   private final RecordStore records;
@@ -87,12 +100,15 @@ public final class JobStore {
   }
 
   /**
-   * Returns the newest checkpoint that all workers of a fenced attempt have written, or else the
-   * attempt's own base.
+   * Returns the newest checkpoint up to {@code maxCheckpointId} that all workers of a fenced
+   * attempt have written, or else the attempt's own base.
    */
-  public Deployment.@Nullable Base findBase(Deployment deployment, long committedCheckpointId)
-      throws IOException {
-    long durableId = findDurableCheckpoint(deployment, committedCheckpointId);
+  public Deployment.@Nullable Base findBase(
+      Deployment deployment, long committedCheckpointId, long maxCheckpointId) throws IOException {
+    long durableId =
+        listDurableIds(deployment, "", committedCheckpointId).stream()
+            .filter(id -> id <= maxCheckpointId)
+            .reduce(0L, Math::max);
     Deployment.Base base = durableId == 0 ? deployment.base() : deployment.createBase(durableId);
     // With a reset of its sinks, an attempt continues after the loss of a checkpoint log.
     boolean lossAccepted =
@@ -105,7 +121,7 @@ public final class JobStore {
               .formatted(committedCheckpointId, deployment.job().name());
       throw CheckpointLogs.isUsed(deployment)
           ? new LogTail.LostException("it was truncated, and " + message)
-          : new IOException(message);
+          : new MissingCheckpointException(message);
     }
     return base;
   }
@@ -116,26 +132,19 @@ public final class JobStore {
    */
   public long findDurableCheckpoint(Deployment deployment, long firstCheckpointId)
       throws IOException {
-    int requiredCount = deployment.placement().countObjects();
-    var objectCounts = new TreeMap<Long, Integer>();
-    for (ObjectInfo object :
-        store.listObjects(
-            StoreLayout.getCheckpointPrefix(deployment.job().id()),
-            StoreLayout.getCheckpointPrefix(deployment.job().id())
-                + StoreLayout.formatId(firstCheckpointId))) {
-      if (StoreLayout.parseLastNumber(object.name()) < requiredCount) {
-        objectCounts.merge(StoreLayout.parseCheckpointId(object.name()), 1, Integer::sum);
-      }
-    }
-    return objectCounts.descendingMap().entrySet().stream()
-        .filter(
-            count ->
-                CheckpointIds.getAttempt(count.getKey()) == deployment.attempt()
-                    && !CheckpointIds.isAssembled(count.getKey())
-                    && count.getValue() == requiredCount)
-        .mapToLong(Map.Entry::getKey)
-        .findFirst()
-        .orElse(0);
+    List<Long> ids = listDurableIds(deployment, "", firstCheckpointId);
+    return ids.isEmpty() ? 0 : ids.getLast();
+  }
+
+  /** Returns true if all workers of the attempt have written each checkpoint of a closed range. */
+  public boolean hasCheckpoints(Deployment deployment, long firstId, long lastId)
+      throws IOException {
+    String first = StoreLayout.formatId(firstId);
+    int mismatchIndex =
+        Arrays.mismatch(first.toCharArray(), StoreLayout.formatId(lastId).toCharArray());
+    String idPrefix = mismatchIndex < 0 ? first : first.substring(0, mismatchIndex);
+    return listDurableIds(deployment, idPrefix, firstId).stream().filter(id -> id <= lastId).count()
+        == lastId - firstId + 1;
   }
 
   public ObjectStore getObjectStore() {
@@ -174,6 +183,28 @@ public final class JobStore {
       PinnedCheckpoints.deleteUnpinned(store, StoreLayout.getJobPrefix(regionId));
     }
     PinnedCheckpoints.collectGarbage(store);
+  }
+
+  private List<Long> listDurableIds(Deployment deployment, String idPrefix, long firstId)
+      throws IOException {
+    int requiredCount = deployment.placement().countObjects();
+    String prefix = StoreLayout.getCheckpointPrefix(deployment.job().id());
+    var objectCounts = new TreeMap<Long, Integer>();
+    for (ObjectInfo object :
+        store.listObjects(prefix + idPrefix, prefix + StoreLayout.formatId(firstId))) {
+      if (CHECKPOINT_NAME.matcher(object.name()).matches()
+          && StoreLayout.parseLastNumber(object.name()) < requiredCount) {
+        objectCounts.merge(StoreLayout.parseCheckpointId(object.name()), 1, Integer::sum);
+      }
+    }
+    return objectCounts.entrySet().stream()
+        .filter(
+            count ->
+                CheckpointIds.getAttempt(count.getKey()) == deployment.attempt()
+                    && !CheckpointIds.isAssembled(count.getKey())
+                    && count.getValue() == requiredCount)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private void deletePrefix(String prefix) throws IOException {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.store.ObjectInfo;
 import io.weir.coordinator.Fixtures;
+import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.concurrent.ThreadScheduler;
+import io.weir.protocol.job.JobError;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
@@ -91,6 +93,24 @@ class RatisLogTest {
         () -> followerIds.stream().anyMatch(id -> replicas.get(id).log().getLeaderTerm() > term));
     networks.put(leaderId, isolated);
     assertThat(log.confirmLeadership(term).join()).isFalse();
+  }
+
+  @Test
+  void replicatesAndReloadsARecordAboveTheDefaultLimitOfRatis() throws Exception {
+    JobRecord record = Fixtures.createRecord(2, 1);
+    var error = new JobError("x".repeat(5 << 20), "", "", "", true);
+    appendEntry(
+        new LogEntry.Put(
+            new JobRecord(
+                2,
+                record.state(),
+                record.deployment(),
+                List.of(new JobRecord.Failure(1, 0, error)))));
+    commitCheckpoint(2);
+    stopReplica("a");
+    startReplica("a", "a");
+    commitCheckpoint(3);
+    assertThat(replicas.get("a").state().getJob(Fixtures.JOB_ID).record().version()).isEqualTo(2);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.weir.http.status;
 
 import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobPlan;
@@ -86,13 +87,18 @@ final class JobSummary {
       case RUNNING ->
           view.running()
               ? JobStatus.State.RUNNING
-              : view.record().errors().isEmpty()
-                  ? JobStatus.State.STARTING
-                  : JobStatus.State.RESTARTING;
+              : isRecovering() ? JobStatus.State.RESTARTING : JobStatus.State.STARTING;
       case STOPPED -> JobStatus.State.STOPPED;
       case FINISHED -> JobStatus.State.FINISHED;
       case CANCELLED -> JobStatus.State.CANCELLED;
     };
+  }
+
+  /** A failure is over once a later attempt has committed. */
+  private boolean isRecovering() {
+    return view.record().errors().stream()
+        .anyMatch(
+            failure -> failure.attempt() >= CheckpointIds.getAttempt(view.committedCheckpointId()));
   }
 
   private JobStatus.Vertex summarizeVertex(int vertexIndex) {

@@ -1,0 +1,134 @@
+package io.weir.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weir.coordinator.leader.JobView;
+import io.weir.protocol.job.CheckpointIds;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Repair;
+import io.weir.protocol.job.StoreLayout;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One job's error stops only that job, and its status names the cause. */
+final class JobIsolationTest {
+  private static final Map<String, String> LARGE_PARAMETERS =
+      Map.of(ScriptedWorker.REGION_PARAMETER, "1", "table", "x".repeat(3 << 20));
+
+  @TempDir Path directory;
+
+  @Test
+  void refusesASubmissionAndAnUpdateThatExceedALogEntry() {
+    var cluster = new ScriptedCluster(2);
+    JobSpec large = ScriptedCluster.createSpec("job", LARGE_PARAMETERS);
+    assertThatThrownBy(() -> cluster.callLeader(leader -> leader.submitJob(large)))
+        .hasMessageContaining("above the limit");
+
+    String jobId = cluster.submitJob("job");
+    cluster.callLeader(leader -> leader.stopJob(jobId));
+    assertThatThrownBy(
+            () ->
+                cluster.callLeader(
+                    leader ->
+                        leader.updateJob(jobId, spec -> spec.withParameters(LARGE_PARAMETERS))))
+        .hasMessageContaining("above the limit");
+    assertThat(cluster.getJob(jobId).record().deployment().job().parameters()).isEmpty();
+  }
+
+  @Test
+  void startsAnotherJobWhileTheStoreLacksACommittedCheckpoint() throws IOException {
+    var cluster = new ScriptedCluster(2);
+    String jobId = cluster.submitJob("job");
+    cluster.commitCheckpoint(jobId, 1);
+    cluster.store.hideObject(StoreLayout.getCheckpointObject(jobId, 1, 1));
+    cluster.nodes.get("worker-1").killNode();
+    cluster.advanceClock(5000);
+
+    assertThat(cluster.getJob(jobId).stallCause()).contains("lacks the committed checkpoint=1");
+    String otherId = cluster.submitJob("other");
+    cluster.store.revealObjects();
+    cluster.advanceClock(5000);
+    assertThat(cluster.getJob(otherId).running()).isTrue();
+    assertThat(cluster.getJob(jobId).running()).isTrue();
+    assertThat(cluster.getJob(jobId).record().deployment().base().checkpointId()).isEqualTo(1);
+  }
+
+  @Test
+  void leadsWhileTheCheckpointsOfOneJobAreUnreadable() {
+    var cluster = new ScriptedCluster(2);
+    String jobId = cluster.submitJob("job");
+    cluster.store.listingErrorFilter = prefix -> prefix.startsWith(StoreLayout.getJobPrefix(jobId));
+    cluster.changeLeader();
+    cluster.nodes.get("worker-1").killNode();
+    cluster.advanceClock(5000);
+
+    assertThat(cluster.getJob(jobId).stallCause()).contains("injected denial");
+    assertThat(cluster.listActiveIds()).contains(jobId);
+  }
+
+  @Test
+  void continuesFromABackupOfTheStoreAfterAReset() {
+    var scenario = new RescueScenario(1, directory);
+    SimulatedCluster cluster = scenario.cluster;
+    Runnable restoreBackup = cluster.store.createBackup();
+    scenario.callLeader(leader -> leader.updateJob("job", spec -> spec.withParallelism(2)));
+    scenario.callLeader(leader -> leader.updateJob("job", spec -> spec.withParallelism(4)));
+    scenario.advanceClock(2000);
+    scenario.sinkAvailable = false;
+    cluster.acceptsLostCommits = true;
+    cluster.nodes.keySet().forEach(id -> cluster.restartNode(id, 100));
+    restoreBackup.run();
+    scenario.advanceClock(5000);
+
+    JobView stalled = scenario.getView();
+    assertThat(stalled.stallCause()).contains("lacks the committed checkpoint", "reset-sink");
+    var _ =
+        cluster.callLeader(
+            leader ->
+                leader.repairJob(
+                    "job", new Repair(0, Repair.Action.RESET_SINK, "healthy", null, null, null)));
+    assertThat(scenario.queue.runUntil(5000, () -> !cluster.getLastRecord().repairs().isEmpty()))
+        .isTrue();
+    assertThat(cluster.getLastRecord().deployment().attempt())
+        .isGreaterThan(CheckpointIds.getAttempt(stalled.committedCheckpointId()));
+    assertThat(cluster.getLastRecord().deployment().repairs()).hasSize(2);
+  }
+
+  @Test
+  void namesTheAbsenceOfWorkersAfterAllHaveEnded() {
+    var cluster = new ScriptedCluster(2);
+    String jobId = cluster.submitJob("job");
+    cluster.advanceClock(1000);
+    cluster.nodes.get("worker-0").killNode();
+    cluster.queue.scheduleAfterMillis(1, cluster.nodes.get("worker-1")::killNode);
+    cluster.advanceClock(10_000);
+
+    JobView view = cluster.getJob(jobId);
+    assertThat(view.stallCause()).isEqualTo("no worker is available");
+    assertThat(view.record().errors())
+        .noneMatch(failure -> failure.error().message().contains("change of leader"));
+    cluster.addWorker();
+    cluster.advanceClock(5000);
+    assertThat(cluster.getJob(jobId).running()).isTrue();
+  }
+
+  @SeededTest(seedCount = 6)
+  void recoversFromACheckpointThatPrecedesTheWritesToACopy(long seed) {
+    var scenario = new RescueScenario(seed, directory);
+    SimulatedStore store = scenario.cluster.store;
+    store.writeListener = store::hideObject;
+    scenario.advanceClock(1500);
+    store.writeListener = _ -> {};
+    scenario.advanceClock(seed % 2 == 0 ? 0 : 1500);
+    long committedId = scenario.getView().committedCheckpointId();
+    scenario.cluster.workerIds.forEach(id -> scenario.cluster.restartNode(id, 100));
+    scenario.waitUntil(() -> scenario.cluster.getLastRecord().deployment().attempt() > 1);
+    assertThat(scenario.cluster.getLastRecord().deployment().base().checkpointId())
+        .isEqualTo(committedId);
+    scenario.finishJob();
+  }
+}

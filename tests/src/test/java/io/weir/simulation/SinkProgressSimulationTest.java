@@ -292,6 +292,49 @@ final class SinkProgressSimulationTest {
   @SeededTest(seedCount = 4)
   void routesAnUpsertJobOfFormatVersion1ToTheFirstShard(long seed) throws IOException {
     startJob(seed, true);
+    convertToFormatVersion1();
+    waitUntil(() -> getSinkRouting() == JobPlan.Routing.FIRST_SHARD);
+    assertExactOutput();
+  }
+
+  @SeededTest(seedCount = 4)
+  void keepsTheFirstShardForUnpublishedOutput(long seed) {
+    startJob(seed, true);
+    job.sink.hashConsistent = false;
+    updateJob(Map.of());
+    job.sink.refusedLine = CopyJob.formatLine(700);
+    waitForError("divert-record");
+    callLeader(leader -> leader.stopJob("job"));
+    job.sink.refusedLine = null;
+    job.sink.hashConsistent = true;
+
+    updateJob(Map.of());
+
+    assertThat(getSinkRouting()).isEqualTo(JobPlan.Routing.FIRST_SHARD);
+    assertExactOutput();
+  }
+
+  @SeededTest(seedCount = 4)
+  void updatesAFailingUpsertJobWithinFormatVersion1(long seed) throws IOException {
+    startJob(seed, true);
+    job.sink.refusedLine = CopyJob.formatLine(400);
+    waitForError("divert-record");
+    convertToFormatVersion1();
+    runFor(8000);
+
+    CompletableFuture<?> update =
+        cluster.callLeader(
+            leader ->
+                leader.updateJob("job", spec -> spec.withParameters(Map.of("fixed", "true"))));
+    waitUntil(update::isDone);
+
+    assertThat(cluster.getLastRecord().deployment().job().parameters()).containsKey("fixed");
+    assertThat(cluster.getLastRecord().deployment().plan().isDescribed()).isFalse();
+    job.sink.refusedLine = null;
+    assertExactOutput();
+  }
+
+  private void convertToFormatVersion1() throws IOException {
     List.copyOf(cluster.nodes.keySet()).forEach(id -> cluster.restartNode(id, 100));
     JobRecord record = cluster.getLastRecord();
     Deployment stored = record.deployment();
@@ -306,8 +349,6 @@ final class SinkProgressSimulationTest {
     new JobStore(cluster.store)
         .putRecord(record.withVersion(record.version() + 1).withDeployment(undescribed));
     job.sink.hashConsistent = false;
-    waitUntil(() -> getSinkRouting() == JobPlan.Routing.FIRST_SHARD);
-    assertExactOutput();
   }
 
   @SeededTest(seedCount = 6)

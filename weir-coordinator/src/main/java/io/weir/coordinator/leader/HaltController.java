@@ -243,7 +243,8 @@ final class HaltController {
     if (adapted == null && requireNonNull(base).unaligned()) {
       refuseRequest(
           (job.isStopped() ? "has stopped with records in its channels" : "is failing")
-              + ", so it accepts only an update that keeps its sources, keyed operators, sinks, state types, parallelism and transports");
+              + ", so it accepts only an update that keeps its sources, keyed operators, sinks, state types, parallelism and transports"
+              + change.describeRoutingChange(base));
     } else if (adapted == null) {
       refuseRequest("has written other state since the request was planned: repeat it");
     } else if (droppedOutput != null) {

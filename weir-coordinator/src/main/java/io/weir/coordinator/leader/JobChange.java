@@ -23,11 +23,12 @@ record JobChange(JobSpec spec, JobPlan plan, @Nullable JobPlan statePlan) {
    * @param compatiblePlan a plan that is known to restore {@code base}
    */
   @Nullable JobChange adaptToBase(Deployment.@Nullable Base base, JobPlan compatiblePlan) {
+    JobChange routed = keepSinkRouting(base);
     if (base == null || (!base.unaligned() && canRestore(base))) {
-      return this;
+      return routed;
     }
     JobPlan required = base.unaligned() ? base.plan() : compatiblePlan;
-    JobPlan adapted = plan.keepPartitionCounts(required);
+    JobPlan adapted = routed.plan.keepPartitionCounts(required);
     return adapted.keepsChannelsOf(required) && keepsOperatorsOf(required, base)
         ? new JobChange(spec, adapted, statePlan)
         : null;
@@ -49,11 +50,26 @@ record JobChange(JobSpec spec, JobPlan plan, @Nullable JobPlan statePlan) {
 
   /** Returns why a start from {@code base} would drop committed output, or null. */
   @Nullable String findDroppedOutput(Deployment.@Nullable Base base) {
+    JobPlan routed = keepSinkRouting(base).plan.withOperators(plan.operators());
     List<String> sinkIds =
-        base != null && base.unpublished() ? listSinksToPublish(base.plan()) : List.of();
+        base != null && base.unpublished()
+            ? new JobChange(spec, routed, statePlan).listSinksToPublish(base.plan())
+            : List.of();
     return sinkIds.isEmpty()
         ? null
-        : "may hold unpublished output of the sinks %s: keep them, or pass --allow-dropped-output"
+        : "may hold unpublished output of the sinks %s: keep them, or pass --allow-dropped-output%s"
+            .formatted(sinkIds, describeRoutingChange(base));
+  }
+
+  /** Returns a sentence about a change that the job's code does not show, or "". */
+  String describeRoutingChange(Deployment.@Nullable Base base) {
+    List<String> sinkIds =
+        base == null
+            ? List.of()
+            : SinkRouting.listSinksLimitedIn(keepSinkRouting(base).plan, base.plan());
+    return sinkIds.isEmpty()
+        ? ""
+        : ". The destinations of the sinks %s may now consider different keys equal, as through a trigger or a key column's type, so their records would move to one shard: undo that change until the job has published its output"
             .formatted(sinkIds);
   }
 
@@ -62,17 +78,15 @@ record JobChange(JobSpec spec, JobPlan plan, @Nullable JobPlan statePlan) {
     var description = earlier.adoptDescriptions(statePlan).findOperator(sink.id());
     return index >= 0
         && plan.vertices().get(index).kind() == JobPlan.VertexKind.SINK
-        // Another routing moves keys to a shard that could overtake their unpublished records.
-        && usesFirstShard(plan, sink.id()) == usesFirstShard(earlier, sink.id())
+        && SinkRouting.usesFirstShard(plan, sink.id())
+            == SinkRouting.usesFirstShard(earlier, sink.id())
         && (description == null || description.equals(plan.findOperator(sink.id())));
   }
 
-  private static boolean usesFirstShard(JobPlan plan, String sinkId) {
-    return plan.edges().stream()
-        .anyMatch(
-            edge ->
-                edge.routing() == JobPlan.Routing.FIRST_SHARD
-                    && edge.targetVertex() == plan.findVertex(sinkId));
+  private JobChange keepSinkRouting(Deployment.@Nullable Base base) {
+    return base != null && (base.unaligned() || base.unpublished())
+        ? new JobChange(spec, SinkRouting.keepRouting(plan, base.plan(), statePlan), statePlan)
+        : this;
   }
 
   private boolean canRestore(Deployment.Base base) {

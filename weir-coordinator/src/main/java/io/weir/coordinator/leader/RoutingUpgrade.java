@@ -46,14 +46,18 @@ final class RoutingUpgrade {
                         ? new JobUpdate(
                                 context, planning, job, planning.resolveParallelism(job.getSpec()))
                             .runUpdate()
-                        : CompletableFuture.completedFuture(planned))
+                            .thenApply(_ -> true)
+                        : CompletableFuture.completedFuture(false))
             .whenComplete(
-                (_, failure) -> {
+                (updated, failure) -> {
                   if (failure != null) {
                     LOGGER.warn(
                         "cannot check the sink routing of job={}; `job update` also does: {}",
                         spec.name(),
                         failure.getMessage());
+                  }
+                  // The update of a failing job keeps the routing and the format.
+                  if (failure != null || updated) {
                     nextCheckMillisByJobId.put(
                         record.getJobId(), getEpochMillis() + RETRY_INTERVAL_MILLIS);
                   }

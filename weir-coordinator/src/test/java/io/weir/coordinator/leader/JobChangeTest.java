@@ -2,10 +2,13 @@ package io.weir.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobPlan.Routing;
 import io.weir.protocol.job.JobPlan.VertexKind;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.OperatorDescription;
+import io.weir.protocol.job.Placement;
 import io.weir.protocol.net.TransportScope;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +23,19 @@ final class JobChangeTest {
     assertThat(listSinksToPublish(Routing.FIRST_SHARD, Routing.SHARDED)).containsExactly("output");
     assertThat(listSinksToPublish(Routing.SHARDED, Routing.SHARDED)).isEmpty();
     assertThat(listSinksToPublish(Routing.FIRST_SHARD, Routing.FIRST_SHARD)).isEmpty();
+  }
+
+  @Test
+  void namesTheDestinationChangeThatUnpublishedOutputPrevents() {
+    List<OperatorDescription> operators = List.of(new OperatorDescription.Sink("output", "", true));
+    JobPlan earlier = createPlan(Routing.SHARDED).withOperators(operators);
+    var change =
+        new JobChange(SPEC, createPlan(Routing.FIRST_SHARD).withOperators(operators), earlier);
+    var base = new Deployment.Base(1, earlier, new Placement(List.of(), List.of()), false);
+
+    assertThat(change.findDroppedOutput(base)).isNull();
+    assertThat(change.findDroppedOutput(base.withUnpublished(true)))
+        .contains("[output] may now consider different keys equal");
   }
 
   private static List<String> listSinksToPublish(Routing earlierRouting, Routing routing) {

@@ -1,0 +1,99 @@
+package io.weir.coordinator.leader;
+
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobPlan.Routing;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares how two plans route records to their sinks' shards. Another routing moves keys to a
+ * shard that could overtake their unpublished records.
+ */
+final class SinkRouting {
+  private SinkRouting() {}
+
+  static boolean usesFirstShard(JobPlan plan, String sinkId) {
+    return plan.edges().stream()
+        .anyMatch(
+            edge ->
+                edge.routing() == Routing.FIRST_SHARD
+                    && edge.targetVertex() == plan.findVertex(sinkId));
+  }
+
+  /** Returns the sinks of both plans that use only their first shard in {@code plan} alone. */
+  static List<String> listSinksLimitedIn(JobPlan plan, JobPlan other) {
+    return other.vertices().stream()
+        .filter(vertex -> vertex.kind() == JobPlan.VertexKind.SINK)
+        .map(JobPlan.Vertex::id)
+        .filter(id -> usesFirstShard(plan, id) && !usesFirstShard(other, id))
+        .toList();
+  }
+
+  /**
+   * Returns {@code plan} with the routing of {@code earlier}, which may still hold records, as far
+   * as that is safe. The first shard alone always keeps the order.
+   *
+   * @param statePlan {@code earlier} with its descriptions
+   */
+  static JobPlan keepRouting(JobPlan plan, JobPlan earlier, @Nullable JobPlan statePlan) {
+    JobPlan limited = replaceRouting(plan, listSinksLimitedIn(earlier, plan), Routing.FIRST_SHARD);
+    List<String> sinkIds = listSinksLimitedIn(limited, earlier);
+    if (sinkIds.isEmpty() || earlier.isDescribed() || statePlan == null) {
+      return limited;
+    }
+    // A job of format version 1 has always used all shards, and could otherwise never be repaired.
+    // Its plan stays in that format, so RoutingUpgrade changes the routing once the job runs.
+    JobPlan sharded = replaceRouting(limited, sinkIds, Routing.SHARDED);
+    if (!sharded.operators().equals(statePlan.operators())
+        || !sharded.hasSameTasks(statePlan)
+        || !listStates(sharded).equals(listStates(statePlan))) {
+      return limited;
+    }
+    List<JobPlan.Vertex> vertices =
+        IntStream.range(0, plan.vertices().size())
+            .mapToObj(
+                index -> {
+                  JobPlan.Vertex vertex = plan.vertices().get(index);
+                  return new JobPlan.Vertex(
+                      vertex.id(),
+                      vertex.kind(),
+                      vertex.parallelism(),
+                      vertex.partitionCount(),
+                      vertex.operatorNames(),
+                      earlier.vertices().get(index).states());
+                })
+            .toList();
+    return new JobPlan(
+        vertices, sharded.edges(), plan.checkpointIntervalMillis(), List.of(), plan.inputRules());
+  }
+
+  private static List<List<JobPlan.StateSchema>> listStates(JobPlan plan) {
+    return plan.vertices().stream().map(JobPlan.Vertex::states).toList();
+  }
+
+  private static JobPlan replaceRouting(JobPlan plan, List<String> sinkIds, Routing routing) {
+    List<JobPlan.Edge> edges =
+        plan.edges().stream()
+            .map(
+                edge -> {
+                  JobPlan.Vertex target = plan.vertices().get(edge.targetVertex());
+                  return target.kind() == JobPlan.VertexKind.SINK && sinkIds.contains(target.id())
+                      ? new JobPlan.Edge(
+                          edge.name(),
+                          edge.sourceVertex(),
+                          edge.targetVertex(),
+                          routing,
+                          edge.transport(),
+                          edge.scope())
+                      : edge;
+                })
+            .toList();
+    return new JobPlan(
+        plan.vertices(),
+        edges,
+        plan.checkpointIntervalMillis(),
+        plan.operators(),
+        plan.inputRules());
+  }
+}

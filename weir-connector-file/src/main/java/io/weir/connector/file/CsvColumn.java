@@ -26,6 +26,8 @@ record CsvColumn(
   private static final Set<Class<?>> SCALAR_TYPES =
       Set.of(Boolean.class, Integer.class, Long.class, Double.class, String.class);
   private static final Pattern IGNORED_CHARACTERS = Pattern.compile("[^\\p{L}\\p{N}]");
+  private static final Pattern WORD_SEPARATOR =
+      Pattern.compile("(?<=[\\p{L}\\p{N}])\\s*+-\\s*+(?=[\\p{L}\\p{N}])|[_\\s]+");
 
   /** A plus, or a minus that touches a letter or digit on exactly one side. */
   private static final Pattern SIGN =
@@ -52,9 +54,10 @@ record CsvColumn(
         .collect(Collectors.joining());
   }
 
-  /** Like {@link #normalizeName}, but {@code A-} is not the constant {@code A}. */
+  /** Ignores only case and the separators between words, so {@code A-} is not {@code A}. */
   static String normalizeConstant(String name) {
-    return normalizeName(name) + extractSigns(name);
+    String composed = Normalizer.normalize(name, Normalizer.Form.NFC);
+    return WORD_SEPARATOR.matcher(composed).replaceAll("").toLowerCase(Locale.ROOT);
   }
 
   @Nullable Object getValue(Record row) {

@@ -132,6 +132,17 @@ class AmbiguousCsvTest {
     assertThat(output.errors.getLast()).contains("has lost digits");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"A+", "-A", "<A", "A?", "(A)", "A*", "not/graded"})
+  void rejectsAConstantWithOtherCharactersThanSeparators(String cell) throws IOException {
+    RecordingOutput<Result> output =
+        readText("id,grade\n1," + cell + "\n2,Not - graded\n3,notGraded\n", Result.class);
+
+    assertThat(output.listValues())
+        .containsExactly(new Result(2, Grade.NOT_GRADED), new Result(3, Grade.NOT_GRADED));
+    assertThat(output.errors).singleElement().asString().contains("is not one of");
+  }
+
   private <T extends Record> RecordingOutput<T> readText(String text, Class<T> type)
       throws IOException {
     return TestFiles.readFiles(

@@ -29,6 +29,10 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   private long blockOffset;
   private long nextBlockOffset;
   private long sizeBytes = -1;
+
+  /** The size at which the unread bytes were found to hold no complete record. */
+  private long incompleteSizeBytes = -1;
+
   private boolean finished;
 
   FilePartition(
@@ -59,6 +63,11 @@ final class FilePartition<T extends Record> implements Decoder<T> {
 
   long getLag() {
     return Math.max(0, sizeBytes - nextBlockOffset);
+  }
+
+  /** An incomplete last record does not count, since it may never be completed. */
+  boolean hasUnreadRows() {
+    return getLag() > 0 && sizeBytes != incompleteSizeBytes;
   }
 
   String getStallCause() {
@@ -102,7 +111,10 @@ final class FilePartition<T extends Record> implements Decoder<T> {
       if (parser == null) {
         openParser();
       }
-      return parser == null ? finished : readBlock(parser);
+      long checkedSizeBytes = sizeBytes;
+      boolean progressed = parser == null ? finished : readBlock(parser);
+      incompleteSizeBytes = progressed ? -1 : checkedSizeBytes;
+      return progressed;
     } catch (IOException exception) {
       throw addFileName(exception);
     }

@@ -130,7 +130,7 @@ final class FileReader<T extends Record> implements SourceReader<T> {
 
   @Override
   public boolean hasUnreadRecords(int partition) {
-    return requireNonNull(partitionsByIndex.get(partition)).getLag() > 0;
+    return getPartition(partition).hasUnreadRows();
   }
 
   @Override

@@ -84,6 +84,18 @@ class GrowingInputTest {
         .isInstanceOf(InvalidPositionException.class);
   }
 
+  @Test
+  void countsNoIncompleteLineAsAnUnreadRecord() throws IOException {
+    Files.writeString(getFile(), ROW.repeat(200) + "{");
+    SourceReader<Row> reader = openReader();
+    reader.pollRecords(output);
+    assertThat(reader.hasUnreadRecords(0)).isTrue();
+
+    readToEnd(reader);
+
+    assertThat(reader.hasUnreadRecords(0)).isFalse();
+  }
+
   /** An append sets the modification time before the size. */
   @Test
   void readsOnOnceAFileGrowsAfterItsTimeHasChanged() throws IOException {

@@ -6,4 +6,4 @@
 - **Fix.** Each transaction locks the table in the mode of an insert, and advances the progress only if the catalog query still returns the text that the statement was built from. If it does not, or the statement fails, the writer reads the catalog again and repeats the transaction.
 - **Rejected.** A check before the transaction misses an `ALTER TABLE` that the insert waits for. So does a check without the lock under `serializable`, whose snapshot precedes the wait.
 - **Test.** `StoredValueTest.followsAlterationsWhileTheWriterIsOpen` and `followsAnAlterationThatAPublicationWaitsFor`.
-- **Cost.** One catalog query in each transaction, within the same request.
+- **Cost.** One catalog query in each transaction, within the same request. In single runs of `EXPLAIN ANALYZE` on PostgreSQL 15 it took 1 ms for a plain table, and 51 ms for one with 1,000 partitions.

@@ -13,12 +13,12 @@ final class Session implements AutoCloseable {
   /**
    * The driver's time zone is that of the worker. The idle timeout releases the locks of a paused
    * worker. A backend that waits for a lock does not notice a closed socket, so the lock timeout
-   * must expire before the socket's.
+   * must expire before the socket's. A large catalog would have its query compiled each time.
    */
   private static final String BEGIN =
       """
       BEGIN; SET LOCAL TimeZone = 'UTC'; SET LOCAL idle_in_transaction_session_timeout = '30s';
-      SET LOCAL lock_timeout = %s;
+      SET LOCAL lock_timeout = %s; SET LOCAL jit = off;
       """;
 
   private static final String READ_TIMEOUTS =

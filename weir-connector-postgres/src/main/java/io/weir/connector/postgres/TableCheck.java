@@ -7,6 +7,7 @@ import java.lang.reflect.Type;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 
 /** Refuses, at submission, a table that would refuse every row. It writes no row. */
@@ -38,6 +39,13 @@ final class TableCheck {
         LATERAL (SELECT array_agg(attname::text) AS indexed FROM pg_attribute
                  WHERE attrelid = relation AND attnum = ANY (indkey[0:indnkeyatts - 1])) AS columns
       WHERE indisunique AND NOT indimmediate AND indexed @> keys AND indexed <@ keys""";
+
+  /** Lists the fields of a composite type, or of an array or domain of one. */
+  private static final String LIST_FIELDS =
+      """
+      SELECT attname FROM pg_type t JOIN pg_type e ON e.oid IN (t.oid, t.typelem, t.typbasetype)
+        JOIN pg_attribute ON attrelid = e.typrelid
+      WHERE t.oid = ?::regtype AND attnum > 0 AND NOT attisdropped""";
 
   /** Invalid text representation, invalid datetime format, and datetime field overflow. */
   private static final List<String> SYNTAX_STATES = List.of("22P02", "22007", "22008");
@@ -79,6 +87,7 @@ final class TableCheck {
     Type type =
         requireNonNull(statements.mapping().getComponentsByColumn().get(attribute.name()))
             .getGenericType();
+    checkFields(session, attribute, type);
     List<String> samples = createSamples(type);
     if (samples.isEmpty() || attribute.outputFunction().equals("enum_out")) {
       return;
@@ -102,6 +111,24 @@ final class TableCheck {
         "column=%s of type=%s cannot take a component of type=%s"
             .formatted(attribute.name(), attribute.type(), type.getTypeName()),
         "42804");
+  }
+
+  /** PostgreSQL would silently drop a nested component that a composite type lacks. */
+  private static void checkFields(Session session, TableCatalog.Attribute attribute, Type type)
+      throws SQLException {
+    if (type instanceof ParameterizedType generic && generic.getRawType() == List.class) {
+      checkFields(session, attribute, generic.getActualTypeArguments()[0]);
+    } else if (type instanceof Class<?> nested && nested.isRecord()) {
+      List<String> fields =
+          session.executeSql(LIST_FIELDS, attribute.type()).stream().map(List::getFirst).toList();
+      Set<String> components = TableMapping.mapColumns(nested).keySet();
+      if (!fields.isEmpty() && !fields.containsAll(components)) {
+        throw new SQLException(
+            "column=%s of type=%s has fields=%s, which cannot take components=%s"
+                .formatted(attribute.name(), attribute.type(), fields, components),
+            "42804");
+      }
+    }
   }
 
   /** Returns JSON values of {@code type}, or none if it is text, which may have any syntax. */

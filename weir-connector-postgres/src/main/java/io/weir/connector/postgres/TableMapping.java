@@ -25,7 +25,7 @@ record TableMapping(
     return mapColumns(type);
   }
 
-  private static Map<String, RecordComponent> mapColumns(Class<?> type) {
+  static Map<String, RecordComponent> mapColumns(Class<?> type) {
     var components = new LinkedHashMap<String, RecordComponent>();
     RecordType.of(type)
         .components()

@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each error is refused at submission, can be diverted, or passes in a retry. */
 class TableErrorTest extends TableTest {
+  record History(Reading latest, List<Reading> earlier) {}
+
   private static final String CREATE_TABLE =
       """
       CREATE TABLE target (meter text PRIMARY KEY, time bigint, energy float8);
@@ -73,6 +75,18 @@ class TableErrorTest extends TableTest {
     assertThat(sink.fetchPartitionCount()).isOne();
     publishRecords(sink, new Reading("a", 7, 0.5));
     assertThat(readRows()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"latest reading, earlier jsonb", "latest jsonb, earlier reading[]"})
+  void refusesACompositeTypeThatLacksAComponent(String columns) throws Exception {
+    server.executeSql(
+        "CREATE TYPE reading AS (meter text, time bigint); CREATE TABLE target (" + columns + ")");
+    Sink<History> sink = createAppendSink(History.class);
+
+    assertThatThrownBy(sink::fetchPartitionCount).hasMessageContaining("fields=[meter, time]");
+    server.executeSql("ALTER TYPE reading ADD ATTRIBUTE energy float8");
+    assertThat(sink.fetchPartitionCount()).isOne();
   }
 
   @Test

@@ -77,7 +77,11 @@ final class UpdateScenario {
 
     /** Each reading waits until a later version has been appended. */
     DataStream<Item> joinReadings(boolean broadcast) {
-      var keyed = getReadings().keyBy(Integer.class, Item::id);
+      return joinItems(getReadings(), broadcast);
+    }
+
+    DataStream<Item> joinItems(DataStream<Item> items, boolean broadcast) {
+      var keyed = items.keyBy(Integer.class, Item::id);
       var table = readLog("versions", versions).keyBy(Integer.class, Item::id);
       return broadcast
           ? keyed.<Item, Item>joinBroadcast(
@@ -157,6 +161,11 @@ final class UpdateScenario {
   void appendVersion() {
     versions.appendItem(0);
     advanceClock(500);
+  }
+
+  void releaseAllReadings() {
+    advanceClock(100);
+    appendVersion();
   }
 
   /** Waits until the sink has all readings, and checks the order of each partition's. */

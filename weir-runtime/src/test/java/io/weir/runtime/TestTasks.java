@@ -1,6 +1,7 @@
 package io.weir.runtime;
 
 import io.weir.api.Job;
+import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.Source;
 import io.weir.protocol.concurrent.Scheduler;
@@ -88,16 +89,27 @@ public final class TestTasks {
   }
 
   /** Returns a job with a source, and a process function at {@link #KEYED_VERTEX}. */
-  @SuppressWarnings("unchecked")
   public static Job createKeyedJob() {
-    Sink<String> sink =
-        createStub(Sink.class, Map.of("getShardCount", 1, "fetchPartitionCount", 1));
     return (graph, _) ->
         graph
             .readFrom("source", createSource())
             .keyBy(String.class, text -> text)
             .<String>process("forward", String.class, (text, context) -> context.emit(text))
-            .writeTo("sink", sink);
+            .writeTo("sink", createSink());
+  }
+
+  /** Returns a sink that suffices for planning. */
+  @SuppressWarnings("unchecked")
+  public static Sink<String> createSink() {
+    return createStub(
+        Sink.class,
+        Map.of(
+            "getShardCount",
+            1,
+            "fetchPartitionCount",
+            1,
+            "createChunkBuilder",
+            ChunkBuilder.createConcatenating(new byte[0])));
   }
 
   @SuppressWarnings("unchecked")

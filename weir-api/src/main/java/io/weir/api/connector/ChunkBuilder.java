@@ -12,6 +12,15 @@ public interface ChunkBuilder {
   /** Returns the chunk of the records added since the last call, at least one. */
   byte[] finishChunk();
 
+  /**
+   * Returns the header of a builder from {@link #createConcatenating}, or no bytes. Records can be
+   * packed after an update of the code that encoded them. Those that were encoded for another
+   * header get that one, and any other builder must accept them.
+   */
+  default byte[] getHeader() {
+    return new byte[0];
+  }
+
   /** Returns a builder whose chunks are {@code header} followed by the bytes of the records. */
   static ChunkBuilder createConcatenating(byte[] header) {
     var chunk = new ByteWriter();
@@ -20,6 +29,11 @@ public interface ChunkBuilder {
       @Override
       public void addRecord(byte[] array, int offset, int length) {
         chunk.writeBytes(array, offset, length);
+      }
+
+      @Override
+      public byte[] getHeader() {
+        return header.clone();
       }
 
       @Override

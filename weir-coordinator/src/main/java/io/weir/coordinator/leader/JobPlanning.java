@@ -5,6 +5,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.Retention;
 import io.weir.protocol.net.NodeAddress;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,10 +44,12 @@ final class JobPlanning {
     return spec.parallelism() > 0 ? spec : spec.withParallelism(countThreads());
   }
 
-  /** Completes a plan of format version 1 with the descriptions of the job that it was made for. */
+  /**
+   * Completes a plan of an earlier release with the descriptions of the job that it was made for.
+   */
   CompletableFuture<JobPlan> describePlan(JobPlan plan, Deployment origin) {
     List<NodeAddress> workers = context.listAvailableWorkers();
-    if (plan.isDescribed() || !plan.equals(origin.plan()) || workers.isEmpty()) {
+    if (Retention.hasEntries(plan) || !plan.equals(origin.plan()) || workers.isEmpty()) {
       return CompletableFuture.completedFuture(plan);
     }
     return callWorker(

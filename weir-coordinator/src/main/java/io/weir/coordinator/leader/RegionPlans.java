@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.OperatorDescription;
+import io.weir.protocol.job.Retention;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -114,8 +115,20 @@ final class RegionPlans {
   /** Returns the vertices that hold the state of the operators of {@code target}. */
   List<Selection> selectVertices(JobChange target) {
     var selections = new ArrayList<Selection>();
+    var donors = new ArrayList<>(listDonors(target.spec().region().name()));
+    if (Retention.hasMergedPaths(target.plan())
+        || plans.values().stream().anyMatch(Retention::hasMergedPaths)) {
+      // A shared join must come with the operators that have records with the same stamps.
+      Set<String> stampedIds = Retention.listStampedIds(target.plan());
+      donors.sort(
+          Comparator.comparingLong(
+              donor ->
+                  -donor.getValue().listOperatorIds().stream()
+                      .filter(stampedIds::contains)
+                      .count()));
+    }
     for (String id : target.plan().listOperatorIds()) {
-      for (Map.Entry<String, JobPlan> donor : listDonors(target.spec().region().name())) {
+      for (Map.Entry<String, JobPlan> donor : donors) {
         int index = donor.getValue().findStateVertex(id);
         if (index >= 0
             && selections.stream()

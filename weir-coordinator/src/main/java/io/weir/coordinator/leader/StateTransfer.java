@@ -6,6 +6,7 @@ import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Placement;
+import io.weir.protocol.job.Retention;
 import io.weir.state.checkpoint.CheckpointAssembler;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -105,8 +108,11 @@ final class StateTransfer {
       throw new RefusalException(
           "a region has committed no checkpoint since the savepoint: keep the regions until it has");
     }
-    assembler.writeCheckpoint();
     JobPlan plan = plans.describeSelection(target);
+    if (Retention.hasMergedPaths(plan) || Retention.hasMergedPaths(target.plan())) {
+      checkStamps(target, assembler);
+    }
+    assembler.writeCheckpoint();
     return new Deployment.Base(
         checkpointId,
         plan,
@@ -123,6 +129,35 @@ final class StateTransfer {
         false,
         sinkBases.stream().anyMatch(Deployment.Base::unpublished),
         false);
+  }
+
+  /**
+   * The stamps of different regions are not comparable. With empty channels, a reorder buffer holds
+   * records only while others wait in a join.
+   */
+  private void checkStamps(JobChange target, CheckpointAssembler assembler) {
+    var regionNames = new TreeSet<String>();
+    Set<String> stampedIds = Retention.listStampedIds(target.plan());
+    var waitingJoinIds = new TreeSet<String>();
+    List<RegionPlans.Selection> selections = plans.selectVertices(target);
+    for (int index = 0; index < selections.size(); index++) {
+      JobPlan.Vertex vertex = selections.get(index).vertex();
+      if (Retention.findValues(vertex, Retention.STAMPS) != null
+          || !Collections.disjoint(stampedIds, vertex.listOperatorIds())) {
+        regionNames.add(selections.get(index).regionName());
+        if (assembler.hasBlobs(index)) {
+          vertex.states().stream()
+              .map(JobPlan.StateSchema::findJoinId)
+              .filter(Objects::nonNull)
+              .forEach(waitingJoinIds::add);
+        }
+      }
+    }
+    if (regionNames.size() > 1 && !waitingJoinIds.isEmpty()) {
+      throw new RefusalException(
+          "records wait in the joins %s, and would lose their order with those that reach an operator on another path if the regions %s were combined: keep the regions, or repeat the command once the versions have passed all records"
+              .formatted(waitingJoinIds, regionNames));
+    }
   }
 
   private static Deployment.Origin mergeOrigins(Deployment.Origin first, Deployment.Origin second) {

@@ -33,6 +33,10 @@ public record JobPlan(
     return new JobPlan(vertices, edges, checkpointIntervalMillis, descriptions, inputRules);
   }
 
+  public JobPlan withVertices(List<Vertex> replacement) {
+    return new JobPlan(replacement, edges, checkpointIntervalMillis, operators, inputRules);
+  }
+
   public JobPlan withInputRules(InputRules rules) {
     return new JobPlan(vertices, edges, checkpointIntervalMillis, operators, rules);
   }
@@ -45,9 +49,17 @@ public record JobPlan(
     return operators.stream().filter(operator -> operator.id().equals(id)).findFirst().orElse(null);
   }
 
-  /** Returns {@code described} if it is this plan with descriptions added, or else this plan. */
+  /**
+   * Returns {@code described} if it is this plan with descriptions or {@link Retention} entries
+   * added, or else this plan.
+   */
   public JobPlan adoptDescriptions(@Nullable JobPlan described) {
-    return described != null && equals(described.withOperators(List.of())) ? described : this;
+    if (described == null) {
+      return this;
+    }
+    JobPlan reduced =
+        described.withVertices(described.vertices.stream().map(Retention::removeEntries).toList());
+    return equals(reduced) || equals(reduced.withOperators(List.of())) ? described : this;
   }
 
   /** Returns the number of channels, each of which carries one marker per checkpoint. */
@@ -93,7 +105,8 @@ public record JobPlan(
                         edge.scope))
             .filter(edge -> edge.targetVertex >= 0)
             .toList();
-    return new JobPlan(kept, keptEdges, checkpointIntervalMillis).hasSameTasks(earlier);
+    return new JobPlan(kept, keptEdges, checkpointIntervalMillis).hasSameTasks(earlier)
+        && Retention.keepsChunkHeaders(this, earlier);
   }
 
   /** Returns the ids of the operators that have state, each vertex's own before any other. */
@@ -167,12 +180,16 @@ public record JobPlan(
           .toList();
     }
 
+    public Vertex withStates(List<StateSchema> replacement) {
+      return new Vertex(id, kind, parallelism, partitionCount, operatorNames, replacement);
+    }
+
     private boolean hasSameTasks(Vertex other) {
       return id.equals(other.id)
           && kind == other.kind
           && parallelism == other.parallelism
           && partitionCount == other.partitionCount
-          && states.equals(other.states);
+          && Retention.removeEntries(this).states.equals(Retention.removeEntries(other).states);
     }
 
     private Vertex keepPartitionCount(JobPlan earlier) {

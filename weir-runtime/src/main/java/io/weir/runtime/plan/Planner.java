@@ -102,7 +102,8 @@ public final class Planner {
     }
     Duration interval = graph.getLogicalGraph().checkpointInterval();
     long intervalMillis = interval != null ? interval.toMillis() : DEFAULT_INTERVAL_MILLIS;
-    return new JobPlan(List.of(vertices), edges, intervalMillis, operators, planInputRules());
+    var plan = new JobPlan(List.of(vertices), edges, intervalMillis, operators, planInputRules());
+    return RetentionCatalog.addEntries(graph, plan, previousPlan, job.parameters());
   }
 
   private InputRules planInputRules() {

@@ -114,6 +114,15 @@ public final class Records {
     return Bytes.getInt(array, start) < 0;
   }
 
+  public static boolean hasAnyStamp(byte[] records) {
+    for (int start = 0; start < records.length; start += getLength(records, start)) {
+      if (hasStamp(records, start)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public static Stamp getStamp(byte[] array, int start) {
     return hasStamp(array, start)
         ? Stamp.readBefore(array, start + getLength(array, start))
@@ -130,6 +139,10 @@ public final class Records {
 
   public static long getTimestamp(byte[] array, int start) {
     return Bytes.getLong(array, start + TIMESTAMP);
+  }
+
+  public static void setTimestamp(byte[] array, int start, long timestamp) {
+    Bytes.putLong(array, start + TIMESTAMP, timestamp);
   }
 
   public static long getLogTime(byte[] array, int start) {

@@ -68,6 +68,11 @@ public final class Stamp implements Comparable<Stamp> {
     return round == 0;
   }
 
+  /** Returns true for the stamp of a stateful operator's result. */
+  public boolean isChild() {
+    return indexes.length > 0;
+  }
+
   public boolean isBefore(Stamp other) {
     return compareTo(other) < 0;
   }

@@ -14,6 +14,7 @@ import io.weir.runtime.operator.LoadingOperator;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.RecordEncoder;
+import io.weir.runtime.operator.RestoredStamps;
 import io.weir.runtime.operator.Stages;
 import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.operator.join.IntervalJoinOperator;
@@ -225,7 +226,8 @@ final class OperatorChain {
         node,
         getLateness(node),
         getStore(),
-        new Emitter(setup.context().record(), targets));
+        new Emitter(setup.context().record(), targets),
+        RestoredStamps.selectJoinRule(setup.context().deployment(), setup.graph(), node));
   }
 
   /**

@@ -4,7 +4,7 @@ package io.weir.runtime.upgrade;
  * One kind of value that an operator stores.
  *
  * @param layout what must not change in an update
- * @param retained false for input that only channels and a reorder buffer can hold
+ * @param retained false for input that only channels and a reordering or sorting buffer can hold
  */
 public record StateDeclaration(String name, String layout, Class<?> type, boolean retained) {
   /** The name of a reorder buffer. */

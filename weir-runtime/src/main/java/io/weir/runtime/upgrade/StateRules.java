@@ -12,6 +12,7 @@ import io.weir.codec.RemovedComponents;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobPlan.StateSchema;
 import io.weir.protocol.job.OperatorDescription;
+import io.weir.protocol.job.Retention;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.runtime.record.VersionedCodec;
 import java.util.ArrayList;
@@ -26,12 +27,14 @@ import org.jspecify.annotations.Nullable;
 public final class StateRules {
   private final List<JobPlan.Vertex> previousVertices;
   private final List<JobPlan.Edge> previousEdges;
+  private final List<OperatorDescription> previousOperators;
   private final boolean dropAllowed;
   private final boolean partialResultsAllowed;
 
   public StateRules(@Nullable JobPlan previous, Map<String, String> parameters) {
     previousVertices = previous == null ? List.of() : previous.vertices();
     previousEdges = previous == null ? List.of() : previous.edges();
+    previousOperators = previous == null ? List.of() : previous.operators();
     dropAllowed = isAllowed(parameters, RuntimeParameters.ALLOW_DROPPED_STATE);
     partialResultsAllowed = isAllowed(parameters, RuntimeParameters.ALLOW_PARTIAL_RESULTS);
   }
@@ -90,6 +93,7 @@ public final class StateRules {
             && !moved
             && !unneeded
             && !isDropped(schema)
+            && !Retention.isEntry(schema)
             && (kept == null || isDropped(kept))) {
           throw new IllegalArgumentException(
               "the job would lose %s of operator %s: keep the id, or pass --allow-dropped-state"
@@ -128,7 +132,7 @@ public final class StateRules {
             "the job would lose the components %s of %s: keep their names, or pass --allow-dropped-state"
                 .formatted(removed, subject));
       }
-      if (removed.isEmpty() && hasStoredValues(vertexId, declaration)) {
+      if (hasStoredValues(vertexId, declaration)) {
         checkAddedComponents(subject, lastSchema, declaration);
       }
       // A history of format version 1 has no marks for the components that it has lost.
@@ -155,9 +159,10 @@ public final class StateRules {
   }
 
   /** A change of type starts from a checkpoint with empty channels. */
-  private boolean hasStoredValues(String vertexId, StateDeclaration declaration) {
+  boolean hasStoredValues(String vertexId, StateDeclaration declaration) {
     return declaration.retained()
         || followsKeyedOperator(vertexId)
+        || producesVersions(vertexId)
         || findSchema(listSchemas(previousVertices, vertexId), StateDeclaration.REORDER_BUFFER)
             != null;
   }
@@ -170,6 +175,16 @@ public final class StateRules {
                 previousVertices.get(edge.targetVertex()).id().equals(vertexId)
                     && previousVertices.get(edge.sourceVertex()).kind()
                         == JobPlan.VertexKind.KEYED);
+  }
+
+  /** Such an operator may hold its input to sort it by log time. */
+  private boolean producesVersions(String vertexId) {
+    return previousOperators.stream()
+        .anyMatch(
+            operator ->
+                operator instanceof OperatorDescription.Keyed join
+                    && join.kind() == OperatorDescription.Kind.TEMPORAL_JOIN
+                    && join.ports().getLast().upstreamIds().contains(vertexId));
   }
 
   private static void checkRestorable(

@@ -2,6 +2,7 @@ package io.weir.runtime.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.KeyGroupRange;
@@ -35,6 +36,8 @@ final class BaseCheckpoint {
     this.storage = storage;
     samePlan =
         deployment.keepsTasksOfBase()
+            // A task that loads in the background would store its snapshot again, unadapted.
+            && !CheckpointIds.isAssembled(getCheckpointId())
             && deployment.plan().vertices().stream().noneMatch(this::needsCommonFloor);
   }
 

@@ -27,6 +27,7 @@ import io.weir.runtime.checkpoint.CheckpointRoot;
 import io.weir.runtime.plan.OperatorDescriptions;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.Planner;
+import io.weir.runtime.plan.RetentionCatalog;
 import io.weir.state.checkpoint.StateBackend;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -153,8 +154,12 @@ public final class WorkerRuntime implements JobHost {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return plan.withOperators(
-                OperatorDescriptions.describeOperators(services.buildGraph(job)));
+            PhysicalGraph graph = services.buildGraph(job);
+            JobPlan described =
+                plan.isDescribed()
+                    ? plan
+                    : plan.withOperators(OperatorDescriptions.describeOperators(graph));
+            return RetentionCatalog.addEntries(graph, described, null, Map.of());
           } catch (IOException exception) {
             throw new UncheckedIOException(exception.getMessage(), exception);
           } catch (RuntimeException | LinkageError failure) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import io.weir.api.Aggregation;
 import io.weir.api.Job;
 import io.weir.api.Windows;
-import io.weir.api.connector.Sink;
 import io.weir.api.io.ByteWriter;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.TestTasks;
@@ -75,10 +74,7 @@ final class StoredWatermarksTest {
     return cursor.advance();
   }
 
-  @SuppressWarnings("unchecked")
   private static Job createWindowJob() {
-    Sink<String> sink =
-        TestTasks.createStub(Sink.class, Map.of("getShardCount", 1, "fetchPartitionCount", 1));
     return (graph, _) ->
         graph
             .readFrom("source", TestTasks.createSource())
@@ -86,6 +82,6 @@ final class StoredWatermarksTest {
             .window(Windows.tumbling(Duration.ofMillis(100)))
             .aggregate(Aggregation.count())
             .<String>process("count", String.class, (_, _, _) -> {})
-            .writeTo("sink", sink);
+            .writeTo("sink", TestTasks.createSink());
   }
 }

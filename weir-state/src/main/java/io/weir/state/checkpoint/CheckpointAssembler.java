@@ -71,6 +71,12 @@ public final class CheckpointAssembler {
     vertexCount++;
   }
 
+  /** Returns true if a task of the added vertex {@code vertexIndex} has stored records. */
+  public boolean hasBlobs(int vertexIndex) {
+    return tasks.stream()
+        .anyMatch(task -> task.vertexIndex() == vertexIndex && !task.blobs().isEmpty());
+  }
+
   public void writeCheckpoint() throws IOException {
     byte[] index = CheckpointObject.INDEX_CODEC.toBytes(new CheckpointObject.Index(tasks));
     store.putObject(

@@ -7,7 +7,6 @@ import static io.weir.testing.job.OperatorUpdateTest.keyByValue;
 import static io.weir.testing.job.OperatorUpdateTest.readSources;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.Job;
 import io.weir.api.Windows;
@@ -29,6 +28,13 @@ final class StateUpdateTest {
   record Weighted(long count, long weight) {
     @DefaultFor("weight")
     static final long DEFAULT_WEIGHT = 1;
+  }
+
+  record WithoutDefault(long count, long weight) {}
+
+  record OtherDefault(long count, long weight) {
+    @DefaultFor("weight")
+    static final long DEFAULT_WEIGHT = 2;
   }
 
   @Test
@@ -122,14 +128,90 @@ final class StateUpdateTest {
   }
 
   @Test
-  void failsInsteadOfErasingAComponentOfARecordThatASourceHolds() {
+  void refusesToChangeARecordThatASourceHolds() {
+    try (var driver = new JobTestDriver(joinRecords(Reduced.class), Map.of())) {
+      driver.pipeInputAt("input", 0, 1, new Reduced(1));
+      driver.pipeInputAt("input", 0, Duration.ofDays(365).toMillis(), new Reduced(2));
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> driver.updateJob(joinRecords(Total.class), Map.of()))
+          .withMessageContainingAll("source input may hold", "[totalWh]", "@DefaultFor");
+      driver.updateJob(joinRecords(Weighted.class), Map.of());
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> driver.updateJob(joinRecords(Reduced.class), Map.of()))
+          .withMessageContainingAll("[weight]", "--allow-dropped-state");
+      driver.finishInput();
+      assertThat(driver.readOutput("output", String.class)).endsWith("Weighted[count=2, weight=1]");
+    }
+  }
+
+  @Test
+  void dropsAComponentOfAHeldRecordWithConsent() {
     try (var driver = new JobTestDriver(joinRecords(Total.class), Map.of())) {
       driver.pipeInputAt("input", 0, 1, new Total(1, 1));
-      driver.pipeInputAt("input", 0, Duration.ofDays(365).toMillis(), new Total(1, 400));
-      driver.updateJob(joinRecords(Renamed.class), Map.of());
-      assertThatThrownBy(() -> driver.readOutput("output", String.class))
-          .hasMessageContaining("[totalWh] of the records that partition=0 holds");
+      driver.pipeInputAt("input", 0, Duration.ofDays(365).toMillis(), new Total(2, 400));
+      driver.updateJob(joinRecords(Reduced.class), ALLOW_DROP);
+      driver.finishInput();
+      assertThat(driver.readOutput("output", String.class)).endsWith("Reduced[count=2]");
     }
+  }
+
+  @Test
+  void keepsADefaultThatStoredValuesDependOn() {
+    try (var driver = new JobTestDriver(storeValue(Reduced.class, new Reduced(7)), Map.of())) {
+      driver.pipeInput("input", "write");
+      Job weighted = storeValue(Weighted.class, new Weighted(0, 0));
+      driver.updateJob(weighted, Map.of());
+      driver.updateJob(weighted, Map.of());
+      Job unweighted = storeValue(WithoutDefault.class, new WithoutDefault(0, 0));
+      for (Job job : List.of(unweighted, storeValue(OtherDefault.class, new OtherDefault(0, 0)))) {
+        assertThatIllegalArgumentException()
+            .isThrownBy(() -> driver.updateJob(job, Map.of()))
+            .withMessageContainingAll("[weight]", "@DefaultFor has changed or is missing");
+      }
+      assertThat(readValue(driver)).isEqualTo("value Weighted[count=7, weight=1]");
+      driver.updateJob(unweighted, ALLOW_PARTIAL);
+      driver.updateJob(unweighted, Map.of());
+    }
+  }
+
+  @Test
+  void checksAnAddedComponentAlsoIfAnotherIsRemoved() {
+    try (var driver = new JobTestDriver(aggregateValue(Total.class, new Total(1, 1)), Map.of())) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(
+              () -> driver.updateJob(aggregateValue(Renamed.class, new Renamed(1, 1)), ALLOW_DROP))
+          .withMessageContainingAll("[energyWh]", "--allow-partial-results");
+    }
+  }
+
+  @Test
+  void refusesARenamedComponentOfRecordsThatWaitToBecomeVersions() {
+    try (var driver = new JobTestDriver(deriveVersions(Total.class, new Total(1, 1)), Map.of())) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(
+              () -> driver.updateJob(deriveVersions(Renamed.class, new Renamed(1, 1)), Map.of()))
+          .withMessageContaining("[totalWh] of last/input-0");
+    }
+  }
+
+  private static <T> Job deriveVersions(Class<T> type, T value) {
+    var spec = new ValueSpec<>("value", String.class);
+    return createJob(
+        graph ->
+            keyByValue(readSources(graph, "input"))
+                .joinTemporal(
+                    "join",
+                    keyByValue(
+                        readSources(graph, "versions")
+                            .map(type, _ -> value)
+                            .keyBy(String.class, _ -> "key")
+                            .process(
+                                "last",
+                                String.class,
+                                (input, context) -> context.emit(input.toString()),
+                                spec)),
+                    String.class,
+                    (record, _, output) -> output.emit(record)));
   }
 
   private static Job joinRecords(Class<?> type) {

@@ -25,10 +25,12 @@ import io.weir.state.Blob;
 import io.weir.state.TaskSnapshot;
 import io.weir.state.keyed.KeyedStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the records of port 0 with the versions of port 1, once no earlier version can arrive. */
@@ -66,10 +68,18 @@ public final class TemporalJoinOperator implements Operator {
   /** What {@code releasedTime} becomes after the current pass, and equal to it outside a pass. */
   private long passTime = Times.UNKNOWN;
 
-  /** Creates the operator of {@code node}. {@code latenessMillis} is that of port 0. */
+  /**
+   * Creates the operator of {@code node}. {@code latenessMillis} is that of port 0, and {@code
+   * stampRule} adapts the restored records.
+   */
   @SuppressWarnings("unchecked")
   public TemporalJoinOperator(
-      OperatorContext context, Node node, long latenessMillis, KeyedStore store, Emitter output) {
+      OperatorContext context,
+      Node node,
+      long latenessMillis,
+      KeyedStore store,
+      Emitter output,
+      UnaryOperator<byte[]> stampRule) {
     var join = (Operation.TemporalJoin<Object, Object, Object>) node.operation();
     this.current = context.record();
     this.signals = context.signals();
@@ -106,7 +116,11 @@ public final class TemporalJoinOperator implements Operator {
                 .forEach(
                     index ->
                         restoreRecords(
-                            context, join.broadcast(), resets, section.blobs().get(index))));
+                            context,
+                            join.broadcast(),
+                            resets,
+                            stampRule,
+                            section.blobs().get(index))));
   }
 
   /**
@@ -299,10 +313,17 @@ public final class TemporalJoinOperator implements Operator {
   }
 
   private void restoreRecords(
-      OperatorContext context, boolean broadcast, TimeResets resets, Blob blob) {
-    byte[] records = readRecords(resets, blob);
+      OperatorContext context,
+      boolean broadcast,
+      TimeResets resets,
+      UnaryOperator<byte[]> stampRule,
+      Blob blob) {
+    byte[] stored = readRecords(resets, blob);
+    byte[] records = stampRule.apply(stored);
     outputTimeLimit.addRestoredRecords(records);
-    if (!context.restored().isRescaled() && resets.getRepairs().isEmpty()) {
+    if (!context.restored().isRescaled()
+        && resets.getRepairs().isEmpty()
+        && Arrays.equals(records, stored)) {
       waiting.restoreChunk(blob, records);
       return;
     }

@@ -3,8 +3,10 @@ package io.weir.runtime.operator.order;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.runtime.operator.ChunkHeaders;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.RestoredStamps;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Records;
@@ -84,12 +86,16 @@ public final class OrderedOperator implements Operator {
     if (inheritsSortedRecords(context, delegate)) {
       LogTimeSorter.readHeldRecords(context).forEach(this::restoreRecords);
     }
+    var headers = new ChunkHeaders(context);
     for (RestoredState.Section<State> section :
         context.restored().readSections(SECTION, State.class)) {
-      section
-          .value()
-          .recordBlobs()
-          .forEach(index -> restoreRecords(section.blobs().get(index).readBytes()));
+      for (int index : section.value().recordBlobs()) {
+        byte[] records = headers.markRecords(section.blobs().get(index).readBytes());
+        restoreRecords(RestoredStamps.replaceStamps(context.deployment(), records, false));
+      }
+    }
+    if (inputStamp == null) {
+      removeRestoredStamps();
     }
   }
 
@@ -343,11 +349,29 @@ public final class OrderedOperator implements Operator {
     for (int start = 0; start < records.length; start += Records.getLength(records, start)) {
       if (!context.restored().isRescaled()
           || context.getKeyGroups().containsHash(Records.computeKeyHash(records, start))) {
-        addRecord(records, start, Records.getStamp(records, start));
+        Stamp stamp = Records.getStamp(records, start);
+        if (stamp.isNone()) {
+          addRecord(records, start, stamp);
+        } else {
+          stamped.addRecord(records, start, stamp);
+        }
       }
     }
     stamped.finishRun();
     spillIfFull();
+  }
+
+  /**
+   * Keeps the order of the stamped records, and puts them before all further ones, which have no
+   * stamp and would otherwise overtake them.
+   */
+  private void removeRestoredStamps() {
+    var maxStamp = new Stamp(Long.MAX_VALUE, Long.MAX_VALUE);
+    while (stamped.hasRecordBefore(maxStamp)) {
+      var sorted = new ByteWriter();
+      stamped.releaseRecords(maxStamp, sorted);
+      restoreRecords(Records.removeStamps(sorted.toByteArray()));
+    }
   }
 
   private void addRecord(byte[] array, int start, Stamp stamp) {

@@ -4,11 +4,13 @@ import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.Sink;
 import io.weir.api.io.ByteReader;
 import io.weir.protocol.job.Deployment;
+import io.weir.runtime.operator.ChunkHeaders;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.pacing.Transfer;
 import io.weir.runtime.record.RecordCursor;
+import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import java.util.NavigableMap;
@@ -32,12 +34,15 @@ public final class SinkOperator implements Operator {
   private final OperatorContext context;
   private final boolean reordered;
   private final ShardIdentity shard;
-  private final ChunkBuilder builder;
+  private final ChunkBuilder currentBuilder;
+  private final ChunkHeaders headers;
   private final StagedChunks staged;
   private final ShardPublisher publisher;
   private final long divertSequence;
   private final NavigableMap<Long, Long> sequenceByCheckpoint = new TreeMap<>();
   private ShardOwnership ownership;
+  private ChunkBuilder builder;
+  private int headerIndex = ChunkHeaders.CURRENT_INDEX;
 
   /** The first checkpoint that stores a conflict. The task fails once that has committed. */
   private long conflictCheckpointId = Long.MAX_VALUE;
@@ -64,7 +69,9 @@ public final class SinkOperator implements Operator {
     this.context = context;
     this.reordered = reordered;
     shard = ShardIdentity.of(context, sink.isKeyed());
-    builder = sink.createChunkBuilder(context.vertex().partitionCount());
+    currentBuilder = sink.createChunkBuilder(context.vertex().partitionCount());
+    builder = currentBuilder;
+    headers = new ChunkHeaders(context);
     ShardState state = ShardState.restoreState(context);
     ownership = state.ownership();
     boolean needsWriter =
@@ -98,13 +105,19 @@ public final class SinkOperator implements Operator {
   @Override
   public void processRecords(int port, RecordCursor cursor) {
     while (cursor.hasNext()) {
-      if (!shard.keyed() || cursor.skipChunkPrefix()) {
+      // Even an unkeyed sink gets those that its reorder buffer held before an update.
+      boolean stamped = Records.hasStamp(cursor.getArray(), cursor.getPosition());
+      if (!stamped && (!shard.keyed() || cursor.skipChunkPrefix())) {
         // The builder may hold earlier records of the chunk's keys.
         finishChunk();
         ByteReader chunk = cursor.readBareRecord();
         cursor.countPackedRecords(chunk.readInt());
         staged.addChunk(chunk.readBytes(chunk.getRemaining()));
       } else {
+        selectBuilder(
+            reordered || stamped
+                ? headers.findIndex(cursor.peekTimestamp())
+                : ChunkHeaders.CURRENT_INDEX);
         addRecord(reordered && cursor.advance() ? cursor.getValue() : cursor.readBareRecord());
       }
     }
@@ -214,6 +227,17 @@ public final class SinkOperator implements Operator {
   private boolean isAwaitingClaim() {
     return ownership.status() == ShardOwnership.Status.ADDED
         || (!ownership.predecessors().isEmpty() && staged.getLastSequence() == 0);
+  }
+
+  private void selectBuilder(int index) {
+    if (index != headerIndex) {
+      finishChunk();
+      headerIndex = index;
+      builder =
+          index == ChunkHeaders.CURRENT_INDEX
+              ? currentBuilder
+              : ChunkBuilder.createConcatenating(headers.getHeader(index));
+    }
   }
 
   private void addRecord(ByteReader value) {

@@ -60,7 +60,10 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     var jumpSettings = JumpSettings.deriveSettings(setup, emitter::emitHeldRecord);
     this.storedJumps =
         new StoredTimeJumps(
-            read.source().getRecordType(), context.restored(), context::ownsPartition);
+            read.source().getRecordType(),
+            context.restored(),
+            context::ownsPartition,
+            context.deployment().job().parameters());
     this.alignment =
         new BacklogAlignment(setup.rules().alignmentGroup(), context.scheduler(), context.wakeUp());
     this.deferral = new RecordDeferral(context.scheduler(), context.wakeUp());

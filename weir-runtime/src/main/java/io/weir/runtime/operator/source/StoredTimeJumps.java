@@ -2,10 +2,10 @@ package io.weir.runtime.operator.source;
 
 import io.weir.api.io.Codec;
 import io.weir.codec.Codecs;
-import io.weir.codec.RemovedComponents;
 import io.weir.runtime.operator.source.TimeJumpFilter.Entry;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
+import io.weir.runtime.upgrade.RetentionRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +42,11 @@ final class StoredTimeJumps {
   /** A task cannot emit while it is being built, so these wait for its first poll. */
   private final List<Run> restoredRuns = new ArrayList<>();
 
-  StoredTimeJumps(Class<Object> recordType, RestoredState restored, IntPredicate ownsPartition) {
+  StoredTimeJumps(
+      Class<Object> recordType,
+      RestoredState restored,
+      IntPredicate ownsPartition,
+      Map<String, String> jobParameters) {
     this.recordType = recordType;
     restoredHistories =
         restored.readSections(HISTORY_SECTION, Histories.class).stream()
@@ -57,7 +61,10 @@ final class StoredTimeJumps {
       String schema = section.value().schema();
       section.value().runs().stream()
           .filter(run -> ownsPartition.test(run.partition()))
-          .forEach(run -> restoredRuns.add(schema.isEmpty() ? run : migrateRun(run, schema)));
+          .forEach(
+              run ->
+                  restoredRuns.add(
+                      schema.isEmpty() ? run : migrateRun(run, schema, jobParameters)));
     }
   }
 
@@ -111,17 +118,16 @@ final class StoredTimeJumps {
     }
   }
 
-  private Run migrateRun(Run run, String schema) {
+  private Run migrateRun(Run run, String schema, Map<String, String> jobParameters) {
     if (schema.equals(Codecs.getSchema(recordType))) {
       return run;
     }
-    // Only the checkpoint shows whether records are held, so planning cannot check their type.
-    List<String> removed =
-        RemovedComponents.findRemoved(schema, Codecs.getSchema(recordType)).paths();
-    if (!removed.isEmpty()) {
+    // The plan in a savepoint of an earlier release lacks the schema.
+    String loss = RetentionRules.findHeldRecordLoss(schema, recordType, jobParameters);
+    if (loss != null) {
       throw new IllegalStateException(
-          "the job would lose the components %s of the records that partition=%d holds at a time jump: undo the update, and repeat it once further records have decided the jump"
-              .formatted(removed, run.partition()));
+          "the records that partition=%d holds at a time jump %s, or return to their type until further records have decided the jump"
+              .formatted(run.partition(), loss));
     }
     Codec<Object> codec = Codecs.forStoredSchema(recordType, schema);
     return new Run(

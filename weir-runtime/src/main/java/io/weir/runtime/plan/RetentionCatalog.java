@@ -1,0 +1,89 @@
+package io.weir.runtime.plan;
+
+import io.weir.api.graph.Node;
+import io.weir.api.graph.Operation;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.Retention;
+import io.weir.runtime.upgrade.RetentionRules;
+import io.weir.runtime.upgrade.StateDeclaration;
+import io.weir.runtime.upgrade.StateRules;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the {@link Retention} entries of a plan from its graph. */
+public final class RetentionCatalog {
+  private final PhysicalGraph graph;
+  private final JobPlan plan;
+  private final RetentionRules rules;
+  private final List<String> stampValues;
+
+  private RetentionCatalog(PhysicalGraph graph, JobPlan plan, RetentionRules rules) {
+    this.graph = graph;
+    this.plan = plan;
+    this.rules = rules;
+    stampValues = hasMergedPaths() ? List.of(Retention.MERGED_PATHS) : List.of();
+  }
+
+  /** Adds the entries to {@code plan}, and checks them against those of {@code previous}. */
+  public static JobPlan addEntries(
+      PhysicalGraph graph,
+      JobPlan plan,
+      @Nullable JobPlan previous,
+      Map<String, String> parameters) {
+    var catalog = new RetentionCatalog(graph, plan, new RetentionRules(previous, parameters));
+    return plan.withVertices(plan.vertices().stream().map(catalog::describeVertex).toList());
+  }
+
+  private JobPlan.Vertex describeVertex(JobPlan.Vertex planned) {
+    PhysicalGraph.Vertex vertex =
+        graph.getVertices().stream()
+            .filter(candidate -> candidate.head().name().equals(planned.id()))
+            .findFirst()
+            .orElseThrow();
+    var states = new ArrayList<>(planned.states());
+    for (StateDeclaration declaration :
+        StateCatalog.listDeclarations(graph, vertex, planned.parallelism())) {
+      JobPlan.StateSchema schema = StateRules.findSchema(planned.states(), declaration.name());
+      List<String> defaults =
+          schema == null ? List.of() : rules.continueDefaults(planned.id(), declaration, schema);
+      if (!defaults.isEmpty()) {
+        states.add(Retention.createEntry(Retention.DEFAULTS_PREFIX + declaration.name(), defaults));
+      }
+    }
+    Node head = vertex.head();
+    if (head.operation() instanceof Operation.Read<?> read) {
+      boolean holdsRecords =
+          SourceRules.deriveRules(graph, head, plan.inputRules()).holdsJumpRecords();
+      states.add(
+          rules.continueHeldRecords(planned.id(), read.source().getRecordType(), holdsRecords));
+    } else if (head.operation() instanceof Operation.Write<?> write) {
+      states.add(
+          rules.continueChunkHeaders(
+              planned.id(), write.sink().createChunkBuilder(planned.partitionCount()).getHeader()));
+    }
+    if (vertex.nodes().stream().anyMatch(graph::receivesStamps)) {
+      states.add(Retention.createEntry(Retention.STAMPS, stampValues));
+    }
+    return planned.withStates(states);
+  }
+
+  private boolean hasMergedPaths() {
+    Set<List<Integer>> consumersAndSources = new HashSet<>();
+    return graph.getLogicalGraph().nodes().stream()
+            .anyMatch(
+                node ->
+                    node.operation() instanceof Operation.TemporalJoin
+                        && graph.receivesStamps(node))
+        && graph.getEdges().stream()
+            .filter(graph::carriesStamps)
+            .flatMap(
+                edge ->
+                    edge.properties().sourceCodes().stream()
+                        .map(code -> List.of(edge.consumer().index(), code)))
+            .anyMatch(pair -> !consumersAndSources.add(pair));
+  }
+}

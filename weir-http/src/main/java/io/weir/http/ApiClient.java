@@ -6,6 +6,7 @@ import io.weir.http.status.WorkerStatus;
 import io.weir.network.ClusterSecret;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.NoRouteToHostException;
@@ -19,7 +20,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -198,23 +202,22 @@ public final class ApiClient {
 
   /** Returns the leader's response as it is, without waiting for an election. */
   Response forwardRequest(String path, byte @Nullable [] body) throws IOException {
-    return sendRequest(
-        findLeaderUrl().orElseThrow(HttpException::createNoLeader),
-        path,
-        body,
-        body == null ? QUERY_TIMEOUT_MILLIS : CHANGE_TIMEOUT_MILLIS);
+    String url = findLeaderUrl().orElseThrow(HttpException::createNoLeader);
+    return body == null
+        ? sendRequest(url, path, null, QUERY_TIMEOUT_MILLIS)
+        : sendChange(url, path, body);
   }
 
   private JsonNode callLeader(String path, byte @Nullable [] body, boolean idempotent)
       throws IOException {
-    int timeoutMillis =
-        body == null || (idempotent && body.length == 0)
-            ? QUERY_TIMEOUT_MILLIS
-            : CHANGE_TIMEOUT_MILLIS;
+    boolean query = body == null || (idempotent && body.length == 0);
     for (long startNanos = System.nanoTime(); ; LockSupport.parkNanos(RETRY_DELAY_NANOS)) {
       String url = waitForLeaderUrl();
       try {
-        return parseResponse(sendRequest(url, path, body, timeoutMillis));
+        return parseResponse(
+            query
+                ? sendRequest(url, path, body, QUERY_TIMEOUT_MILLIS)
+                : sendChange(url, path, body));
       } catch (IOException exception) {
         if (!idempotent && !(exception instanceof ConnectException)) {
           throw new IOException(
@@ -224,6 +227,43 @@ public final class ApiClient {
           throw exception;
         }
       }
+    }
+  }
+
+  /**
+   * Waits until another coordinator leads, or this one has been silent for the election timeout.
+   */
+  private Response sendChange(String url, String path, byte @Nullable [] body) throws IOException {
+    var response = new FutureTask<>(() -> sendRequest(url, path, body, CHANGE_TIMEOUT_MILLIS));
+    // An interrupt closes the socket of a virtual thread.
+    Thread.startVirtualThread(response);
+    try {
+      for (long answerNanos = System.nanoTime(); ; ) {
+        try {
+          return response.get(PROBE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException _) {
+          String leaderUrl = findLeaderUrl().orElse(null);
+          if (url.equals(leaderUrl) || (leaderUrl == null && isHealthy(url))) {
+            answerNanos = System.nanoTime();
+          } else if (!response.isDone()
+              && (leaderUrl != null
+                  || System.nanoTime() - answerNanos > ELECTION_TIMEOUT.toNanos())) {
+            throw new IOException(
+                "the coordinator at " + url + " has not answered, and no longer leads");
+          }
+        }
+      }
+    } catch (ExecutionException exception) {
+      switch (exception.getCause()) {
+        case IOException cause -> throw cause;
+        case RuntimeException cause -> throw cause;
+        case null, default -> throw new IllegalStateException(exception);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for " + url);
+    } finally {
+      response.cancel(true);
     }
   }
 

@@ -3,6 +3,7 @@ package io.weir.http;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 
 import com.sun.net.httpserver.Headers;
@@ -149,13 +150,14 @@ public final class ApiServer implements AutoCloseable {
     }
     checkCredentials(exchange);
     String method = exchange.getRequestMethod();
+    if (!List.of("GET", "POST").contains(method)) {
+      throw new HttpException(HTTP_NOT_FOUND, "there is no endpoint with method=" + method);
+    }
     byte[] body =
         method.equals("POST")
             ? readBody(exchange, path.equals("/api/jars") ? MAX_JAR_BYTES : MAX_REQUEST_BYTES)
             : null;
-    if (!path.startsWith("/api/")
-        || !List.of("GET", "POST").contains(method)
-        || control.isLeader()) {
+    if (!path.startsWith("/api/") || control.isLeader()) {
       return routes.handleRequest(method, path, body == null ? new byte[0] : body);
     }
     if (exchange.getRequestHeaders().containsKey(LEADER_ONLY_HEADER)) {

@@ -22,11 +22,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -129,6 +131,44 @@ class ApiServerTest {
     assertThatThrownBy(
             () -> new ApiClient(urls, secret).postBody("/api/jobs/sample/stop", new byte[0], false))
         .hasMessageContaining("may or may not have taken effect");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void stopsWaitingForAChangeOnceAnotherCoordinatorLeads(boolean forwarded) throws Exception {
+    var resumption = new Semaphore(0);
+    controls.getLast().stopListener =
+        () -> {
+          controls.getLast().leader = false;
+          controls.getFirst().leader = true;
+          resumption.acquireUninterruptibly();
+        };
+    try {
+      if (forwarded) {
+        assertThat(sendRequest("/api/jobs/sample/stop", token, "").statusCode()).isEqualTo(500);
+      } else {
+        assertThatThrownBy(
+                () ->
+                    new ApiClient(urls, secret)
+                        .postBody("/api/jobs/sample/stop", new byte[0], false))
+            .hasMessageContainingAll("has not answered", "may or may not have taken effect");
+      }
+    } finally {
+      resumption.release();
+    }
+  }
+
+  @Test
+  void reportsUnknownMethodsAndVerticesAsNotFound() throws Exception {
+    var deletion =
+        HttpRequest.newBuilder(URI.create(urls.getFirst() + "/api/jobs/sample"))
+            .header("Authorization", "Bearer " + token)
+            .DELETE()
+            .build();
+    assertThat(http.send(deletion, HttpResponse.BodyHandlers.ofString()).statusCode())
+        .isEqualTo(404);
+    assertThat(sendRequest("/api/jobs/sample/tasks/2", token, null).statusCode()).isEqualTo(200);
   }
 
   @Test

@@ -20,6 +20,10 @@ import java.util.function.UnaryOperator;
  */
 final class FakeControl implements ClusterControl {
   volatile boolean leader = true;
+
+  /** Runs during each stop. */
+  volatile Runnable stopListener = () -> {};
+
   private final SampleJob job;
   private final AtomicLong elapsedSeconds = new AtomicLong();
 
@@ -98,6 +102,7 @@ final class FakeControl implements ClusterControl {
 
   @Override
   public JobRecord stopJob(String jobId) {
+    stopListener.run();
     throw new IllegalStateException("this replica no longer leads");
   }
 

@@ -56,6 +56,9 @@ public record ClusterIdentity(String clusterId, List<String> replicaIds) {
     checkConditionalWrites(store);
     List<String> formerIds = ReplicaRegistry.listReplicaIds(store);
     ReplicaRegistry.checkStopped(store, formerIds, sleeper);
+    if (formerIds.isEmpty()) {
+      ReplicaRegistry.checkWitnessesStopped(store, sleeper);
+    }
     store.putObject(OBJECT_NAME, ObjectContent.wrapBytes(generateBytes(replicaIds)));
     for (String prefix : List.of(ReplicaRegistry.REGISTRATION_PREFIX, LogWitness.PREFIX)) {
       store.deleteObjects(store.listObjects(prefix, "").stream().map(ObjectInfo::name).toList());

@@ -1,7 +1,9 @@
 package io.weir.coordinator.membership;
 
 import io.weir.api.store.ObjectContent;
+import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
+import io.weir.coordinator.raft.LogWitness;
 import io.weir.protocol.job.StoredFormat;
 import java.io.IOException;
 import java.time.Duration;
@@ -61,6 +63,20 @@ final class ReplicaRegistry {
                         .map(Registration::address)
                         .orElse("unknown")));
       }
+    }
+  }
+
+  /**
+   * Fails if a replica records a new position. Release 0.1.0 answers no challenge, but commits at
+   * least every second while a job runs.
+   */
+  static void checkWitnessesStopped(ObjectStore store, Sleeper sleeper)
+      throws IOException, InterruptedException {
+    List<ObjectInfo> positions = store.listObjects(LogWitness.PREFIX, "");
+    sleeper.sleepFor(positions.isEmpty() ? Duration.ZERO : CHALLENGE_TIMEOUT);
+    if (!positions.containsAll(store.listObjects(LogWitness.PREFIX, ""))) {
+      throw new IOException(
+          "a coordinator of release 0.1.0 is running on this store: stop it, or choose another --store");
     }
   }
 

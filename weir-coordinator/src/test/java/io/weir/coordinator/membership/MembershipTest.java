@@ -8,6 +8,7 @@ import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.raft.LogWitness;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
@@ -132,6 +133,25 @@ class MembershipTest {
     assertThatThrownBy(() -> startReplica("a", "host-a", "secret", "a"))
         .hasMessageContaining(FOREIGN_STORE);
     assertThat(startReplica("a", "moved", "rotated", "empty")).isNotEqualTo(identity);
+  }
+
+  @Test
+  void adoptsAStoreOfTheFirstReleaseOnlyWhileNoReplicaCommits() throws Exception {
+    store = new MemoryStore(() -> {});
+    store.putIfAbsent("coordinator/replicas/a/0", new byte[0]);
+    Sleeper committingSleeper =
+        duration -> {
+          try {
+            store.putIfAbsent("coordinator/replicas/a/" + duration.toSeconds(), new byte[0]);
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+          }
+        };
+    assertThatThrownBy(() -> ClusterIdentity.adoptStore(store, replicaIds, committingSleeper))
+        .hasMessageContaining("is running");
+    assertThat(ClusterIdentity.readBytes(store)).isEmpty();
+    ClusterIdentity.adoptStore(store, replicaIds, _ -> {});
+    assertThat(ClusterIdentity.readBytes(store)).isPresent();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.Deployment;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,7 +109,41 @@ final class CheckpointLogSimulationTest {
     assertThat(getRegion().repairs()).extracting(Repair::operatorId).isEqualTo(sinkIds);
   }
 
+  @SeededTest(seedCount = 4)
+  void reportsTheCommitInTheLogAfterTheCoordinatorsLoseTheirDisks(long seed) {
+    startJob(seed);
+    cluster.workerIds.forEach(id -> cluster.restartNode(id, 600_000));
+    long committedId = fetchView().regions().get(1).committedCheckpointId();
+    SimulatedCluster.COORDINATOR_IDS.forEach(id -> cluster.restartNode(id, 10));
+    cluster.raft.clearLog();
+    cluster.raft.loseMajority();
+    queue.runUntil(100, () -> false);
+    cluster.raft.electLeader();
+    queue.runUntil(2000, () -> false);
+
+    assertThat(fetchView().regions().get(1).committedCheckpointId())
+        .isGreaterThanOrEqualTo(committedId);
+  }
+
+  @SeededTest(seedCount = 1)
+  void reportsTheStallOfAnEdgeLog(long seed) {
+    startJob(seed, List.of("*=" + SimulatedLogTransport.NAME));
+    cluster.edgeLogStallCause = "a broker's error";
+
+    queue.runUntil(2000, () -> false);
+    assertThat(fetchView().stallCause()).contains("a broker's error");
+  }
+
+  private JobView fetchView() {
+    var response = callLeader(leader -> CompletableFuture.completedFuture(leader.getJob("job")));
+    return (JobView) ((Optional<?>) response.join()).orElseThrow();
+  }
+
   private void startJob(long seed) {
+    startJob(seed, List.of());
+  }
+
+  private void startJob(long seed, List<String> transports) {
     queue = new EventQueue(seed);
     cluster =
         new SimulatedCluster(
@@ -117,7 +153,7 @@ final class CheckpointLogSimulationTest {
                 new RegionJob(events, commits, sinkFaults).separateJoinedSink());
     queue.runUntil(600, () -> false);
     var parameters = Map.of(RuntimeParameters.CHECKPOINT_LOG, SimulatedLogTransport.NAME);
-    var spec = new JobSpec("", 0, "job", "", parameters, List.of(), 2);
+    var spec = new JobSpec("", 0, "job", "", parameters, transports, 2);
     assertThat(callLeader(leader -> leader.submitJob(spec))).isCompleted();
     assertThat(queue.runUntil(3000, cluster.checkpointLogs::endsWithCommittedRecord)).isTrue();
   }

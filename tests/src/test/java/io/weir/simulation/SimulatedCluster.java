@@ -49,6 +49,8 @@ final class SimulatedCluster {
   /** True after a repair that lets a region start before its committed checkpoint. */
   boolean acceptsLostCommits;
 
+  String edgeLogStallCause = "";
+
   long sinkErrorsUntilMillis;
   long sinkOutageUntilMillis;
 
@@ -161,7 +163,8 @@ final class SimulatedCluster {
   private void startNode(String id) {
     var node = new SimulatedNode(queue, nodes, credits, id, "host-" + random.nextInt(2));
     List<LogTransportProvider> logProviders =
-        List.of(new SimulatedLogTransport(node, logBatches, checkpointLogs));
+        List.of(
+            new SimulatedLogTransport(node, logBatches, checkpointLogs, () -> edgeLogStallCause));
     if (COORDINATOR_IDS.contains(id)) {
       var state = new ReplicatedState();
       coordinators.put(

@@ -17,9 +17,14 @@ final class SimulatedLogTransport implements LogTransportProvider, EdgeLog {
   private final SimulatedNode node;
   private final List<byte[]> batches;
   private final SimulatedCheckpointLogs checkpointLogs;
+  private final Supplier<String> stallCause;
 
   SimulatedLogTransport(
-      SimulatedNode node, List<byte[]> batches, SimulatedCheckpointLogs checkpointLogs) {
+      SimulatedNode node,
+      List<byte[]> batches,
+      SimulatedCheckpointLogs checkpointLogs,
+      Supplier<String> stallCause) {
+    this.stallCause = stallCause;
     this.checkpointLogs = checkpointLogs;
     this.node = node;
     this.batches = batches;
@@ -66,6 +71,11 @@ final class SimulatedLogTransport implements LogTransportProvider, EdgeLog {
   @Override
   public CompletableFuture<byte[]> readBatch(long position) {
     return completeLater(() -> batches.get((int) position).clone());
+  }
+
+  @Override
+  public String getStallCause() {
+    return stallCause.get();
   }
 
   @Override

@@ -16,6 +16,11 @@ public interface EdgeLog extends AutoCloseable {
   /** Reads the batch at {@code position}. Fails if retention has removed it. */
   CompletableFuture<byte[]> readBatch(long position);
 
+  /** Returns the error after which pending appends or reads are retried, or "". */
+  default String getStallCause() {
+    return "";
+  }
+
   @Override
   void close();
 }

@@ -175,16 +175,12 @@ final class BrokerClient implements AutoCloseable {
     return TopicLayout.parseResponse(fetchMetadata(topic), topic);
   }
 
-  /** See {@link #fetchConfirmedMetadata}. */
-  TopicLayout fetchConfirmedLayout(String topic, Collection<Integer> partitions, int minAckCount)
-      throws IOException {
-    return TopicLayout.parseResponse(fetchConfirmedMetadata(topic, partitions, minAckCount), topic);
-  }
-
   /** Throws unless {@link #fetchConfirmedMetadata} still has the leaders of {@code layout}. */
   void confirmLeaders(TopicLayout layout, Collection<Integer> partitions, int minAckCount)
       throws IOException {
-    TopicLayout confirmed = fetchConfirmedLayout(layout.topic(), partitions, minAckCount);
+    TopicLayout confirmed =
+        TopicLayout.parseResponse(
+            fetchConfirmedMetadata(layout.topic(), partitions, minAckCount), layout.topic());
     for (int partition : partitions) {
       if (!confirmed.hasSameLeader(layout, partition)) {
         throw new IOException(

@@ -26,6 +26,11 @@ final class DeferringCursor implements SourceCursor {
   void openBatches(FetchedBatches fetched, DeferredBatches.Condition newCondition) {
     records.openBatches(fetched);
     condition = newCondition;
+    restartChecks();
+  }
+
+  /** Treats the next record as the first. */
+  void restartChecks() {
     state = State.BEFORE_FIRST_RECORD;
     checkedTimestamp = Long.MIN_VALUE;
   }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -121,6 +122,10 @@ final class EdgeReader implements OperationQueue.RoundExecutor<Long, byte[]> {
     }
     BrokerClient.checkError(data.errorCode(), "read " + location);
     if (data.highWatermark() <= offset) {
+      LogRequests.raiseHighWatermark(
+          client,
+          layout.leaders().get(data.partitionIndex()),
+          new TopicPartition(topic, data.partitionIndex()));
       throw new IOException(
           "highWatermark=" + data.highWatermark() + " has not passed " + location);
     }

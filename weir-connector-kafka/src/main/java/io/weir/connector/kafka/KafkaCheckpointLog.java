@@ -20,6 +20,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.protocol.Errors;
@@ -96,8 +97,7 @@ final class KafkaCheckpointLog implements CheckpointLog {
             HexFormat.of().toHexDigits(topicId.getMostSignificantBits())
                 + HexFormat.of().toHexDigits(topicId.getLeastSignificantBits()),
             fetchOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP),
-            requireNonNull(
-                new LogScanner(getClient(), definition).fetchEndOffsets(Set.of(0)).get(0))));
+            fetchEndOffset(definition)));
   }
 
   @Override
@@ -136,9 +136,11 @@ final class KafkaCheckpointLog implements CheckpointLog {
               Map.of(0, range.endOffset()),
               (_, batch) -> {
                 batch.ensureValid();
-                batch.forEach(
-                    record ->
-                        visitor.accept(Utils.utf8(record.key()), Utils.toArray(record.value())));
+                for (var record : batch) {
+                  if (record.hasKey()) {
+                    visitor.accept(Utils.utf8(record.key()), Utils.toArray(record.value()));
+                  }
+                }
                 return true;
               });
     } catch (IllegalStateException exception) {
@@ -210,6 +212,18 @@ final class KafkaCheckpointLog implements CheckpointLog {
     var writer = new BatchWriter(record.length + BatchWriter.MAX_RECORD_OVERHEAD_BYTES);
     writer.addRecord(record, 0, key.length, content.length);
     return writer.finishBatch();
+  }
+
+  private long fetchEndOffset(TopicDefinition definition) throws IOException {
+    try {
+      return requireNonNull(
+          new LogScanner(getClient(), definition).fetchEndOffsets(Set.of(0)).get(0));
+    } catch (IOException exception) {
+      if (exception.getCause() instanceof OffsetNotAvailableException) {
+        LogRequests.raiseHighWatermark(getClient(), leader, partition);
+      }
+      throw exception;
+    }
   }
 
   private long fetchOffset(long timestamp) throws IOException {

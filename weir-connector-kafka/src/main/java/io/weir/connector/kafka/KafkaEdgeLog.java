@@ -38,6 +38,12 @@ final class KafkaEdgeLog implements EdgeLog {
   }
 
   @Override
+  public String getStallCause() {
+    String cause = appends.getStallCause();
+    return cause.isEmpty() ? reads.getStallCause() : cause;
+  }
+
+  @Override
   public void close() {
     appends.close();
     reads.close();

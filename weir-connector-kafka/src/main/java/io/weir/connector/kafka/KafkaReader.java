@@ -97,6 +97,17 @@ final class KafkaReader<T> implements SourceReader<T> {
     if (!output.emitRecords(cursor, records.record, decoder)) {
       return true;
     }
+    String sizeError = records.takeSizeError();
+    if (sizeError != null) {
+      // The failure of a decoder lets the runtime pass the record after skip-record.
+      cursor.restartChecks();
+      output.emitRecord(
+          records.record,
+          (_, _, _) -> {
+            throw new IllegalArgumentException(sizeError);
+          });
+      return true;
+    }
     current = null;
     if (cursor.hasDeferredRecord()) {
       setLastBatch(fetched.partition(), fetched.findBatch(cursor.getLastOffset()));

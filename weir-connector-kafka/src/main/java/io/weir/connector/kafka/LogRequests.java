@@ -25,6 +25,7 @@ import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the requests that read and write partitions. */
@@ -105,6 +106,19 @@ final class LogRequests {
                         .setName(topic)
                         .setPartitionData(partitions)));
     return new ProduceRequest.Builder(ApiKeys.PRODUCE.oldestVersion(), PRODUCE_VERSION, request);
+  }
+
+  /**
+   * Appends a record without a key, which readers must skip. A leader that was elected below {@code
+   * min.insync.replicas} raises its high watermark only at an append. A refusal is ignored.
+   */
+  static void raiseHighWatermark(BrokerClient client, Node leader, TopicPartition partition)
+      throws IOException {
+    var writer = new BatchWriter(BatchWriter.MAX_RECORD_OVERHEAD_BYTES);
+    writer.addRecord(new byte[0], 0, -1, 0);
+    ProduceResponse _ =
+        client.sendRequest(
+            leader, createProduce(null, Map.of(partition, writer.finishBatch()), true));
   }
 
   /**

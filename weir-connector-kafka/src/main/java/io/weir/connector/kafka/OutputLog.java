@@ -36,6 +36,12 @@ final class OutputLog {
     private State state = State.BEFORE_RECORDS;
     private TransactionOutcome outcome = UNKNOWN;
 
+    /** True if the search starts at the least offset that the transaction may have. */
+    private boolean complete;
+
+    /** True if it starts later only because the log does. */
+    private boolean truncated;
+
     MarkerSearch(ProgressRecord.Transaction transaction) {
       this.transaction = transaction;
     }
@@ -56,6 +62,18 @@ final class OutputLog {
         markersWithoutRecords.add(TransactionOutcome.parseMarker(batch));
       }
       return state == State.BEFORE_MARKER || (state == State.BEFORE_RECORDS && sameEpoch);
+    }
+
+    TransactionOutcome getOutcome() {
+      if (outcome != UNKNOWN) {
+        return outcome;
+      }
+      // Compaction removes aborted records at once, and their marker after delete.retention.ms.
+      if (complete && markersWithoutRecords.equals(Set.of(ABORTED))) {
+        return ABORTED;
+      }
+      // Each of the transaction's partitions gets a marker, even if no record has arrived.
+      return truncated && markersWithoutRecords.isEmpty() ? REMOVED : UNKNOWN;
     }
   }
 
@@ -83,41 +101,48 @@ final class OutputLog {
    */
   Map<Integer, TransactionOutcome> fetchOutcomes(ProgressRecord.Transaction transaction)
       throws IOException {
-    Map<Integer, Long> minOffsets = transaction.getMinOffsets();
     var outcomes = new TreeMap<Integer, TransactionOutcome>();
-    minOffsets.keySet().forEach(each -> outcomes.put(each, REMOVED));
+    transaction.getMinOffsets().keySet().forEach(each -> outcomes.put(each, REMOVED));
+    for (var entry : searchMarkers(transaction).entrySet()) {
+      if (entry.getValue().state == MarkerSearch.State.BEFORE_MARKER) {
+        throw new IOException(
+            "a transaction of producerId=%d is still open in topic=%s partition=%d"
+                .formatted(transaction.producerId(), topic.name(), entry.getKey()));
+      }
+      outcomes.put(entry.getKey(), entry.getValue().getOutcome());
+    }
+    return outcomes;
+  }
+
+  /** Returns the partitions that have records of {@code transaction} and no marker after them. */
+  Set<Integer> fetchOpenPartitions(ProgressRecord.Transaction transaction) throws IOException {
+    Map<Integer, MarkerSearch> searches = searchMarkers(transaction);
+    searches.values().removeIf(search -> search.state != MarkerSearch.State.BEFORE_MARKER);
+    return searches.keySet();
+  }
+
+  /** Omits the partitions that no longer exist. */
+  private Map<Integer, MarkerSearch> searchMarkers(ProgressRecord.Transaction transaction)
+      throws IOException {
+    Map<Integer, Long> minOffsets = transaction.getMinOffsets();
     minOffsets.keySet().removeIf(each -> !hasPartition(each));
     Map<Integer, Long> endOffsets = scanner.fetchEndOffsets(minOffsets.keySet());
     Map<Integer, Long> logStartOffsets =
         scanner.fetchOffsets(minOffsets.keySet(), EARLIEST_TIMESTAMP);
     Map<Integer, Long> startOffsets = fetchStartOffsets(transaction, logStartOffsets, endOffsets);
     var searches = new HashMap<Integer, MarkerSearch>();
-    minOffsets.keySet().forEach(each -> searches.put(each, new MarkerSearch(transaction)));
+    startOffsets.forEach(
+        (partition, startOffset) -> {
+          var search = new MarkerSearch(transaction);
+          search.complete = startOffset.equals(minOffsets.get(partition));
+          search.truncated = !search.complete && startOffset.equals(logStartOffsets.get(partition));
+          searches.put(partition, search);
+        });
     scanner.scanBatches(
         startOffsets,
         endOffsets,
         (partition, batch) -> requireNonNull(searches.get(partition)).visitBatch(batch));
-    for (var entry : minOffsets.entrySet()) {
-      MarkerSearch search = requireNonNull(searches.get(entry.getKey()));
-      if (search.state == MarkerSearch.State.BEFORE_MARKER) {
-        throw new IOException(
-            "a transaction of producerId=%d is still open in topic=%s partition=%d"
-                .formatted(transaction.producerId(), topic.name(), entry.getKey()));
-      }
-      // Compaction removes aborted records at once, and their marker after delete.retention.ms.
-      boolean onlyAborts =
-          entry.getValue().equals(startOffsets.get(entry.getKey()))
-              && search.markersWithoutRecords.equals(Set.of(ABORTED));
-      // Each of the transaction's partitions gets a marker, even if no record has arrived.
-      long logStartOffset = requireNonNull(logStartOffsets.get(entry.getKey()));
-      boolean removed =
-          logStartOffset > entry.getValue()
-              && logStartOffset == requireNonNull(startOffsets.get(entry.getKey()))
-              && search.markersWithoutRecords.isEmpty();
-      TransactionOutcome withoutRecords = onlyAborts ? ABORTED : removed ? REMOVED : UNKNOWN;
-      outcomes.put(entry.getKey(), search.outcome == UNKNOWN ? withoutRecords : search.outcome);
-    }
-    return outcomes;
+    return searches;
   }
 
   private Map<Integer, Long> fetchStartOffsets(

@@ -25,14 +25,27 @@ final class ProgressLog {
    */
   private static final int MAX_UNCONFIRMED_COUNT = 2;
 
+  /** Covers the last transaction of each of a writer's producers. */
+  private static final long MIN_TAIL_OFFSET_COUNT = 256;
+
   /**
    * The end of the log.
    *
    * @param committed the last committed record
    * @param unconfirmed the last record of each transaction that may have another outcome in the
    *     output topic: {@code committed}, or an aborted one after it
+   * @param lastTransactions the last one of each producer id
    */
-  record Tail(ProgressRecord committed, List<ProgressRecord> unconfirmed) {}
+  record Tail(
+      ProgressRecord committed,
+      List<ProgressRecord> unconfirmed,
+      List<EndedTransaction> lastTransactions) {}
+
+  record EndedTransaction(ProgressRecord record, boolean committed) {
+    ProgressRecord.Transaction transaction() {
+      return requireNonNull(record.transaction());
+    }
+  }
 
   private final LogScanner scanner;
   private final TopicPartition partition;
@@ -71,7 +84,7 @@ final class ProgressLog {
             scanner.fetchOffsets(Set.of(index), ListOffsetsRequest.EARLIEST_TIMESTAMP).get(index));
     endOffset = requireNonNull(scanner.fetchEndOffsets(Set.of(index)).get(index));
     Tail tail = null;
-    for (long offset = endOffset, distance = 32;
+    for (long offset = endOffset, distance = MIN_TAIL_OFFSET_COUNT;
         tail == null && offset > startOffset;
         distance *= 8) {
       offset = Math.max(startOffset, endOffset - distance);
@@ -91,6 +104,7 @@ final class ProgressLog {
     private final Map<Long, Map.Entry<Long, byte[]>> openRecords = new HashMap<>();
 
     private final NavigableMap<Long, ProgressRecord> unconfirmed = new TreeMap<>();
+    private final Map<Long, EndedTransaction> lastTransactions = new HashMap<>();
     private @Nullable ProgressRecord committed;
     private long committedOffset = -1;
 
@@ -128,7 +142,10 @@ final class ProgressLog {
       }
       return committed == null
           ? null
-          : new Tail(committed, List.copyOf(unconfirmed.tailMap(committedOffset).values()));
+          : new Tail(
+              committed,
+              List.copyOf(unconfirmed.tailMap(committedOffset).values()),
+              List.copyOf(lastTransactions.values()));
     }
 
     private void addRecord(long offset, byte[] value, TransactionOutcome outcome) {
@@ -149,6 +166,11 @@ final class ProgressLog {
       if (outcome == TransactionOutcome.COMMITTED && offset > committedOffset) {
         committed = record;
         committedOffset = offset;
+      }
+      if (record.transaction() != null) {
+        lastTransactions.put(
+            record.transaction().producerId(),
+            new EndedTransaction(record, outcome == TransactionOutcome.COMMITTED));
       }
       if (record.hasOutput()) {
         unconfirmed.put(offset, record);

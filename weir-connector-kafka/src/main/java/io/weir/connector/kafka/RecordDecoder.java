@@ -44,6 +44,7 @@ final class RecordDecoder {
   /** The size of the current record without its length prefix. */
   private int recordBytes;
 
+  private @Nullable String sizeError;
   private long startOffset;
   private int remainingCount;
   private int position;
@@ -64,7 +65,10 @@ final class RecordDecoder {
     remainingCount = 0;
   }
 
-  /** Moves {@link #record} to the next record, if there is one. */
+  /**
+   * Moves {@link #record} to the next record, if there is one. Also returns false at a record that
+   * is too large; see {@link #takeSizeError}.
+   */
   boolean advanceRecord() throws IOException {
     while (remainingCount == 0) {
       closeBatch();
@@ -74,8 +78,17 @@ final class RecordDecoder {
       openBatch(batches.remove());
       skipRecordsBeforeStart();
     }
-    readRecord();
-    return true;
+    return readRecord();
+  }
+
+  /**
+   * Returns an error if {@link #record} has the position of a record that is too large, without its
+   * key and value, and otherwise null. The iteration can continue after it.
+   */
+  @Nullable String takeSizeError() {
+    String error = sizeError;
+    sizeError = null;
+    return error;
   }
 
   /**
@@ -135,7 +148,9 @@ final class RecordDecoder {
    */
   private void skipRecordsBeforeStart() throws IOException {
     while (baseOffset < startOffset && remainingCount > 0 && peekOffset() < startOffset) {
-      readRecord();
+      if (!readRecord()) {
+        sizeError = null;
+      }
     }
   }
 
@@ -160,28 +175,51 @@ final class RecordDecoder {
     return offset;
   }
 
-  private void readRecord() throws IOException {
+  private boolean readRecord() throws IOException {
     remainingCount--;
     if (limit - position < MAX_LENGTH_BYTES) {
       fillBuffer(MAX_LENGTH_BYTES);
     }
     int length = (int) readVarLong();
     if (limit - position < length) {
+      if (length > MAX_RECORD_BYTES && decompressor != null) {
+        discardRecord(length, decompressor);
+        return false;
+      }
       fillBuffer(length);
     }
     recordBytes = length;
     int end = position + length;
-    position++;
-    long timestampDelta = readVarLong();
-    record.timestamp = record.logAppendTime ? baseTimestamp : baseTimestamp + timestampDelta;
-    record.offset = baseOffset + readVarLong();
-    record.nextOffset = record.offset + 1;
+    readHeader();
     record.keyLength = (int) readVarLong();
     record.keyOffset = position;
     position += Math.max(0, record.keyLength);
     record.valueLength = (int) readVarLong();
     record.valueOffset = position;
     position = end;
+    return true;
+  }
+
+  private void readHeader() {
+    position++;
+    long timestampDelta = readVarLong();
+    record.timestamp = record.logAppendTime ? baseTimestamp : baseTimestamp + timestampDelta;
+    record.offset = baseOffset + readVarLong();
+    record.nextOffset = record.offset + 1;
+  }
+
+  private void discardRecord(int length, InputStream input) throws IOException {
+    fillBuffer(MAX_HEADER_BYTES);
+    int unbufferedBytes = length - (limit - position);
+    readHeader();
+    input.skipNBytes(unbufferedBytes);
+    position = limit;
+    record.keyLength = -1;
+    record.valueOffset = 0;
+    record.valueLength = 1; // An empty value would be a heartbeat.
+    sizeError =
+        "the record at partition=%d offset=%d has recordBytes=%d, which exceeds %d"
+            .formatted(record.partition, record.offset, length, MAX_RECORD_BYTES);
   }
 
   /** Reads a zigzag varint. */
@@ -203,14 +241,6 @@ final class RecordDecoder {
 
   /** Decompresses until at least {@code byteCount} bytes follow the position. */
   private void fillBuffer(int byteCount) throws IOException {
-    if (byteCount > MAX_RECORD_BYTES) {
-      throw new IOException(
-          describeBatch()
-              + " has recordBytes="
-              + byteCount
-              + ", which exceeds "
-              + MAX_RECORD_BYTES);
-    }
     if (decompressor != null) {
       if (decompressed.length < byteCount) {
         decompressed = new byte[Math.max(byteCount, BUFFER_BYTES)];

@@ -6,6 +6,7 @@ import static io.weir.connector.kafka.TransactionOutcome.REMOVED;
 import static io.weir.connector.kafka.TransactionOutcome.UNKNOWN;
 import static java.util.Objects.requireNonNull;
 
+import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkProgress;
 import java.io.IOException;
@@ -43,6 +44,7 @@ final class ShardRecovery {
   private final Transactions transactions;
   private final ShardClaim claim;
   private final long jobSequence;
+  private final int attempt;
 
   private @Nullable JobOutput ownerOutput;
 
@@ -54,12 +56,13 @@ final class ShardRecovery {
       OutputLog outputLog,
       Transactions transactions,
       ShardClaim claim,
-      long jobSequence) {
+      ConnectorContext context) {
     this.progressLog = progressLog;
     this.outputLog = outputLog;
     this.transactions = transactions;
     this.claim = claim;
-    this.jobSequence = jobSequence;
+    jobSequence = context.jobSequence();
+    attempt = context.attempt();
   }
 
   /** Returns the position in the claiming job's sequences. */
@@ -100,8 +103,17 @@ final class ShardRecovery {
     if (tail == null) {
       return null;
     }
+    if (output == null && tail.lastTransactions().stream().noneMatch(this::isFromLaterWriter)) {
+      RetiredProducers.repairMarkers(tail, outputLog, transactions);
+    }
     output = findOutput(tail);
     return output.record.toProgress(output.position.sequence());
+  }
+
+  private boolean isFromLaterWriter(ProgressLog.EndedTransaction transaction) {
+    ProgressRecord record = transaction.record();
+    return record.jobSequence() > jobSequence
+        || (record.jobSequence() == jobSequence && record.attempt() > attempt);
   }
 
   private JobOutput findOutput(ProgressLog.Tail tail) throws IOException {

@@ -121,8 +121,7 @@ final class ShardWriter implements PipelinedWriter {
   }
 
   void claimShard(ShardClaim claim) throws IOException {
-    var recovery =
-        new ShardRecovery(progressLog, outputLog, transactions, claim, context.jobSequence());
+    var recovery = new ShardRecovery(progressLog, outputLog, transactions, claim, context);
     ShardPosition position = recovery.resolvePosition();
     publishedSequence = position.sequence();
     chunkWriter.restorePosition(position);

@@ -88,7 +88,7 @@ record TopicDefinition(
     return result;
   }
 
-  private static Map<String, String> fetchConfiguration(BrokerClient client, String topic)
+  static Map<String, String> fetchConfiguration(BrokerClient client, String topic)
       throws IOException {
     var resource =
         new DescribeConfigsRequestData.DescribeConfigsResource()

@@ -4,6 +4,7 @@ import io.weir.api.connector.OffsetRange;
 import io.weir.connector.kafka.OperationQueue.Operation;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +16,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -22,6 +24,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
  * Fetches a topic's partition count and end offsets on demand. Each has its own thread and
@@ -167,9 +170,13 @@ final class TopicMonitor {
 
   private void completeEndOffsets(BrokerClient client, List<Operation<Integer, Long>> operations)
       throws IOException {
-    Set<Integer> partitions = operations.stream().map(Operation::input).collect(Collectors.toSet());
-    Map<Integer, Long> offsets =
-        fetchLogEndOffsets(client, client.fetchConfirmedLayout(topic, partitions, 1), partitions);
+    Set<Integer> partitions =
+        operations.stream().map(Operation::input).collect(Collectors.toCollection(HashSet::new));
+    MetadataResponse metadata = client.fetchConfirmedMetadata(topic, partitions, 1);
+    TopicLayout layout = TopicLayout.parseResponse(metadata, topic);
+    Set<Integer> unwritable = findUnwritablePartitions(client, metadata, partitions);
+    partitions.removeAll(unwritable);
+    Map<Integer, Long> offsets = fetchLogEndOffsets(client, layout, partitions);
     for (Operation<Integer, Long> operation : operations) {
       Long offset = offsets.get(operation.input());
       if (offset != null) {
@@ -177,5 +184,38 @@ final class TopicMonitor {
       }
     }
     LockSupport.parkNanos(END_OFFSET_INTERVAL_NANOS);
+    if (!unwritable.isEmpty()) {
+      throw new IOException(
+          "topic=%s partitions=%s are not idle while they have fewer than min.insync.replicas"
+              .formatted(topic, unwritable));
+    }
+  }
+
+  /**
+   * Their producers may hold records that the leader refuses. Without the permission to read the
+   * topic's settings, a write is assumed to need a majority of the replicas.
+   */
+  private Set<Integer> findUnwritablePartitions(
+      BrokerClient client, MetadataResponse metadata, Set<Integer> partitions) throws IOException {
+    var degraded =
+        metadata.topicMetadata().iterator().next().partitionMetadata().stream()
+            .filter(each -> partitions.contains(each.partition()))
+            .filter(each -> each.inSyncReplicaIds.size() < each.replicaIds.size())
+            .toList();
+    if (degraded.isEmpty()) {
+      return Set.of();
+    }
+    String setting =
+        TopicDefinition.fetchConfiguration(client, topic)
+            .get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
+    return degraded.stream()
+        .filter(
+            each ->
+                each.inSyncReplicaIds.size()
+                    < (setting == null
+                        ? each.replicaIds.size() / 2 + 1
+                        : Integer.parseInt(setting)))
+        .map(MetadataResponse.PartitionMetadata::partition)
+        .collect(Collectors.toSet());
   }
 }

@@ -152,18 +152,22 @@ final class TransactionMarkers {
     if (transaction.transactionState().startsWith("Prepare")) {
       return null;
     }
-    var results = new ArrayList<Map<TopicPartition, ProducerState>>(1);
-    startCheck(transaction.producerId(), leaders.keySet(), results::add);
-    while (results.isEmpty()) {
-      client.pollResponses(1000);
-    }
-    Map<TopicPartition, ProducerState> unmarked = results.getFirst();
+    Map<TopicPartition, ProducerState> unmarked = fetchOpenTransactions(transaction.producerId());
     for (var topic : transaction.topics()) {
       topic
           .partitions()
           .forEach(index -> unmarked.remove(new TopicPartition(topic.topic(), index)));
     }
     return new Observation(transaction, unmarked);
+  }
+
+  Map<TopicPartition, ProducerState> fetchOpenTransactions(long producerId) throws IOException {
+    var results = new ArrayList<Map<TopicPartition, ProducerState>>(1);
+    startCheck(producerId, leaders.keySet(), results::add);
+    while (results.isEmpty()) {
+      client.pollResponses(1000);
+    }
+    return results.getFirst();
   }
 
   /**
@@ -217,7 +221,7 @@ final class TransactionMarkers {
     }
   }
 
-  private void writeMarker(TopicPartition partition, ProducerState producer, boolean committed)
+  void writeMarker(TopicPartition partition, ProducerState producer, boolean committed)
       throws IOException {
     String operation =
         "write the %s marker that Kafka skipped for offset=%d of %s"

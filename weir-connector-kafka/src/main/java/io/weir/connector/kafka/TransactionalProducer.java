@@ -92,6 +92,10 @@ final class TransactionalProducer {
     return transactionalId;
   }
 
+  TransactionMarkers getMarkers() {
+    return markers;
+  }
+
   long getProducerId() {
     return producerId;
   }

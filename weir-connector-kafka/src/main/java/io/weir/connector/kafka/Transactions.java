@@ -132,6 +132,10 @@ final class Transactions {
     return producers.getFirst();
   }
 
+  boolean hasProducerId(long producerId) {
+    return producers.stream().anyMatch(producer -> producer.getProducerId() == producerId);
+  }
+
   TopicPartition getProgressPartition() {
     return progressLog.getPartition();
   }

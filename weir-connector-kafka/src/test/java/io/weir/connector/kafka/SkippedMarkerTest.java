@@ -14,7 +14,8 @@ import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Ends transactions while their output partition has no leader, so Kafka writes no marker there.
@@ -22,9 +23,10 @@ import org.junit.jupiter.api.Test;
 final class SkippedMarkerTest {
   private static final List<String> TOPICS = List.of("committed", "aborted");
 
-  @Test
-  void givesEachTransactionItsOwnOutcome() throws IOException {
-    try (var kafka = new TestKafka(1, _ -> Map.of("broker.session.timeout.ms", "3000"))) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void givesEachTransactionItsOwnOutcome(boolean idsExpire) throws IOException {
+    try (var kafka = new TestKafka(1, _ -> createBrokerSettings(idsExpire))) {
       KafkaSettings settings = kafka.createSettings(Map.of());
       KafkaSink<String> committedSink = TestSinks.createSink(settings, "committed");
       KafkaSink<String> abortedSink = TestSinks.createSink(settings, "aborted");
@@ -49,6 +51,15 @@ final class SkippedMarkerTest {
       TestKafka.waitUntil(
           "the coordinator",
           () -> TestKafka.getResult(kafka.admin.listTransactions(ending).all()).isEmpty());
+      var ended =
+          new ListTransactionsOptions()
+              .filterStates(
+                  Set.of(TransactionState.COMPLETE_COMMIT, TransactionState.COMPLETE_ABORT));
+      TestKafka.waitUntil(
+          "the expiry",
+          () ->
+              !idsExpire
+                  || TestKafka.getResult(kafka.admin.listTransactions(ended).all()).isEmpty());
       kafka.startBroker(2);
 
       // Without a repair, this abort would remove "a", and this commit would reveal "a".
@@ -66,6 +77,13 @@ final class SkippedMarkerTest {
           .extracting(ConsumerRecord::value)
           .containsExactly("b");
     }
+  }
+
+  private static Map<String, String> createBrokerSettings(boolean idsExpire) {
+    return Map.of(
+        "broker.session.timeout.ms", "3000",
+        "transactional.id.expiration.ms", idsExpire ? "8000" : "600000",
+        "transaction.remove.expired.transaction.cleanup.interval.ms", "100");
   }
 
   /** Leaves the coordinator and the progress topics on the first broker. */

@@ -64,6 +64,30 @@ final class SourceStallTest {
   }
 
   @Test
+  void reportsNoEndOffsetWhileThePartitionRefusesWrites() throws Exception {
+    try (var follower = new FakeBroker(2);
+        TestReader reader = createReader(Map.of())) {
+      CompletableFuture<Long> endOffset = reader.reader.fetchEndOffset(0);
+      waitUntil("a result", () -> endOffset.isDone() || !reader.reader.getStallCause().isEmpty());
+      assertThat(reader.reader.getStallCause()).contains("min.insync.replicas");
+
+      follower.setMetadata(0, broker, follower);
+      broker.setMetadata(0, broker, follower);
+      assertThat(endOffset.get()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void namesTheErrorOfAnEdgesAppend() throws IOException {
+    try (var log = new KafkaEdgeLog(FakeBroker.createSettings(Map.of(), broker), TOPIC)) {
+      broker.close();
+      assertThat(log.getStallCause()).isEmpty();
+      var _ = log.appendBatch(0, new byte[1]);
+      waitUntil("a cause", () -> log.getStallCause().contains("no broker"));
+    }
+  }
+
+  @Test
   void updatesTheLagWhileTheTaskReadsNothing() throws Exception {
     var largeRecord = new SimpleRecord(0, new byte[256 * 1024]);
     broker.batches = offset -> MemoryRecords.withRecords(offset, Compression.NONE, 0, largeRecord);
@@ -82,6 +106,23 @@ final class SourceStallTest {
     broker.fetchByteDelay = Duration.ofMillis(10);
     try (TestReader reader = createReader(Map.of("kafka.request.timeout.ms", "700"))) {
       assertThat(reader.readValues(1)).containsExactly("0");
+    }
+  }
+
+  @Test
+  void passesACompressedRecordThatIsTooLarge() throws Exception {
+    MemoryRecords batch =
+        MemoryRecords.withRecords(
+            0,
+            Compression.lz4().build(),
+            0,
+            new SimpleRecord(0, new byte[] {'a'}),
+            new SimpleRecord(0, new byte[17 << 20]),
+            new SimpleRecord(0, new byte[] {'b'}));
+    broker.batches = _ -> batch;
+    try (TestReader reader = createReader(Map.of())) {
+      reader.skippedOffset = 1;
+      assertThat(reader.readValues(2)).containsExactly("a", "b");
     }
   }
 

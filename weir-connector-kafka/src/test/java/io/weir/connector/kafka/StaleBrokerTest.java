@@ -4,6 +4,7 @@ import static io.weir.connector.kafka.FakeBroker.TOPIC;
 import static io.weir.connector.kafka.TestKafka.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.weir.api.connector.SourceReader;
 import io.weir.api.transport.CheckpointLog;
@@ -12,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -123,6 +125,33 @@ final class StaleBrokerTest {
       follower.close();
       assertThatIOException().isThrownBy(log::fetchRange).withMessageContaining("cannot confirm");
     }
+  }
+
+  @Test
+  void raisesTheHighWatermarkOfACheckpointLog() throws IOException {
+    holdHighWatermarkUntilAnAppend();
+    try (CheckpointLog log = new KafkaCheckpointLog(settings, "region")) {
+      assertThatIOException().isThrownBy(log::fetchRange);
+      CheckpointLog.Range range = log.fetchRange().orElseThrow();
+      assertThat(range.endOffset()).isEqualTo(6);
+      log.readObjects(range, (name, _) -> fail("a record without a key has name=" + name));
+    }
+  }
+
+  @Test
+  void raisesTheHighWatermarkOfAnEdge() throws Exception {
+    holdHighWatermarkUntilAnAppend();
+    readsAnEdgesBatchFromTheCurrentLeader();
+  }
+
+  private void holdHighWatermarkUntilAnAppend() {
+    leader.highWatermark = 3;
+    leader.handlers.put(
+        ApiKeys.PRODUCE,
+        _ -> {
+          leader.setRecordCount(leader.endOffset + 1);
+          return new ProduceResponseData();
+        });
   }
 
   @Test

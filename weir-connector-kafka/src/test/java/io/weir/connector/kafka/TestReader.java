@@ -8,6 +8,7 @@ import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
 import io.weir.api.io.Decoder;
+import io.weir.api.io.MalformedRecordException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +38,7 @@ final class TestReader implements SourceOutput<String>, AutoCloseable {
   final Map<Integer, Long> nextOffsets = new HashMap<>();
   final Set<Integer> finishedPartitions = new HashSet<>();
   long minDeferredTimestamp = Long.MAX_VALUE;
+  long skippedOffset = -1;
   private final Semaphore wakeUps = new Semaphore(0);
   private int partitionCount;
 
@@ -77,13 +79,16 @@ final class TestReader implements SourceOutput<String>, AutoCloseable {
     assertThat(record.offset)
         .isGreaterThanOrEqualTo(nextOffsets.getOrDefault(record.partition, 0L));
     nextOffsets.put(record.partition, record.nextOffset);
+    if (record.offset == skippedOffset) {
+      return true;
+    }
     entries.add(
         new Entry(
             record.partition,
             record.offset,
             record.timestamp,
             decodeText(record.array, record.keyOffset, record.keyLength),
-            decodeText(record.array, record.valueOffset, record.valueLength)));
+            decodeValue(record, decoder)));
     return entries.size() % 7 != 0;
   }
 
@@ -112,6 +117,14 @@ final class TestReader implements SourceOutput<String>, AutoCloseable {
   @Override
   public void close() {
     reader.close();
+  }
+
+  private static String decodeValue(SourceRecord record, Decoder<String> decoder) {
+    try {
+      return decoder.decodeValue(record.array, record.valueOffset, record.valueLength);
+    } catch (MalformedRecordException exception) {
+      throw new AssertionError(exception);
+    }
   }
 
   private static String decodeText(byte[] array, int offset, int length) {

@@ -6,6 +6,8 @@ import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.coordinator.state.StoredJobs;
+import io.weir.protocol.job.CheckpointIds;
+import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
 import java.io.IOException;
 import java.util.List;
@@ -25,8 +27,8 @@ final class RecordAdoption {
    * An adopted record.
    *
    * @param durableCheckpointId the attempt's newest complete checkpoint in the store, or 0. No
-   *     commit that the log has lost is newer, unless it is in a checkpoint log, and no recovery
-   *     starts before it.
+   *     commit that the log has lost is newer, unless it is in a checkpoint log that was not read,
+   *     and no recovery starts before it.
    */
   record Adopted(JobRecord record, long durableCheckpointId) {}
 
@@ -62,8 +64,29 @@ final class RecordAdoption {
     }
     ReplicatedState.Job known = context.services.state().getJob(record.getJobId());
     long committedId = known == null ? 0 : known.committedCheckpointId();
-    return context.callStore(
-        () -> listDurableCheckpoint(context.services.store(), record, committedId));
+    CompletableFuture<Long> storedId =
+        context.callStore(
+            () -> listDurableCheckpoint(context.services.store(), record, committedId));
+    boolean lostEntries = known == null || known.record().version() < record.version() - 1;
+    // An ordinary election does not wait for the checkpoint log.
+    return storedId.thenCompose(
+        id ->
+            CheckpointLogs.isUsed(record.deployment()) && (lostEntries || id > committedId + 1)
+                ? findLoggedCheckpoint(context, record.deployment(), id)
+                : storedId);
+  }
+
+  /** Returns {@code storedId} if the log is unreadable, which the next transition reports. */
+  private static CompletableFuture<Long> findLoggedCheckpoint(
+      LeaderContext context, Deployment deployment, long storedId) {
+    return new LogRecovery(context, deployment)
+        .findBase(storedId)
+        .thenApply(
+            base ->
+                base.map(Deployment.Base::checkpointId)
+                    .filter(id -> CheckpointIds.getAttempt(id) == deployment.attempt())
+                    .orElse(storedId))
+        .exceptionally(_ -> storedId);
   }
 
   /**

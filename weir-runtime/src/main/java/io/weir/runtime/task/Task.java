@@ -2,6 +2,7 @@ package io.weir.runtime.task;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.api.transport.EdgeLog;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.JobError;
@@ -36,6 +37,7 @@ public final class Task {
   private final OperatorChain chain;
   private final TaskCheckpointer checkpointer;
   private final TaskPacer pacer;
+  private final List<EdgeLog> edgeLogs;
   private Operator inputOperator;
   private final long startNanos;
   private long lastFlushNanos;
@@ -57,6 +59,7 @@ public final class Task {
     gate = new InputGate(setup);
     chain = new OperatorChain(setup, gate);
     pacer = new TaskPacer(setup, chain);
+    edgeLogs = setup.listEdgeLogs();
     checkpointer = new TaskCheckpointer(setup, gate, chain, pacer);
     startNanos = scheduler.getNanoTime();
     lastFlushNanos = startNanos;
@@ -160,7 +163,18 @@ public final class Task {
         inputOperator.getBufferedBytes(),
         chain.outputEdges.values().stream().map(OutputEdge::createReport).toList(),
         source == null ? List.of() : source.createPartitionReports(),
-        (chain.sink == null ? chain.operators.getFirst() : chain.sink).getStallCause());
+        findStallCause());
+  }
+
+  private @Nullable String findStallCause() {
+    String cause = (chain.sink == null ? chain.operators.getFirst() : chain.sink).getStallCause();
+    return cause != null
+        ? cause
+        : edgeLogs.stream()
+            .map(EdgeLog::getStallCause)
+            .filter(each -> !each.isEmpty())
+            .findFirst()
+            .orElse(null);
   }
 
   /** Thread-safe. */

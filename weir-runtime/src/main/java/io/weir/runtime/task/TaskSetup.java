@@ -1,5 +1,6 @@
 package io.weir.runtime.task;
 
+import io.weir.api.transport.EdgeLog;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.net.Network;
@@ -10,6 +11,8 @@ import io.weir.runtime.edge.EdgeSetup;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.state.keyed.KeyedStore;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,20 @@ public record TaskSetup(
         context,
         channelMemoryBytes.getAsLong(),
         targetTask -> createChannelContext(edgeIndex, context.getTaskIndex(), targetTask));
+  }
+
+  /** Returns the logs of the task's incoming and outgoing edges. */
+  List<EdgeLog> listEdgeLogs() {
+    var logs = new ArrayList<EdgeLog>();
+    for (int index = 0; index < getPlan().edges().size(); index++) {
+      JobPlan.Edge edge = getPlan().edges().get(index);
+      boolean adjacent = edge.sourceVertex() == vertexIndex || edge.targetVertex() == vertexIndex;
+      EdgeLog log = adjacent ? host.getEdgeLog(index) : null;
+      if (log != null) {
+        logs.add(log);
+      }
+    }
+    return logs;
   }
 
   JobPlan getPlan() {

@@ -89,12 +89,16 @@ public final class CheckpointLogWriter {
     // Recovery assumes that no append is repeated, and none directly follows a failed one.
     boolean appendable = state.get() == State.BOUND && unconfirmedObject == null;
     // The previous checkpoint is durable, so no recovery needs this worker's earlier records.
-    if (lastStoredId != 0
-        && lastStoredId == checkpointId - 1
-        && scheduler.getNanoTime() - nextBindingNanos >= 0
-        && state.compareAndSet(State.UNBOUND, State.BINDING)) {
-      lastStoredId = 0;
-      scheduler.executeBlocking(() -> bindLog(checkpointId));
+    if (lastStoredId != 0 && lastStoredId == checkpointId - 1) {
+      if (scheduler.getNanoTime() - nextBindingNanos >= 0
+          && state.compareAndSet(State.UNBOUND, State.BINDING)) {
+        lastStoredId = 0;
+        scheduler.executeBlocking(() -> bindLog(checkpointId));
+      } else if (followsPause() && state.compareAndSet(State.BOUND, State.BINDING)) {
+        lastStoredId = 0;
+        appendable = false;
+        scheduler.executeBlocking(() -> verifyBinding(checkpointId));
+      }
     }
     if (unconfirmedObject == null) {
       unconfirmedObject = new CheckpointObject(checkpointId, objectIndex, snapshots);
@@ -118,10 +122,13 @@ public final class CheckpointLogWriter {
     }
   }
 
+  private boolean followsPause() {
+    return scheduler.getNanoTime() - lastWriteNanos > MAX_PAUSE_NANOS;
+  }
+
   private boolean tryAppend(CheckpointObject object, String name, boolean consolidated)
       throws IOException {
-    if (object.getSizeBytes() > CheckpointLog.MAX_OBJECT_BYTES
-        || scheduler.getNanoTime() - lastWriteNanos > MAX_PAUSE_NANOS) {
+    if (object.getSizeBytes() > CheckpointLog.MAX_OBJECT_BYTES || followsPause()) {
       return false;
     }
     byte[] bytes = object.toBytes();
@@ -163,6 +170,24 @@ public final class CheckpointLogWriter {
       }
       pending.object().markStored(0);
       consolidation = null;
+    }
+  }
+
+  /**
+   * Without appends, nothing else notices that the log is gone, and a recovery would demand it.
+   * Owns the log like {@link #bindLog}.
+   */
+  private void verifyBinding(long checkpointId) {
+    boolean intact;
+    try {
+      intact = log.fetchRange().filter(range -> range.logId().equals(boundLogId)).isPresent();
+    } catch (IOException | RuntimeException _) {
+      intact = false;
+    }
+    if (!intact && state.get() == State.BINDING) {
+      bindLog(checkpointId);
+    } else if (!state.compareAndSet(State.BINDING, State.BOUND)) {
+      log.close();
     }
   }
 

@@ -21,10 +21,11 @@ final class Session implements AutoCloseable {
       SET LOCAL lock_timeout = %s; SET LOCAL jit = off;
       """;
 
-  private static final String READ_TIMEOUTS =
+  private static final String READ_SETTINGS =
       """
       SELECT (1000 * extract(epoch FROM current_setting('lock_timeout')::interval))::integer,
-        (1000 * extract(epoch FROM current_setting('statement_timeout')::interval))::integer""";
+        (1000 * extract(epoch FROM current_setting('statement_timeout')::interval))::integer,
+        current_setting('transaction_read_only')""";
 
   private final Connection connection;
   private final String beginSql;
@@ -32,10 +33,14 @@ final class Session implements AutoCloseable {
 
   Session(Connection connection) throws SQLException {
     this.connection = connection;
-    List<String> timeouts = executeSql(READ_TIMEOUTS).getFirst();
+    List<String> settings = executeSql(READ_SETTINGS).getFirst();
+    if (settings.get(2).equals("on")) {
+      // A standby's progress may be behind, which would look like lost output.
+      throw new SQLException("the server is a standby or is read-only", "25006");
+    }
     int socketTimeoutMillis = connection.getNetworkTimeout();
-    beginSql = BEGIN.formatted(selectTimeout(timeouts.get(0), socketTimeoutMillis / 2));
-    statementTimeoutMillis = selectTimeout(timeouts.get(1), socketTimeoutMillis);
+    beginSql = BEGIN.formatted(selectTimeout(settings.get(0), socketTimeoutMillis / 2));
+    statementTimeoutMillis = selectTimeout(settings.get(1), socketTimeoutMillis);
   }
 
   /** Returns the lower of the server's statement timeout and the socket's. */

@@ -3,8 +3,10 @@ package io.weir.connector.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.RecordDiverter.RefusedRecord;
 import io.weir.api.connector.RecordRefusedException;
+import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkWriter;
 import java.io.IOException;
@@ -196,6 +198,25 @@ class TableErrorTest extends TableTest {
         new Reading("c", 0, 0));
 
     assertThat(readRows()).containsExactly("(a,0,0,30s)", "(b,0,0,20s)", "(c,0,0,7s)");
+  }
+
+  @Test
+  void retriesWithoutJudgingTheProgressOfAReadOnlyServer() throws Exception {
+    server.executeSql(CREATE_TABLE);
+    PostgresSink<Reading> sink =
+        PostgresSink.ofAppend(
+            server.getUrl() + "&options=-c%20default_transaction_read_only=on",
+            "target",
+            Reading.class);
+    ShardClaim claim =
+        (_, _) -> {
+          throw new IllegalStateException("the progress has gone back");
+        };
+
+    assertThatThrownBy(
+            () -> sink.claimShard(new ConnectorContext("job", "job-1", 1, 1, "sink", 0), 0, claim))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("standby");
   }
 
   @Test

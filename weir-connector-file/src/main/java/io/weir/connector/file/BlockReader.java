@@ -71,11 +71,19 @@ final class BlockReader {
       BlockParser<T> parser, Block block, long offset, Collection<BlockParser.Row<T>> rows)
       throws IOException {
     searching = false;
-    int length = block.length() == 0 ? 0 : parser.parseBlock(block, rows);
+    int length;
+    try {
+      length = block.length() == 0 ? 0 : parser.parseBlock(block, rows);
+    } catch (IOException exception) {
+      throw new IOException(
+          "line=%d offset=%d: %s"
+              .formatted(file.findLineNumber(offset), offset, exception.getMessage()),
+          exception);
+    }
     if (length > 0 || block.length() == 0) {
       search = null;
       waitStartNanos = null;
-      return new Block(block.array(), length, block.last());
+      return new Block(block.array(), length, block.last() && length == block.length());
     }
     Block line = block.selectFirstLine();
     QuoteSearch completed = continueSearch(parser, offset, line.length());

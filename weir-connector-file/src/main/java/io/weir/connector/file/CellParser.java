@@ -111,7 +111,8 @@ record CellParser(
     if (epochMillis != null) {
       return epochMillis.toString();
     }
-    BigDecimal number = parseNumber(text);
+    // As an integer, 1.000 is at least as likely to be a thousand as to be one.
+    BigDecimal number = parseNumber(text, prefersPoint && column.type() == Double.class);
     if (number == null) {
       throw new MalformedRecordException(
           column.type() == Long.class
@@ -133,13 +134,14 @@ record CellParser(
     }
   }
 
-  private @Nullable BigDecimal parseNumber(String text) throws MalformedRecordException {
+  private @Nullable BigDecimal parseNumber(String text, boolean pointIsDecimal)
+      throws MalformedRecordException {
     if (text.length() > MAX_NUMBER_LENGTH) {
       return null;
     }
     String signed = text.replace('\u2212', '-');
     boolean fitsPoint = decimalSeparator != ',' && POINT_NUMBER.matcher(signed).matches();
-    if (fitsPoint && signed.indexOf(',') < 0 && (prefersPoint || signed.indexOf('.') < 0)) {
+    if (fitsPoint && signed.indexOf(',') < 0 && (pointIsDecimal || signed.indexOf('.') < 0)) {
       return createDecimal(signed);
     }
     boolean fitsComma = decimalSeparator != '.' && COMMA_NUMBER.matcher(signed).matches();

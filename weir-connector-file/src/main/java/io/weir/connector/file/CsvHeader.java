@@ -145,6 +145,19 @@ record CsvHeader(
         .orElse(cells.size());
   }
 
+  /** Returns true if {@code row} is a header too, and puts a column into another cell. */
+  boolean isContradictedBy(CsvRows.Row row) {
+    CsvHeader other = matchColumns(delimiter, row.end(), List.of(row.cells()), columns);
+    return other.countMatches() > 1
+        && other.listMissingNames().isEmpty()
+        && IntStream.range(0, columns.size())
+            .anyMatch(
+                index ->
+                    !other.cellIndexes.get(index).equals(cellIndexes.get(index))
+                        && (other.cellIndexes.get(index) >= 0
+                            || cellIndexes.get(index) < other.cells.size()));
+  }
+
   /** Returns true if {@code row} is this header again, as in concatenated files. */
   boolean isRepeatedIn(CsvRows.Row row) {
     String[] other = row.cells();

@@ -7,6 +7,7 @@ import io.weir.codec.json.JsonNaming;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +23,22 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   private final CellParser cellParser;
   private final List<String> fieldPrefixes;
 
+  /** Short names of the header, which another header is likely to spell alike. */
+  private final String[] headerProbes;
+
   CsvParser(
       Class<T> type, JsonNaming naming, CsvHeader header, int maxCellCount, CellParser cellParser) {
     this.jsonDecoder = Json.createDecoder(type, naming);
     this.header = header;
     this.maxCellCount = maxCellCount;
     this.cellParser = cellParser;
+    this.headerProbes =
+        header.cellIndexes().stream()
+            .filter(index -> index >= 0)
+            .map(header.cells()::get)
+            .sorted(Comparator.comparingInt(String::length))
+            .limit(3)
+            .toArray(String[]::new);
     this.fieldPrefixes =
         header.columns().stream()
             .map(column -> CellParser.quoteJson(CsvRows.encodeCell(column.name())) + ":")
@@ -43,6 +54,14 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   public int parseBlock(Block block, Collection<Row<T>> rows) throws IOException {
     CsvRows split = CsvRows.splitBlock(block, header.delimiter(), Integer.MAX_VALUE);
     for (CsvRows.Row row : split.getRows()) {
+      if (mayBeHeader(row) && header.isContradictedBy(row)) {
+        if (row.start() > 0) {
+          // The rows before it are emitted first.
+          return row.start();
+        }
+        throw new IOException(
+            "a further header has its columns in other positions than the first: move it and its rows to a file of their own");
+      }
       Decoder<T> decoder = selectDecoder(row, block);
       if (decoder != null) {
         int end = row.end();
@@ -80,6 +99,18 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
           : null;
     }
     return (_, _, _) -> decodeRow(row);
+  }
+
+  /** A quick test, since it runs for each row. */
+  private boolean mayBeHeader(CsvRows.Row row) {
+    for (String cell : row.cells()) {
+      for (String name : headerProbes) {
+        if (cell.equalsIgnoreCase(name)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private boolean isRecord(CsvRows.Row row) {

@@ -3,6 +3,7 @@ package io.weir.connector.file;
 import io.weir.api.io.MalformedRecordException;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -58,6 +59,10 @@ record TimeParser(DateTimeFormatter formatter) {
   @Nullable Long parseTime(String text) throws MalformedRecordException {
     try {
       TemporalAccessor fields = formatter.parse(text);
+      if (!fields.isSupported(ChronoField.EPOCH_DAY)) {
+        // ISO_INSTANT yields no date and no time of day.
+        return Instant.from(fields).toEpochMilli();
+      }
       LocalDateTime time = resolveDate(text, fields).atTime(resolveTimeOfDay(fields));
       return time.toInstant(resolveOffset(text, fields, time)).toEpochMilli();
     } catch (DateTimeException | ArithmeticException _) {

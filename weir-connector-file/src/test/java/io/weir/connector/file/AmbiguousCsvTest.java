@@ -143,6 +143,36 @@ class AmbiguousCsvTest {
     assertThat(output.errors).singleElement().asString().contains("is not one of");
   }
 
+  @Test
+  void rejectsAnIntegerWhosePointMaySeparateThousands() throws IOException {
+    RecordingOutput<Result> output =
+        readText("id,grade\n1.000,A\n2.0,A\n3.000.000,A\n", Result.class);
+    assertThat(output.listValues()).extracting(Result::id).containsExactly(2L, 3_000_000L);
+    assertThat(output.errors).singleElement().asString().contains("withDecimalSeparator");
+
+    CsvFormat<Result> format = FileFormat.ofCsv(Result.class).withDecimalSeparator('.');
+    assertThat(TestFiles.readFiles(directory, format).listValues().getFirst().id()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"note,amount,shop", "Shop,Amount,Other", "shop,amount,other,note"})
+  void failsAtAFurtherHeaderWithOtherPositions(String header) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("input"),
+            "shop,amount,note\nOslo,1,paid\n" + header + "\npaid,2,Oslo\n");
+    SourceReader<Order> reader =
+        FileSource.readOnce(file, FileFormat.ofCsv(Order.class))
+            .createReader(TestFiles.CONTEXT, () -> {});
+    reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
+    var output = new RecordingOutput<Order>();
+    reader.pollRecords(output);
+
+    assertThat(output.listValues()).containsExactly(new Order("Oslo", 1, "paid"));
+    assertThatThrownBy(() -> reader.pollRecords(output))
+        .hasMessageContainingAll("line=3", "a further header");
+  }
+
   private <T extends Record> RecordingOutput<T> readText(String text, Class<T> type)
       throws IOException {
     return TestFiles.readFiles(

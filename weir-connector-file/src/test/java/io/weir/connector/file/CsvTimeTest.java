@@ -92,6 +92,12 @@ class CsvTimeTest {
         .containsExactly(new DailyTotal(86_400_000, 20_260_101));
   }
 
+  @Test
+  void readsAFormatThatYieldsOnlyAnInstant() throws IOException {
+    assertThat(readTimes("1970-01-02T00:00:00.250Z", DateTimeFormatter.ISO_INSTANT).listValues())
+        .containsExactly(new Event(86_400_250));
+  }
+
   private static DateTimeFormatter createBerlinFormatter(String pattern) {
     return DateTimeFormatter.ofPattern(pattern, Locale.US).withZone(ZoneId.of("Europe/Berlin"));
   }

@@ -233,7 +233,7 @@ final class ApiRoutes {
 
   private static <T> T parseRequest(byte[] body, Class<T> type) throws IOException {
     try {
-      T request = JsonFormat.MAPPER.readValue(body, type);
+      T request = JsonFormat.REQUEST_MAPPER.readValue(body, type);
       if (request == null) {
         throw new RefusalException("malformed request: the body is null, not an object");
       }

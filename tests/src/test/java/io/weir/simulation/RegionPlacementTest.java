@@ -42,6 +42,46 @@ final class RegionPlacementTest {
   /** Gives the TCP host of each host label. */
   private UnaryOperator<String> tcpHosts = UnaryOperator.identity();
 
+  private long heapBytes = 1L << 30;
+
+  @ParameterizedTest
+  @CsvSource({"1024, 2", "32, 2", "24, 4", "16, 8"})
+  void keepsASmallRegionWithinTheHeapsOfItsWorkers(long heapMib, int expectedWorkerCount) {
+    heapBytes = heapMib << 20;
+    submitJob(10, 3, 60, Map.of(ScriptedWorker.REGION_PARAMETER, "8"));
+    assertThat(getDeployment(true).placement().workers()).hasSize(expectedWorkerCount);
+
+    workers.values().forEach(worker -> worker.nanosPerRecord = 10);
+    advanceClock(400_000);
+    assertThat(getDeployment(true).placement().workers()).hasSize(expectedWorkerCount);
+  }
+
+  @Test
+  void movesRarelyIfTheRegionStarvesEachOfItsWorkers() {
+    startJob(30, 1, 60, 2);
+    int moveCount = 0;
+    for (int second = 0; second < 120; second++) {
+      NodeAddress worker = getSmallWorker();
+      starveWorkers(List.of(worker.id()), 100, 1000);
+      moveCount += getSmallWorker().equals(worker) ? 0 : 1;
+    }
+    assertThat(moveCount).isBetween(4, 5);
+
+    advanceClock(200_000);
+    NodeAddress worker = getSmallWorker();
+    starveWorkers(List.of(worker.id()), 100, 4000);
+    assertThat(getSmallWorker()).isNotEqualTo(worker);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 1", "2100, 0"})
+  void refusesTasksThatExceedTheWorkersHeap(int parallelism, int expectedJobCount) {
+    heapBytes = 64L << 20;
+    submitJob(2, 1, parallelism, Map.of());
+    assertThat(workers.values().stream().mapToInt(ScriptedWorker::getTaskCount).sum())
+        .isEqualTo(expectedJobCount * parallelism);
+  }
+
   @ParameterizedTest
   @CsvSource({"2, 1, 30, 32", "5, 1, 15, 2", "2, 2, 20, 2", "4, 4, 4, 2"})
   void reservesAWorkerFromThreeWorkersOn(
@@ -338,6 +378,7 @@ final class RegionPlacementTest {
                 hostLabel,
                 Map.of("tcp", tcpHosts.apply(hostLabel) + ":" + (7000 + workers.size()))),
             SimulatedCluster.COORDINATOR_IDS));
+    workers.get(id).heapBytes = heapBytes;
   }
 
   private void assertStablePlacement() {

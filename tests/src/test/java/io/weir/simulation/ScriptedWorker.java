@@ -39,6 +39,7 @@ final class ScriptedWorker implements JobHost {
   /** The source lag grows in a region with fewer workers. */
   int minWorkerCountWithoutLag = 1;
 
+  long heapBytes = 1L << 30;
   boolean reachesStore = true;
   boolean halted;
 
@@ -107,6 +108,11 @@ final class ScriptedWorker implements JobHost {
     return deployments.values().stream()
         .mapToInt(deployment -> listTaskIndexes(deployment).size())
         .sum();
+  }
+
+  @Override
+  public long getHeapBytes() {
+    return heapBytes;
   }
 
   @Override

@@ -72,6 +72,10 @@ final class JobPlanning {
         .thenApply(
             planned -> {
               Placer.checkTransports(planned.plan(), context.listAvailableWorkers());
+              HeapEstimate.checkPlan(
+                  planned.plan(),
+                  previousPlan,
+                  workers.stream().mapToLong(context.workers::getHeapBytes).sum());
               return planned;
             });
   }

@@ -39,6 +39,12 @@ final class MigrationPolicy {
   /** A small region catches up for this long before another region moves without a failure. */
   private static final long CATCH_UP_MILLIS = 5000;
 
+  /**
+   * A region's own backlog can starve each worker that it moves to, and each move adds to the
+   * backlog. So the delay doubles, up to this, while attempts starve from their start.
+   */
+  private static final long MAX_STARVATION_DELAY_MILLIS = 160_000;
+
   /** The check visits every worker and task, and commits wait for it in the mailbox. */
   private static final long POOL_CHECK_MILLIS = 1000;
 
@@ -50,6 +56,7 @@ final class MigrationPolicy {
 
   private final RegionScaler scaler;
   private final long startMillis;
+  private final long starvationDelayMillis;
   private long windowStartMillis;
   private long nextPoolCheckMillis;
   private int requestedWorkerCount;
@@ -62,6 +69,8 @@ final class MigrationPolicy {
     requestedWorkerCount = members.size();
     scaler = new RegionScaler(workers, context.placer, deployment);
     startMillis = workers.getMillis();
+    starvationDelayMillis =
+        Math.max(CATCH_UP_MILLIS, context.placer.takeStarvationDelayMillis(deployment.job()));
     if (RegionPlacer.isSmall(deployment)) {
       context.placer.recordSmallStart(deployment.job());
     }
@@ -86,8 +95,12 @@ final class MigrationPolicy {
    */
   boolean hasExcludedMember() {
     if (RegionPlacer.isSmall(deployment)
-        && getAttemptMillis() > CATCH_UP_MILLIS
+        && getAttemptMillis() > starvationDelayMillis
         && members.stream().anyMatch(workers::avoidStarvedWorkers)) {
+      if (getAttemptMillis() < 2 * starvationDelayMillis + CATCH_UP_MILLIS) {
+        context.placer.delayNextStarvationMove(
+            deployment.job(), Math.min(2 * starvationDelayMillis, MAX_STARVATION_DELAY_MILLIS));
+      }
       LOGGER.warn(
           "a worker of job={} region={} runs less than a third of the time, so its tasks move",
           deployment.job().name(),

@@ -44,6 +44,9 @@ final class RegionPlacer {
   /** By region id: the records per second that one worker read while the source lag grew. */
   private final Map<String, Double> maxReadRates = new HashMap<>();
 
+  /** By region id: how long its next attempt runs before it leaves a starved worker. */
+  private final Map<String, Long> starvationDelayMillis = new HashMap<>();
+
   RegionPlacer(LeaderContext context) {
     this.context = context;
   }
@@ -81,6 +84,14 @@ final class RegionPlacer {
 
   double getMaxReadRate(JobSpec spec) {
     return maxReadRates.getOrDefault(spec.id(), Double.POSITIVE_INFINITY);
+  }
+
+  void delayNextStarvationMove(JobSpec spec, long delayMillis) {
+    starvationDelayMillis.put(spec.id(), delayMillis);
+  }
+
+  long takeStarvationDelayMillis(JobSpec spec) {
+    return Objects.requireNonNullElse(starvationDelayMillis.remove(spec.id()), 0L);
   }
 
   void requestWorkerCount(JobSpec spec, int workerCount) {
@@ -144,7 +155,7 @@ final class RegionPlacer {
   /**
    * Keeps the available {@code members}. A further worker is on another host than theirs, which has
    * failed or is saturated. A running region prefers one that runs a copy of its sources, whose
-   * code is then compiled.
+   * code is then compiled, unless its heap has no room for both.
    */
   private List<NodeAddress> selectFewWorkers(
       JobChange target,
@@ -165,19 +176,20 @@ final class RegionPlacer {
             .thenComparing(worker -> !usedHosts.contains(worker.hostLabel()))
             .thenComparing(reserved::contains)
             .thenComparing(warmedUp::contains)
-            .thenComparingInt(worker -> warmScores.getOrDefault(worker, 0))
+            .thenComparingInt(
+                worker ->
+                    warmScores.getOrDefault(worker, 0)
+                        * (isLimitedByHeap(target.plan(), worker) ? -1 : 1))
             .thenComparingInt(worker -> -taskCounts.getOrDefault(worker, 0));
     // The first worker plans jobs and is the root of the wide regions, so a tie goes to the last.
     var candidates = new ArrayList<>(workers.reversed());
-    int threadCount = context.workers.getThreadCount(Collections.max(candidates, preference));
-    int parallelism = getParallelism(target.plan());
     int workerCount =
         limitWorkerCount(
             target.spec(),
+            target.plan(),
             Objects.requireNonNullElse(
                 requestedWorkerCounts.remove(target.spec().id()), members.size()),
-            parallelism,
-            threadCount);
+            Collections.max(candidates, preference));
     var selected = new ArrayList<NodeAddress>();
     while (selected.size() < workerCount && !candidates.isEmpty()) {
       NodeAddress best = Collections.max(candidates, preference);
@@ -188,13 +200,33 @@ final class RegionPlacer {
     return selected;
   }
 
-  /** Returns the nearest count that gives each thread from one to four tasks of an operator. */
-  static int limitWorkerCount(
-      JobSpec spec, int workerCount, int parallelism, int threadsPerWorker) {
-    return Math.clamp(
-        Math.max(workerCount, RuntimeParameters.readSmallRegionMinWorkers(spec.parameters())),
-        Math.ceilDiv(parallelism, MAX_TASKS_PER_THREAD * threadsPerWorker),
-        Math.ceilDiv(parallelism, threadsPerWorker));
+  /**
+   * Returns the nearest count of workers like {@code sample} that gives each thread from one to
+   * four tasks of an operator, or the higher one whose heaps hold the tasks.
+   */
+  int limitWorkerCount(JobSpec spec, JobPlan plan, int workerCount, NodeAddress sample) {
+    return Math.max(
+        countWorkersByHeap(plan, sample),
+        Math.clamp(
+            Math.max(workerCount, RuntimeParameters.readSmallRegionMinWorkers(spec.parameters())),
+            countWorkersByThreads(plan, sample, MAX_TASKS_PER_THREAD),
+            countWorkersByThreads(plan, sample, 1)));
+  }
+
+  private boolean isLimitedByHeap(JobPlan plan, NodeAddress sample) {
+    return countWorkersByHeap(plan, sample)
+        > countWorkersByThreads(plan, sample, MAX_TASKS_PER_THREAD);
+  }
+
+  private int countWorkersByThreads(JobPlan plan, NodeAddress sample, int tasksPerThread) {
+    return Math.ceilDiv(
+        getParallelism(plan), tasksPerThread * context.workers.getThreadCount(sample));
+  }
+
+  private int countWorkersByHeap(JobPlan plan, NodeAddress sample) {
+    return Math.min(
+        getParallelism(plan),
+        HeapEstimate.countRequiredWorkers(plan, context.workers.getHeapBytes(sample)));
   }
 
   /** A copy of a source counts by its partitions, and a sink of the job counts 1. */

@@ -92,11 +92,8 @@ final class RegionScaler {
                 workers.listAvailable().stream().map(worker -> worker.address).toList())
             .size(),
         1,
-        RegionPlacer.limitWorkerCount(
-            deployment.job(),
-            workerCount,
-            RegionPlacer.getParallelism(deployment.plan()),
-            workers.getThreadCount(members.getFirst())));
+        placer.limitWorkerCount(
+            deployment.job(), deployment.plan(), workerCount, members.getFirst()));
   }
 
   private boolean hasOtherMachine(NodeAddress member) {

@@ -168,6 +168,12 @@ public final class WorkerTable {
     return worker == null ? 1 : worker.heartbeat.threadCount();
   }
 
+  /** Returns {@link Long#MAX_VALUE} for an unknown worker. */
+  long getHeapBytes(NodeAddress address) {
+    Worker worker = workers.get(address);
+    return worker == null ? Long.MAX_VALUE : worker.heartbeat.heapBytes();
+  }
+
   boolean isStarved(NodeAddress address) {
     Worker worker = workers.get(address);
     return worker != null && worker.stalls.isStarved();

@@ -31,6 +31,7 @@ public sealed interface ControlMessage {
    */
   record Heartbeat(
       int threadCount,
+      long heapBytes,
       Exclusion exclusion,
       int stallScore,
       long priorityCpuNanos,

@@ -361,6 +361,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
     byte[] message =
         new ControlMessage.Heartbeat(
                 threadCount,
+                requireNonNull(host).getHeapBytes(),
                 exclusion,
                 stallMeter.getScore(),
                 priorityCpuNanos,

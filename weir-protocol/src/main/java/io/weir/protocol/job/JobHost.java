@@ -62,6 +62,11 @@ public interface JobHost {
    */
   void suspendCheckpoints(String jobId, int attempt);
 
+  /** Returns the limit of the heap that all tasks share. */
+  default long getHeapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
   /** Returns the current state of each deployed attempt. */
   List<AttemptReport> getReports();
 }

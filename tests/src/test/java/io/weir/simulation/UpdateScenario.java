@@ -7,15 +7,14 @@ import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.Job;
 import io.weir.api.Parameters;
-import io.weir.api.connector.ConnectorContext;
-import io.weir.api.connector.Source;
-import io.weir.api.connector.SourceReader;
 import io.weir.api.graph.Operation;
 import io.weir.api.state.ValueSpec;
 import io.weir.connector.file.FileFormat;
 import io.weir.connector.file.FileSink;
 import io.weir.coordinator.leader.Leader;
+import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.StoreLayout;
 import io.weir.simulation.ScriptedLog.Item;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -118,6 +117,17 @@ final class UpdateScenario {
   /** The tasks of the region with this name fail as they start. */
   String failingRegionName = "";
 
+  /** The sources of the region with this name read nothing. */
+  String pausedRegionName = "";
+
+  /** True if the readers answer a request for the partition count only in a poll. */
+  boolean countsInPolls;
+
+  boolean bounded;
+
+  /** True if a reader finishes its partitions once it has read all their records. */
+  boolean inputEnded;
+
   private final Path outputDirectory;
   private final Map<Integer, List<Integer>> idsByPartition = new HashMap<>();
 
@@ -161,6 +171,27 @@ final class UpdateScenario {
   void appendVersion() {
     versions.appendItem(0);
     advanceClock(500);
+  }
+
+  void appendReadingsContinuously(int intervalMillis) {
+    readings.appendItem(0);
+    readings.appendItem(1);
+    queue.scheduleAfterMillis(intervalMillis, () -> appendReadingsContinuously(intervalMillis));
+  }
+
+  /** Lets the main region's present attempt complete no checkpoint for {@code durationMillis}. */
+  void delayCheckpoints(int durationMillis) {
+    long endMillis = queue.getMillis() + durationMillis;
+    Deployment main = cluster.getLastRecord().deployment();
+    String prefix = StoreLayout.getJobPrefix(main.job().id());
+    cluster.store.writeListener =
+        name -> {
+          if (name.startsWith(prefix)
+              && queue.getMillis() < endMillis
+              && cluster.getLastRecord().deployment().attempt() == main.attempt()) {
+            throw new UncheckedIOException(new IOException("injected delay"));
+          }
+        };
   }
 
   void releaseAllReadings() {
@@ -239,33 +270,15 @@ final class UpdateScenario {
       return (graph, parameters) -> {
         graph.setOperationInterceptor(
             (_, operation) ->
-                operation instanceof Operation.Read<?> read
-                        && spec.region().name().equals(failingRegionName)
-                    ? createFailingRead(read)
-                    : operation);
+                operation instanceof Operation.Read<?> read ? controlRead(read, spec) : operation);
         buildGraph(graph, parameters);
       };
     }
 
-    private static <T> Operation createFailingRead(Operation.Read<T> read) {
-      return new Operation.Read<>(new FailingSource<>(read.source()), read.eventTime());
-    }
-  }
-
-  private record FailingSource<T>(Source<T> source) implements Source<T> {
-    @Override
-    public Class<T> getRecordType() {
-      return source.getRecordType();
-    }
-
-    @Override
-    public int fetchPartitionCount() throws IOException {
-      return source.fetchPartitionCount();
-    }
-
-    @Override
-    public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
-      throw new IllegalStateException("injected failure at the start");
+    private <T> Operation controlRead(Operation.Read<T> read, JobSpec spec) {
+      return new Operation.Read<>(
+          new ControlledSource<>(read.source(), UpdateScenario.this, spec.region().name()),
+          read.eventTime());
     }
   }
 }

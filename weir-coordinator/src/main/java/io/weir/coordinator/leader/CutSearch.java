@@ -27,6 +27,8 @@ final class CutSearch {
     CATCHING_UP,
     /** Aligned checkpoints at equal offsets. */
     ALIGNING,
+    /** A slow region, which empties its channels while all regions read. */
+    SUSPENDED,
     REACHED,
     /** Nothing: each region takes a checkpoint of its own. */
     ABANDONED
@@ -52,11 +54,20 @@ final class CutSearch {
   }
 
   boolean isSearching() {
-    return state == State.CATCHING_UP || state == State.ALIGNING;
+    return state == State.CATCHING_UP || state == State.ALIGNING || state == State.SUSPENDED;
   }
 
   void abandonSearch() {
     state = isSearching() ? State.ABANDONED : state;
+  }
+
+  void suspendSearch() {
+    state = isSearching() ? State.SUSPENDED : state;
+  }
+
+  void restartSearch() {
+    state = State.CATCHING_UP;
+    offsetLimits = Map.of();
   }
 
   /** Returns the limits by source id, or null if the sources read freely. */

@@ -75,10 +75,14 @@ final class HaltController {
     return recordVersion << Integer.SIZE | changeCount;
   }
 
-  /** The result is the checkpoint of a pin, and otherwise null. */
-  CompletableFuture<Deployment.@Nullable Base> startRequest(HaltRequest request, JobPlan plan) {
-
-    var started = new RequestProgress(request, plan, context.workers::getMillis);
+  /**
+   * The result is the checkpoint of a pin, and otherwise null.
+   *
+   * @param stalled true if the job has already stopped committing
+   */
+  CompletableFuture<Deployment.@Nullable Base> startRequest(
+      HaltRequest request, JobPlan plan, boolean stalled) {
+    var started = new RequestProgress(request, plan, stalled, context.workers::getMillis);
     pending = started;
     notifyRoot();
     return started.result;
@@ -87,6 +91,11 @@ final class HaltController {
   /** Takes the root's report on the current request. */
   void handleAligned(CommitProposal.Aligned report) {
     requireNonNull(pending).handleAligned(report);
+  }
+
+  /** Returns true if the pending request takes the job's last checkpoint now. */
+  boolean isReady(JobObservation job) {
+    return pending != null && pending.isReady(job);
   }
 
   /** Takes the steps that are possible now. Returns true if the next one is a transition. */
@@ -181,7 +190,9 @@ final class HaltController {
       case HaltRequest.Cancel _ -> planEnd(JobRecord.State.CANCELLED, progress, job, base);
       // A failing job may never reach an aligned checkpoint, and the update may be its fix.
       case HaltRequest.Update(JobChange change) ->
-          job.isStoppedOrFailing() || progress.isAlignedAt(base)
+          job.isStoppedOrFailing()
+                  || progress.isAlignedAt(base)
+                  || progress.acceptsChannelState(job)
               ? planUpdate(change, job, base)
               : null;
       case HaltRequest.ApplyRepair request -> planRepair(request, progress, job, base);

@@ -166,7 +166,7 @@ final class JobSupervisor {
     if (inTransition) {
       return;
     }
-    if (halts.hasRequest() && halts.advanceRequest(observeJob())) {
+    if (halts.hasRequest() && halts.advanceRequest(observeJob()) && group.allowsTransition()) {
       backoff = new RestartBackoff();
       replaceAttempt(record.state() == JobRecord.State.STOPPED);
     } else if (!inTransition && record.state() == JobRecord.State.RUNNING) {
@@ -177,7 +177,12 @@ final class JobSupervisor {
   /** The result is the checkpoint of a pin, and otherwise null. */
   CompletableFuture<Deployment.@Nullable Base> requestHalt(HaltRequest request) {
     restartMillis = context.workers.getMillis();
-    return halts.startRequest(request, record.deployment().plan());
+    return halts.startRequest(request, record.deployment().plan(), isStalled());
+  }
+
+  /** Returns true if the pending request waits for nothing more in this region. */
+  boolean isReadyForTransition() {
+    return inTransition || halts.isReady(observeJob());
   }
 
   /** Ends the pending request, unless a transition may still need it. */
@@ -296,6 +301,10 @@ final class JobSupervisor {
     if (root.verifier.getMismatch() != null) {
       return root.verifier.getMismatch();
     }
+    String unequalEnd = group.findUnequalEnd();
+    if (unequalEnd != null) {
+      return unequalEnd;
+    }
     String taskStall = reports.findStall();
     if (taskStall != null || !isStalled()) {
       return taskStall;
@@ -356,7 +365,8 @@ final class JobSupervisor {
         .filter(region -> !region.equals(this))
         .forEach(region -> region.root.refreshDirective());
     CommitProposal.Aligned aligned = findAligned();
-    if (group.listRegions().stream().allMatch(JobSupervisor::hasFinished)) {
+    if (group.listRegions().stream().allMatch(JobSupervisor::hasFinished)
+        && group.findUnequalEnd() == null) {
       group.listRegions().forEach(region -> region.endJob(JobRecord.State.FINISHED));
     } else if (aligned != null) {
       if (!group.isSearchingCut()) {
@@ -366,7 +376,7 @@ final class JobSupervisor {
     }
   }
 
-  private boolean hasFinished() {
+  boolean hasFinished() {
     return !inTransition && root.hasFinished();
   }
 

@@ -25,6 +25,18 @@ final class JointRequest {
   /** After this time, a request that can do without a cut accepts unequal offsets. */
   private static final long OPTIONAL_CUT_MILLIS = 15_000;
 
+  /** How long an update halts a healthy region for a slower one, before it releases the former. */
+  private static final long MAX_WAIT_MILLIS = 3000;
+
+  /** Whether a region that had to wait has been released. */
+  private enum Deferral {
+    UNUSED,
+    /** Until the others have halted. */
+    ACTIVE,
+    /** All have shown that they can halt, so they wait for each other. */
+    ENDED
+  }
+
   /** Whether the regions must be at equal offsets. */
   enum Cut {
     UNUSED,
@@ -70,6 +82,8 @@ final class JointRequest {
   private final Queue<Outcome> outcomes = new ArrayDeque<>();
   private final Map<JobSupervisor, Deployment.Base> pins = new HashMap<>();
   private @Nullable Throwable failure;
+  private Deferral deferral = Deferral.UNUSED;
+  private long waitStartMillis;
 
   JointRequest(
       LeaderContext context,
@@ -85,6 +99,7 @@ final class JointRequest {
     search = new CutSearch(cut == Cut.UNUSED ? List.of() : List.copyOf(requests.keySet()));
     unstartedRegions = new ArrayDeque<>(requests.keySet());
     startMillis = context.workers.getMillis();
+    waitStartMillis = startMillis;
   }
 
   CutSearch getSearch() {
@@ -93,6 +108,13 @@ final class JointRequest {
 
   boolean isCancellation() {
     return requests.containsValue(new HaltRequest.Cancel());
+  }
+
+  /** A fenced region publishes nothing, so an update fences none before all are ready. */
+  boolean allowsTransition() {
+    return !isUpdate()
+        || (unstartedRegions.isEmpty()
+            && pendingRegions.stream().allMatch(JobSupervisor::isReadyForTransition));
   }
 
   void addOutcome(Outcome outcome) {
@@ -111,12 +133,19 @@ final class JointRequest {
     if (failure == null && search.isSearching()) {
       advanceSearch();
     }
-    if (failure == null && search.getState() != CutSearch.State.CATCHING_UP) {
+    if (failure == null && isUpdate() && deferral != Deferral.ENDED) {
+      advanceDeferral();
+    }
+    if (failure == null
+        && search.getState() != CutSearch.State.CATCHING_UP
+        && deferral != Deferral.ACTIVE) {
       startRequests();
     }
     if (failure != null) {
       withdrawRequests();
-    } else if (!outcomes.isEmpty() && outcomes.size() == pendingRegions.size()) {
+    } else if (!outcomes.isEmpty()
+        && unstartedRegions.isEmpty()
+        && outcomes.size() == pendingRegions.size()) {
       saveOutcomes();
     }
     if (unstartedRegions.isEmpty() && pendingRegions.isEmpty()) {
@@ -125,6 +154,50 @@ final class JointRequest {
               ? result.complete(search.markCut(pins))
               : result.completeExceptionally(failure);
     }
+  }
+
+  private boolean isUpdate() {
+    return requests.values().stream().anyMatch(request -> request instanceof HaltRequest.Update);
+  }
+
+  private void advanceDeferral() {
+    boolean waitsForNone =
+        pendingRegions.stream()
+            .allMatch(
+                region ->
+                    search.isSearching()
+                        ? region.findAligned() != null
+                        : region.isReadyForTransition());
+    long nowMillis = context.workers.getMillis();
+    if (deferral == Deferral.ACTIVE) {
+      if (waitsForNone) {
+        deferral = Deferral.ENDED;
+        if (search.isSearching()) {
+          search.restartSearch();
+          releaseRegions(List.copyOf(pendingRegions));
+        }
+      }
+      return;
+    }
+    List<JobSupervisor> waiting =
+        pendingRegions.stream()
+            .filter(region -> region.findAligned() != null && !region.isStoppedOrFailing())
+            .filter(region -> search.isSearching() || region.isReadyForTransition())
+            .toList();
+    if (waitsForNone || waiting.isEmpty()) {
+      waitStartMillis = nowMillis;
+    } else if (nowMillis - waitStartMillis > MAX_WAIT_MILLIS) {
+      deferral = Deferral.ACTIVE;
+      search.suspendSearch();
+      releaseRegions(waiting);
+    }
+  }
+
+  /** Lets halted {@code regions} continue until their requests start again. */
+  private void releaseRegions(List<JobSupervisor> regions) {
+    regions.forEach(pendingRegions::remove);
+    unstartedRegions.addAll(regions);
+    regions.forEach(JobSupervisor::withdrawRequest);
   }
 
   private void advanceSearch() {
@@ -173,7 +246,9 @@ final class JointRequest {
 
   private void handleResult(
       JobSupervisor region, Deployment.@Nullable Base pin, @Nullable Throwable error) {
-    pendingRegions.remove(region);
+    if (!pendingRegions.remove(region)) {
+      return; // It has been released.
+    }
     if (pin != null) {
       pins.put(region, pin);
     }

@@ -148,6 +148,21 @@ final class RegionGroup {
     }
   }
 
+  /** Returns false while a region's halt must wait for the other regions. */
+  boolean allowsTransition() {
+    JointRequest pending = findRequest();
+    return pending == null || pending.allowsTransition();
+  }
+
+  /** Returns why the job must not end although its regions have finished, or null. */
+  @Nullable String findUnequalEnd() {
+    return JobUpdate.selectCut(getSpec()) == JointRequest.Cut.REQUIRED
+            && listRegions().stream().allMatch(JobSupervisor::hasFinished)
+        ? new SharedSources(listRegions().stream().map(JobSupervisor::describeCopy).toList())
+            .findUnequalEnd()
+        : null;
+  }
+
   boolean isSearchingCut() {
     JointRequest pending = findRequest();
     return pending != null && pending.getSearch().isSearching();

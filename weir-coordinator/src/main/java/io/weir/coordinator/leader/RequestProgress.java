@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestProgress {
   static final long REQUEST_TIMEOUT_MILLIS = 60_000;
 
-  /** After this time, all requests but an update accept channel state. */
+  /** After this time, a request may accept channel state. */
   private static final long ALIGNMENT_TIMEOUT_MILLIS = 20_000;
 
   /** How long sinks may publish nothing while a request needs their output published. */
@@ -47,13 +47,18 @@ final class RequestProgress {
   final CompletableFuture<Deployment.@Nullable Base> result = new CompletableFuture<>();
   private final LongSupplier clockMillis;
   private final long requestMillis;
+
+  /** True if the job had stopped committing before the request. */
+  private final boolean stalled;
+
   private Phase phase;
   private CommitProposal.@Nullable Aligned aligned;
   private long phaseMillis;
   private long publicationMillis;
   private long unpublishedBytes;
 
-  RequestProgress(HaltRequest request, JobPlan plan, LongSupplier clockMillis) {
+  RequestProgress(HaltRequest request, JobPlan plan, boolean stalled, LongSupplier clockMillis) {
+    this.stalled = stalled;
     this.request = request;
     this.clockMillis = clockMillis;
     requestMillis = clockMillis.getAsLong();
@@ -104,21 +109,32 @@ final class RequestProgress {
 
   /** Returns true if the request takes the job's last checkpoint now. */
   boolean isReady(JobObservation job) {
-    boolean acceptsChannelState = !(request instanceof HaltRequest.Update);
-    if (!acceptsChannelState && !job.hasWorkers()) {
+    if (request instanceof HaltRequest.Update && !job.hasWorkers()) {
       return false;
     }
     return switch (phase) {
       case ALIGNING ->
           job.isStoppedOrFailing()
               || (request instanceof HaltRequest.Cancel && job.checkpoint() == null)
-              || (acceptsChannelState && hasElapsed(requestMillis, ALIGNMENT_TIMEOUT_MILLIS));
+              || acceptsChannelState(job);
       case PUBLISHING ->
           isAlignedOutputPublished() || job.hasPublishedBase() || hasPublicationFailed(job);
       case RESTARTING -> job.hasWorkers() || job.isStopped();
       case TESTING -> job.hasWorkers() && (job.started() || job.isStoppedOrFailing());
       case AWAITING_SINKS, PINNING, REPAIRING -> false;
     };
+  }
+
+  /**
+   * Returns true if the request has stopped waiting for empty channels. An update does so only for
+   * a job that hangs, as in a function that never returns, and only if it can restore the channels.
+   */
+  boolean acceptsChannelState(JobObservation job) {
+    return phase == Phase.ALIGNING
+        && hasElapsed(requestMillis, ALIGNMENT_TIMEOUT_MILLIS)
+        && (!(request instanceof HaltRequest.Update(JobChange change))
+            || (stalled
+                && change.adaptToBase(job.checkpoint(), job.record().deployment().plan()) != null));
   }
 
   /** Returns true if the request has stopped waiting for the sinks. */

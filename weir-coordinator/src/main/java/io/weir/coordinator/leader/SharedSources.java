@@ -90,6 +90,42 @@ final class SharedSources {
     return true;
   }
 
+  /** Describes a partition that one copy has read beyond the end that another found, or null. */
+  @Nullable String findUnequalEnd() {
+    var endOffsets = new TreeMap<String, Map<Integer, Long>>();
+    for (Copy region : regions) {
+      for (SharedPosition position : streamPositions(region).toList()) {
+        Long endOffset =
+            endOffsets
+                .computeIfAbsent(position.sourceId(), this::findEndOffsets)
+                .get(position.partition());
+        if (endOffset != null && position.nextOffset() > endOffset) {
+          return "partition=%d of source %s grew while it was read, so one region has ended at offset=%d and region %s at offset=%d: submit the job again, or let it finish with job update --allow-unequal-offsets"
+              .formatted(
+                  position.partition(),
+                  position.sourceId(),
+                  endOffset,
+                  region.role().name(),
+                  position.nextOffset());
+        }
+      }
+    }
+    return null;
+  }
+
+  private Map<Integer, Long> findEndOffsets(String sourceId) {
+    return regions.stream()
+        .flatMap(SharedSources::streamPositions)
+        .filter(
+            position ->
+                position.sourceId().equals(sourceId)
+                    && position.phase() == SharedPosition.Phase.FINISHED
+                    && position.nextOffset() >= 0)
+        .collect(
+            Collectors.toMap(
+                SharedPosition::partition, SharedPosition::nextOffset, Math::min, TreeMap::new));
+  }
+
   private SourceDirective createDirective(
       RegionRole region, String sourceId, @Nullable Map<Integer, Long> offsetLimits) {
     List<Copy> copies =
@@ -136,6 +172,7 @@ final class SharedSources {
         sourceId,
         acknowledges ? committedOffsets : Map.of(),
         startTimes,
+        findEndOffsets(sourceId),
         partitionCount,
         offsetLimits);
   }

@@ -83,8 +83,8 @@ public final class Retention {
         .allMatch(
             vertex -> {
               List<String> headers = findValues(vertex, CHUNK_HEADERS);
-              return headers == null
-                  || headers.equals(listValues(plan, vertex.id(), CHUNK_HEADERS));
+              List<String> next = listValues(plan, vertex.id(), CHUNK_HEADERS);
+              return headers == null || next.isEmpty() || headers.equals(next);
             });
   }
 

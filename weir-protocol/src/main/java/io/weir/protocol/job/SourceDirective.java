@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param committedOffsets what all regions have committed; only one copy gets and acknowledges them
  * @param startTimes see {@link SharedPosition.Phase#PROPOSED}
+ * @param endOffsets where another copy has finished a partition
  * @param partitionCount the highest that a region has discovered
  * @param offsetLimits null to read freely; a partition without an entry is not read
  */
@@ -15,5 +16,6 @@ public record SourceDirective(
     String sourceId,
     Map<Integer, Long> committedOffsets,
     Map<Integer, Long> startTimes,
+    Map<Integer, Long> endOffsets,
     int partitionCount,
     @Nullable Map<Integer, Long> offsetLimits) {}

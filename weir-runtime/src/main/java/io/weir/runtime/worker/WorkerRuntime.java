@@ -142,7 +142,9 @@ public final class WorkerRuntime implements JobHost {
                         .toList();
                 result.complete(
                     new PlannedJob(job.id(), plan, parameters.listReadNames(), regionNames));
-              } catch (IOException | RuntimeException | LinkageError failure) {
+              } catch (OutOfMemoryError error) {
+                throw error;
+              } catch (Throwable failure) {
                 result.completeExceptionally(failure);
               }
             });
@@ -162,7 +164,9 @@ public final class WorkerRuntime implements JobHost {
             return RetentionCatalog.addEntries(graph, described, null, Map.of());
           } catch (IOException exception) {
             throw new UncheckedIOException(exception.getMessage(), exception);
-          } catch (RuntimeException | LinkageError failure) {
+          } catch (OutOfMemoryError error) {
+            throw error;
+          } catch (Throwable failure) {
             // Such a job cannot run, and only an update can replace its JAR.
             LOGGER.warn(
                 "job={} cannot build its stored graph, so its settings are inferred from its state: {}",

@@ -24,6 +24,9 @@ final class LimitedReader implements SourceReader<Object> {
     boolean hasLimits();
 
     long getLimit(int partition);
+
+    /** Returns the offsets at which another copy has finished partitions, which may have grown. */
+    Map<Integer, Long> getEndOffsets();
   }
 
   private final Supplier<SourceReader<Object>> factory;
@@ -58,10 +61,11 @@ final class LimitedReader implements SourceReader<Object> {
                     overrunPartitions.contains(partition.index) && !isAtLimit(partition))) {
       replaceReader();
     }
-    if (!limits.hasLimits() && overrunPartitions.isEmpty()) {
+    if (!limits.hasLimits() && overrunPartitions.isEmpty() && limits.getEndOffsets().isEmpty()) {
       return reader.pollRecords(output);
     }
-    if (partitions.stream().allMatch(this::isAtLimit)) {
+    // A reader may answer only in a poll, and the task's time waits for the answer.
+    if (partitionCount.isDone() && partitions.stream().allMatch(this::isAtLimit)) {
       return false;
     }
     for (SourcePartition partition : partitions) {
@@ -69,7 +73,12 @@ final class LimitedReader implements SourceReader<Object> {
           partition.index,
           isAtLimit(partition) && !partition.finished ? getLogIdentity(partition.index) : "");
     }
-    return reader.pollRecords(new LimitedOutput(output));
+    var limited = new LimitedOutput(output);
+    boolean hasMore = reader.pollRecords(limited);
+    if (limited.truncated) {
+      replaceReader();
+    }
+    return hasMore || limited.truncated;
   }
 
   /** Continues with a new reader at the positions of the unfinished partitions. */
@@ -189,6 +198,9 @@ final class LimitedReader implements SourceReader<Object> {
   private final class LimitedOutput implements SourceOutput<Object> {
     private final SourceOutput<Object> output;
 
+    /** True once a partition has finished in which the reader has further records. */
+    private boolean truncated;
+
     LimitedOutput(SourceOutput<Object> output) {
       this.output = output;
     }
@@ -196,6 +208,7 @@ final class LimitedReader implements SourceReader<Object> {
     /** Ends the poll at a limit, where the reader still knows the log's identity. */
     @Override
     public boolean emitRecord(SourceRecord record, Decoder<Object> decoder) {
+      finishAtEnd(record.partition, record.offset + 1);
       return admitOffset(record.partition, record.nextOffset)
           && output.emitRecord(record, decoder)
           && record.nextOffset < limits.getLimit(record.partition);
@@ -203,6 +216,7 @@ final class LimitedReader implements SourceReader<Object> {
 
     @Override
     public void advanceOffset(int partition, long nextOffset) {
+      finishAtEnd(partition, nextOffset);
       if (admitOffset(partition, nextOffset)) {
         output.advanceOffset(partition, nextOffset);
       }
@@ -220,6 +234,20 @@ final class LimitedReader implements SourceReader<Object> {
     @Override
     public void updatePartitionCount(int count) {
       output.updatePartitionCount(count);
+    }
+
+    /** Finishes a partition if the reader is about to pass the end that another copy has found. */
+    private void finishAtEnd(int index, long readerOffset) {
+      long endOffset = limits.getEndOffsets().getOrDefault(index, Long.MAX_VALUE);
+      if (readerOffset > endOffset
+          && limits.getLimit(index) == Long.MAX_VALUE
+          && partitions.stream()
+              .anyMatch(partition -> partition.index == index && partition.nextOffset <= endOffset)
+          && overrunPartitions.add(index)) {
+        output.advanceOffset(index, endOffset);
+        output.finishPartition(index);
+        truncated = true;
+      }
     }
 
     private boolean admitOffset(int index, long nextOffset) {

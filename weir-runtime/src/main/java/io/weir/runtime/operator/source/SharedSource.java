@@ -46,6 +46,7 @@ public final class SharedSource implements LimitedReader.Limits {
   private int registeredCount;
   private int snapshotPartitionCount;
   private @Nullable Map<Integer, Long> offsetLimits;
+  private final Map<Integer, Long> endOffsets = new TreeMap<>();
   private long directiveCount;
 
   SharedSource(
@@ -89,6 +90,11 @@ public final class SharedSource implements LimitedReader.Limits {
   @Override
   public boolean hasLimits() {
     return offsetLimits != null || !proposedPartitions.isEmpty();
+  }
+
+  @Override
+  public Map<Integer, Long> getEndOffsets() {
+    return endOffsets;
   }
 
   @Override
@@ -143,6 +149,12 @@ public final class SharedSource implements LimitedReader.Limits {
       Long time = directive.startTimes().get(partition.index);
       if (time != null && proposedPartitions.remove(partition.index)) {
         adoptStart(partition, time);
+      }
+      Long endOffset = directive.endOffsets().get(partition.index);
+      if (partition.finished) {
+        endOffsets.remove(partition.index);
+      } else if (endOffset != null) {
+        endOffsets.put(partition.index, endOffset);
       }
       Long offset = directive.committedOffsets().get(partition.index);
       if (offset != null) {

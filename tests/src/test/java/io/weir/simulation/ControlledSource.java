@@ -1,0 +1,83 @@
+package io.weir.simulation;
+
+import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.Source;
+import io.weir.api.connector.SourceOutput;
+import io.weir.api.connector.SourceReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** One region's copy of a source, whose readers behave as the fields of the scenario say. */
+record ControlledSource<T>(Source<T> source, UpdateScenario scenario, String regionName)
+    implements Source<T> {
+  @Override
+  public Class<T> getRecordType() {
+    return source.getRecordType();
+  }
+
+  @Override
+  public boolean isBounded() {
+    return scenario.bounded;
+  }
+
+  @Override
+  public int fetchPartitionCount() throws IOException {
+    return source.fetchPartitionCount();
+  }
+
+  @Override
+  public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
+    if (regionName.equals(scenario.failingRegionName)) {
+      throw new IllegalStateException("injected failure at the start");
+    }
+    SourceReader<T> reader = source.createReader(context, wakeUp);
+    return new SourceReader<>() {
+      private final List<Integer> partitions = new ArrayList<>();
+      private final List<Runnable> responses = new ArrayList<>();
+
+      @Override
+      public void addPartition(int partition, long startOffset) {
+        partitions.add(partition);
+        reader.addPartition(partition, startOffset);
+      }
+
+      @Override
+      public CompletableFuture<Integer> fetchPartitionCount() {
+        if (!scenario.countsInPolls) {
+          return reader.fetchPartitionCount();
+        }
+        var count = new CompletableFuture<Integer>();
+        var _ =
+            reader
+                .fetchPartitionCount()
+                .thenAccept(value -> responses.add(() -> count.complete(value)));
+        return count;
+      }
+
+      @Override
+      public boolean pollRecords(SourceOutput<T> output) throws IOException {
+        responses.forEach(Runnable::run);
+        responses.clear();
+        if (regionName.equals(scenario.pausedRegionName)) {
+          return false;
+        }
+        boolean hasMore = reader.pollRecords(output);
+        if (!hasMore && scenario.inputEnded) {
+          partitions.forEach(output::finishPartition);
+        }
+        return hasMore;
+      }
+
+      @Override
+      public void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {}
+
+      @Override
+      public void close() {
+        reader.close();
+      }
+    };
+  }
+}

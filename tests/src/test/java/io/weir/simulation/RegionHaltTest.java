@@ -1,0 +1,158 @@
+package io.weir.simulation;
+
+import static io.weir.protocol.job.RuntimeParameters.ALLOW_UNEQUAL_OFFSETS;
+import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.coordinator.state.JobRecord;
+import io.weir.simulation.ScriptedLog.Item;
+import io.weir.simulation.UpdateScenario.Counted;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Halts and ends jobs in which one region or one task is far behind. */
+final class RegionHaltTest {
+  private static final Map<String, String> REGIONS = Map.of(REGION_PARAMETER, "alerts");
+
+  @TempDir Path directory;
+
+  @SeededTest(seedCount = 3)
+  void reachesACutWithAReaderThatCountsPartitionsInItsPolls(long seed) {
+    UpdateScenario scenario = createScenario(seed);
+    scenario.countsInPolls = true;
+    scenario.submitJob(REGIONS);
+    scenario.appendReadingsContinuously(20);
+    for (int index = 0; index < 5; index++) {
+      scenario.advanceClock(500);
+      assertThat(scenario.updateJob(Map.of(REGION_PARAMETER, "alerts", "limit", "" + index)))
+          .isCompleted();
+    }
+  }
+
+  @SeededTest(seedCount = 6)
+  void keepsARegionPublishingWhileAnUpdateWaitsForAnother(long seed) {
+    UpdateScenario scenario = createScenario(seed);
+    scenario.submitJob(REGIONS);
+    scenario.appendReading(0);
+    scenario.checkReadings("counted");
+    // Without its store writes, the main region is at the same offsets and completes no checkpoint.
+    scenario.delayCheckpoints(30_000);
+    CompletableFuture<?> update =
+        scenario.cluster.callLeader(
+            leader ->
+                leader.updateJob(
+                    "job",
+                    spec ->
+                        seed % 2 == 0
+                            ? spec.withParallelism(4)
+                            : spec.withParameters(Map.of(REGION_PARAMETER, "alerts", "a", "1"))));
+    scenario.advanceClock(2000);
+    long startMillis = scenario.queue.getMillis();
+    scenario.appendReading(0);
+    scenario.checkReadings("alerts");
+
+    assertThat(scenario.queue.getMillis() - startMillis).isLessThan(8000);
+    scenario.waitUntil(update::isDone);
+    assertThat(update).isCompleted();
+    scenario.checkReadings("counted");
+  }
+
+  @SeededTest(seedCount = 3)
+  void updatesAJobThatHangsFromItsLastCheckpoint(long seed) {
+    UpdateScenario scenario = createScenario(seed);
+    scenario.submitJob(Map.of());
+    scenario.appendReading(0);
+    scenario.checkReadings("counted");
+    scenario.delayCheckpoints(Integer.MAX_VALUE);
+    scenario.appendReading(0);
+    scenario.advanceClock(5000);
+
+    assertThat(scenario.updateJob(Map.of("fix", "1"))).isCompleted();
+    scenario.checkReadings("counted");
+  }
+
+  @SeededTest(seedCount = 3)
+  void endsEachCopyOfASourceWhereTheFirstHasEnded(long seed) {
+    UpdateScenario scenario = startBoundedJob(seed);
+    scenario.readings.appendItem(0);
+    scenario.pausedRegionName = "";
+
+    scenario.waitUntil(() -> scenario.cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    scenario.checkReadings("alerts");
+    scenario.checkReadings("counted");
+  }
+
+  @SeededTest(seedCount = 3)
+  void finishesWithUnequalEndsOnlyWithConsent(long seed) {
+    UpdateScenario scenario = createScenario(seed);
+    scenario.bounded = true;
+    scenario.submitJob(REGIONS);
+    scenario.appendReading(0);
+    scenario.cluster.raft.loseMajority();
+    scenario.pausedRegionName = "main";
+    scenario.advanceClock(500);
+    scenario.inputEnded = true;
+    scenario.advanceClock(500);
+    scenario.appendReading(0);
+    scenario.pausedRegionName = "";
+    scenario.advanceClock(500);
+    scenario.cluster.raft.electLeader();
+    scenario.checkReadings("counted");
+    scenario.advanceClock(5000);
+
+    assertThat(scenario.cluster.getLastRecord().state()).isEqualTo(JobRecord.State.RUNNING);
+    CompletableFuture<?> cause =
+        scenario.callLeader(
+            leader -> CompletableFuture.completedFuture(leader.getJob("job").stallCause()));
+    assertThat(((Optional<?>) cause.join()).orElseThrow()).asString().contains("grew while");
+    assertThat(
+            scenario.updateJob(Map.of(REGION_PARAMETER, "alerts", ALLOW_UNEQUAL_OFFSETS, "true")))
+        .isCompleted();
+    scenario.waitUntil(() -> scenario.cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+  }
+
+  @SeededTest(seedCount = 1)
+  void refusesAGraphWhoseConstructionThrowsAnError(long seed) {
+    var scenario =
+        new UpdateScenario(
+            seed,
+            directory,
+            (_, graph) -> {
+              if (graph.isEnabled("defect")) {
+                throw new AssertionError("unknown mode");
+              }
+              graph.writeRows(graph.getReadings(), "alerts", Item.class);
+            });
+    scenario.submitJob(Map.of());
+
+    assertThat(scenario.updateJob(Map.of("defect", "true")).exceptionNow())
+        .hasMessageContaining("unknown mode");
+  }
+
+  /** Returns a job whose declared region has finished, while the other has read nothing. */
+  private UpdateScenario startBoundedJob(long seed) {
+    UpdateScenario scenario = createScenario(seed);
+    scenario.bounded = true;
+    scenario.pausedRegionName = "main";
+    scenario.appendReading(0);
+    scenario.appendReading(1);
+    scenario.inputEnded = true;
+    scenario.submitJob(REGIONS);
+    scenario.checkReadings("alerts");
+    scenario.advanceClock(2000);
+    return scenario;
+  }
+
+  private UpdateScenario createScenario(long seed) {
+    return new UpdateScenario(
+        seed,
+        directory,
+        (_, graph) -> {
+          graph.writeRows(graph.getReadings(), "alerts", Item.class);
+          graph.writeRows(graph.countItems(graph.getReadings(), "count"), "counted", Counted.class);
+        });
+  }
+}

@@ -108,6 +108,28 @@ final class RegionUpdateTest {
         .hasMessageContaining("--allow-unequal-offsets");
   }
 
+  @SeededTest(seedCount = 8)
+  void rollsBackAnUpgradeWhoseNewRegionFailsBeforeItsFirstCheckpoint(long seed) {
+    UpdateScenario scenario = createScenario(seed);
+    scenario.submitJob(Map.of());
+    scenario.appendReading(0);
+    scenario.checkReadings("counted");
+    scenario.failingRegionName = REGION_NAME;
+    assertThat(scenario.updateJob(Map.of(REGION_PARAMETER, "counted"))).isCompleted();
+    scenario.appendReading(0);
+    if (seed % 2 == 0) {
+      scenario.cluster.workerIds.forEach(id -> scenario.cluster.restartNode(id, 100));
+    }
+    scenario.advanceClock(scenario.queue.random.nextInt(5000, 40_000));
+
+    assertThat(scenario.updateJob(Map.of())).isCompleted();
+
+    scenario.appendReading(1);
+    scenario.checkReadings("plain");
+    scenario.checkReadings("counted");
+    assertThat(scenario.readColumn("counted", "count")).containsExactly(1, 2, 3);
+  }
+
   private UpdateScenario startWithFailingRegion(long seed) {
     UpdateScenario scenario = createScenario(seed);
     scenario.failingRegionName = REGION_NAME;

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param checkpoint the last committed one, or null
  * @param error why the attempt has failed, or null
+ * @param blocked true if the failure of another region keeps this one from committing
  * @param started true if all workers report the attempt as running
  * @param hasWorkers true if some worker can take tasks
  */
@@ -18,6 +19,7 @@ record JobObservation(
     JobRecord record,
     Deployment.@Nullable Base checkpoint,
     @Nullable JobError error,
+    boolean blocked,
     boolean started,
     boolean hasWorkers,
     TaskReports reports) {
@@ -27,7 +29,7 @@ record JobObservation(
 
   /** Returns true if no further checkpoint can be expected. */
   boolean isStoppedOrFailing() {
-    return isStopped() || (error != null && error.causedByJob());
+    return isStopped() || blocked || (error != null && error.causedByJob());
   }
 
   /** Returns true if the attempt only had to publish the output of its base, and has done so. */

@@ -17,6 +17,7 @@ import io.weir.protocol.net.NodeAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,7 +114,23 @@ final class JobSupervisor {
   }
 
   @Nullable JobPlan getStatePlan() {
-    return readHistory().getStatePlan();
+    return group.isAtTransfer()
+            && group.listRegions().stream().anyMatch(region -> region.readHistory().isFailing())
+        ? requireNonNull(record.deployment().base()).plan()
+        : readHistory().getStatePlan();
+  }
+
+  /** Returns true if the last checkpoint is the base, with empty channels and at equal offsets. */
+  boolean isAtCut() {
+    Deployment.Base base = record.deployment().base();
+    return base != null
+        && !base.unaligned()
+        && !base.unequalOffsets()
+        && readHistory().getReportedCheckpointId() <= base.checkpointId();
+  }
+
+  boolean hasProposed() {
+    return root.hasProposed();
   }
 
   /** Returns true if the job should commit and has not for several seconds. */
@@ -275,6 +292,7 @@ final class JobSupervisor {
         createCurrentRecord(),
         findLastCheckpoint(),
         failure == null ? null : failure.error(),
+        record.deployment().mode() == Deployment.Mode.PROCESS && group.isBlockedAtTransfer(),
         deployer.isRunningOnAllMembers(),
         !context.workers.listAvailable().isEmpty(),
         readReports());
@@ -300,6 +318,11 @@ final class JobSupervisor {
     }
     if (root.verifier.getMismatch() != null) {
       return root.verifier.getMismatch();
+    }
+    JobSupervisor awaited = group.findAwaitedRegion();
+    if (awaited != null && hasProposed() && isStalled()) {
+      return "operators have moved, so no region commits before region %s has completed a checkpoint"
+          .formatted(awaited.getRole().name());
     }
     String unequalEnd = group.findUnequalEnd();
     if (unequalEnd != null) {
@@ -402,12 +425,7 @@ final class JobSupervisor {
     TransitionSteps steps = startTransition();
     steps.fenceAttempt(
         () -> {
-          if (root.verifier.getMismatch() != null) {
-            // A later checkpoint may be complete, and refer to objects that only a copy has.
-            steps.limitBase(readHistory().getReportedCheckpointId());
-          }
-          steps.findBase(
-              getState().committedCheckpointId(),
+          Consumer<Deployment.@Nullable Base> listener =
               found -> {
                 Deployment.Base base = halts.describeCheckpoint(found, job);
                 var outcome =
@@ -417,7 +435,19 @@ final class JobSupervisor {
                 } else {
                   saveOutcome(outcome);
                 }
-              },
+              };
+          if (group.isAtTransfer()) {
+            // A later checkpoint has not committed, and would prevent a rollback.
+            listener.accept(record.deployment().base());
+            return;
+          }
+          if (root.verifier.getMismatch() != null) {
+            // A later checkpoint may be complete, and refer to objects that only a copy has.
+            steps.limitBase(readHistory().getReportedCheckpointId());
+          }
+          steps.findBase(
+              getState().committedCheckpointId(),
+              listener,
               cause -> handleBaseFailure(steps, job, cause));
         });
   }

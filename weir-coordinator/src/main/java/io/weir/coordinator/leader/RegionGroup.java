@@ -1,6 +1,9 @@
 package io.weir.coordinator.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.RegionRole;
@@ -146,6 +149,31 @@ final class RegionGroup {
     if (pending != null) {
       pending.advanceRequest();
     }
+  }
+
+  /**
+   * Returns true if an update has moved operators, and no region has committed a checkpoint since.
+   * Only then can a rollback move them back without a new cut.
+   */
+  boolean isAtTransfer() {
+    List<JobSupervisor> regions = listRegions();
+    return regions.size() > 1
+        && regions.stream().allMatch(JobSupervisor::isAtCut)
+        && regions.stream()
+            .map(region -> requireNonNull(region.getRecord().deployment().base()))
+            .anyMatch(base -> CheckpointIds.isAssembled(base.checkpointId()) && !base.savepoint());
+  }
+
+  /** Returns a region for whose first checkpoint after a transfer all commits wait, or null. */
+  @Nullable JobSupervisor findAwaitedRegion() {
+    return isAtTransfer()
+        ? listRegions().stream().filter(region -> !region.hasProposed()).findFirst().orElse(null)
+        : null;
+  }
+
+  /** Returns true if a failing region keeps all others from committing. */
+  boolean isBlockedAtTransfer() {
+    return isAtTransfer() && listRegions().stream().anyMatch(JobSupervisor::isStoppedOrFailing);
   }
 
   /** Returns false while a region's halt must wait for the other regions. */

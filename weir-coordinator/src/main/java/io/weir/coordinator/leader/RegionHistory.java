@@ -30,19 +30,23 @@ record RegionHistory(
   @Nullable JobPlan getStatePlan() {
     Deployment deployment = record.deployment();
     Deployment.Base base = deployment.base();
+    if (record.state() == JobRecord.State.RUNNING && !isFailing()) {
+      return deployment.plan();
+    }
+    return base == null ? null : base.plan();
+  }
+
+  /** Returns true if the job's code has failed since the base, and nothing has committed since. */
+  boolean isFailing() {
+    Deployment.Base base = record.deployment().base();
     long baseId = base == null ? 0 : base.checkpointId();
     // The job's regions share the attempt numbers, so only the base shows which errors are recent.
-    boolean failing =
-        listErrors().stream()
+    return committedCheckpointId <= baseId
+        && listErrors().stream()
             .anyMatch(
                 error ->
                     error.error().causedByJob()
                         && error.attempt() >= CheckpointIds.getAttempt(baseId));
-    boolean advanced = committedCheckpointId > baseId;
-    if (record.state() == JobRecord.State.RUNNING && (!failing || advanced)) {
-      return deployment.plan();
-    }
-    return base == null ? null : base.plan();
   }
 
   /** Returns the record with the failure and the repairs' states since it was stored. */

@@ -76,6 +76,9 @@ final class RootSession {
       return;
     }
     latestProposal = proposal;
+    if (group.findAwaitedRegion() != null) {
+      return; // The root repeats the proposal.
+    }
     verifier.verifyProposal(
         getCommittedId(),
         proposal.checkpointId(),

@@ -135,11 +135,32 @@ public final class Graph {
   /** Returns what has been declared, for the runtime. */
   public LogicalGraph toLogicalGraph() {
     return new LogicalGraph(
-        List.copyOf(nodes),
+        nodes.stream().map(this::adaptSource).toList(),
         Map.copyOf(parallelismById),
         Map.copyOf(stateSettingsById),
         checkpointInterval,
         listRegions());
+  }
+
+  private Node adaptSource(Node node) {
+    return node.operation() instanceof Operation.Read<?> read
+        ? new Node(
+            node.index(),
+            node.name(),
+            adaptRead(read, node.index()),
+            node.inputs(),
+            node.transport())
+        : node;
+  }
+
+  private <T> Operation adaptRead(Operation.Read<T> read, int nodeIndex) {
+    var others = new ArrayList<Source<?>>();
+    for (Node other : nodes) {
+      if (other.index() != nodeIndex && other.operation() instanceof Operation.Read<?> otherRead) {
+        others.add(otherRead.source());
+      }
+    }
+    return new Operation.Read<>(read.source().withOtherSources(others), read.eventTime());
   }
 
   static Duration checkInterval(Duration interval) {

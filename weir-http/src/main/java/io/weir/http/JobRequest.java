@@ -46,6 +46,7 @@ public record JobRequest(
     merged.remove(RuntimeParameters.ALLOW_DROPPED_OUTPUT);
     merged.remove(RuntimeParameters.ALLOW_UNEQUAL_OFFSETS);
     merged.remove(RuntimeParameters.ALLOW_PARTIAL_RESULTS);
+    merged.remove(RuntimeParameters.REPARTITION_SINKS);
     merged.putAll(Objects.requireNonNullElse(parameters, Map.of()));
     var result =
         new JobSpec(

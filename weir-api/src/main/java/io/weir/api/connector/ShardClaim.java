@@ -47,6 +47,11 @@ public interface ShardClaim {
     return false;
   }
 
+  /** Returns true if the destination has confirmed the last chunk of {@code progress}. */
+  default boolean isPublicationConfirmed(SinkProgress progress) {
+    return false;
+  }
+
   /** Returns true if an operator has accepted the loss of output that the destination lacks. */
   default boolean isReset() {
     return false;

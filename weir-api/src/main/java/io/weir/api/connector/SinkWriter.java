@@ -45,8 +45,9 @@ public interface SinkWriter extends AutoCloseable {
   }
 
   /**
-   * Called when no publication has followed the last one for a second, for a destination that makes
-   * it visible asynchronously. Chunks may be prepared at that time.
+   * Called when no publication has followed the last one for a second, and before a job ends or
+   * stops, for a destination that makes it visible asynchronously. Chunks may be prepared at that
+   * time.
    *
    * @throws IOException if opening another writer is needed to make it visible
    */

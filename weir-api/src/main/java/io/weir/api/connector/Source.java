@@ -50,6 +50,14 @@ public interface Source<T> {
   }
 
   /**
+   * Returns this source, adapted to the {@code otherSources} of its job. Two that read one log must
+   * not overwrite each other's acknowledgments. Performs no I/O.
+   */
+  default Source<T> withOtherSources(List<Source<?>> otherSources) {
+    return this;
+  }
+
+  /**
    * Creates a reader with no partitions, without blocking.
    *
    * @param wakeUp thread-safe; schedules a call of {@link SourceReader#pollRecords}

@@ -6,6 +6,7 @@ import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,6 +39,10 @@ final class BrokerAddresses {
 
   static String formatAddress(InetSocketAddress address) {
     return Utils.formatAddress(address.getHostString(), address.getPort());
+  }
+
+  boolean sharesServerWith(BrokerAddresses other) {
+    return !Collections.disjoint(bootstrapAddresses, other.bootstrapAddresses);
   }
 
   /** Returns the addresses, with the one that responded most recently first. */

@@ -240,6 +240,14 @@ final class BrokerConnections implements AutoCloseable {
     return startRequest(node, builder);
   }
 
+  /** Returns true if the metadata requests to {@code address} have long had no response. */
+  boolean isSilent(InetSocketAddress address) {
+    Connection connection = connections.get(getMetadataNode(address).id());
+    return connection != null
+        && !connection.isIdle()
+        && Time.SYSTEM.milliseconds() - connection.activityMillis > SILENCE_MILLIS;
+  }
+
   static IOException createUnreachableError(List<String> failures) {
     return new IOException(
         "no broker of bootstrap-servers responded: "

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ClientThread {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientThread.class);
-  private static final Backoff BACKOFF = new Backoff(5, 250);
+  static final Backoff BACKOFF = new Backoff(5, 250);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   interface Session {
@@ -34,6 +34,7 @@ final class ClientThread {
   private volatile @Nullable BrokerClient activeClient;
   private volatile boolean stopped;
   private volatile String stallCause = "";
+  private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
 
   /** A permanent error ends the thread and goes to {@code failureHandler}. */
   ClientThread(
@@ -80,8 +81,17 @@ final class ClientThread {
     stallCause = cause;
   }
 
+  /** Only the session's thread calls it. */
+  void reportFailure(Exception exception) {
+    stallCause = String.valueOf(exception.getMessage());
+    long nowNanos = System.nanoTime();
+    if (nowNanos - lastWarningNanos >= WARNING_INTERVAL_NANOS) {
+      lastWarningNanos = nowNanos;
+      LOGGER.warn("{} retries: {}", name, stallCause);
+    }
+  }
+
   private void runSessions() {
-    long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
     int failureCount = 0;
     while (!stopped) {
       long startNanos = System.nanoTime();
@@ -89,12 +99,8 @@ final class ClientThread {
         activeClient = client;
         session.runSession(client);
       } catch (IOException | CorruptRecordException exception) {
-        stallCause = String.valueOf(exception.getMessage());
+        reportFailure(exception);
         long nowNanos = System.nanoTime();
-        if (nowNanos - lastWarningNanos >= WARNING_INTERVAL_NANOS) {
-          lastWarningNanos = nowNanos;
-          LOGGER.warn("{} retries: {}", name, exception.getMessage());
-        }
         if (TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos) > BACKOFF.maxMillis()) {
           failureCount = 0;
         }

@@ -7,13 +7,15 @@ import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.io.Decoder;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a topic with {@code read_committed} isolation, from its earliest offsets, and discovers
  * added partitions. It commits offsets to the consumer group {@code weir-<job name>} once a
- * checkpoint covers them.
+ * checkpoint covers them, or to {@code weir-<job name>.<source id>} if another source of the job
+ * reads the topic too.
  */
 public final class KafkaSource<T> implements Source<T> {
   private final KafkaSettings settings;
@@ -22,9 +24,10 @@ public final class KafkaSource<T> implements Source<T> {
   private final Decoder<T> decoder;
   private final @Nullable KeyDecoder<?> keyDecoder;
   private final boolean bounded;
+  private final boolean sharesTopic;
 
   public KafkaSource(KafkaSettings settings, String topic, Class<T> type, Decoder<T> decoder) {
-    this(settings, topic, type, decoder, null, false);
+    this(settings, topic, type, decoder, null, false, false);
   }
 
   private KafkaSource(
@@ -33,7 +36,9 @@ public final class KafkaSource<T> implements Source<T> {
       Class<T> type,
       Decoder<T> decoder,
       @Nullable KeyDecoder<?> keyDecoder,
-      boolean bounded) {
+      boolean bounded,
+      boolean sharesTopic) {
+    this.sharesTopic = sharesTopic;
     this.settings = settings;
     this.topic = topic;
     this.type = type;
@@ -47,7 +52,7 @@ public final class KafkaSource<T> implements Source<T> {
    * fetches it. After a recovery, an unfinished partition ends at its offset at that time.
    */
   public KafkaSource<T> toBounded() {
-    return new KafkaSource<>(settings, topic, type, decoder, keyDecoder, true);
+    return new KafkaSource<>(settings, topic, type, decoder, keyDecoder, true, sharesTopic);
   }
 
   /**
@@ -56,7 +61,25 @@ public final class KafkaSource<T> implements Source<T> {
    */
   public <K> KafkaSource<T> withKeyDecoder(Class<K> keyType, Decoder<K> keyDecoder) {
     return new KafkaSource<>(
-        settings, topic, type, decoder, new KeyDecoder<>(keyType, keyDecoder), bounded);
+        settings,
+        topic,
+        type,
+        decoder,
+        new KeyDecoder<>(keyType, keyDecoder),
+        bounded,
+        sharesTopic);
+  }
+
+  @Override
+  public KafkaSource<T> withOtherSources(List<Source<?>> otherSources) {
+    boolean shared =
+        otherSources.stream()
+            .anyMatch(
+                each ->
+                    each instanceof KafkaSource<?> other
+                        && other.topic.equals(topic)
+                        && other.settings.getAddresses().sharesServerWith(settings.getAddresses()));
+    return new KafkaSource<>(settings, topic, type, decoder, keyDecoder, bounded, shared);
   }
 
   @Override
@@ -99,8 +122,9 @@ public final class KafkaSource<T> implements Source<T> {
 
   @Override
   public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
+    String group = "weir-" + context.jobName() + (sharesTopic ? "." + context.operatorId() : "");
     return new KafkaReader<>(
-        new TopicFetcher(settings, topic, bounded, context, wakeUp),
+        new TopicFetcher(settings, topic, group, bounded, context, wakeUp),
         new TopicMonitor(settings, topic),
         decoder);
   }

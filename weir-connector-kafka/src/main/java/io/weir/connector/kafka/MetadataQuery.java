@@ -94,7 +94,8 @@ final class MetadataQuery {
   }
 
   private boolean mayAwaitResponses(long maxWaitMillis) {
-    return !pending.isEmpty() && Time.SYSTEM.hiResClockMs() - firstResponseMillis < maxWaitMillis;
+    return !pending.keySet().stream().allMatch(connections::isSilent)
+        && Time.SYSTEM.hiResClockMs() - firstResponseMillis < maxWaitMillis;
   }
 
   private MetadataResponse selectView() {

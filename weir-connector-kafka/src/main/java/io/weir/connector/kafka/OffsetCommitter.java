@@ -56,10 +56,10 @@ final class OffsetCommitter {
   private boolean inFlight;
   private int failureCount;
 
-  OffsetCommitter(String topic, ConnectorContext context) {
+  OffsetCommitter(String topic, String group, ConnectorContext context) {
     this.topic = topic;
     this.context = context;
-    group = "weir-" + context.jobName();
+    this.group = group;
   }
 
   /** Thread-safe. */

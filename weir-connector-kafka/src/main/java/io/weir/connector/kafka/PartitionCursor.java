@@ -1,10 +1,13 @@
 package io.weir.connector.kafka;
 
+import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
 
 /** The fetch position in one partition. Only the fetch thread modifies it. */
 final class PartitionCursor {
@@ -22,8 +25,14 @@ final class PartitionCursor {
   Validation validation = Validation.PENDING;
   boolean fetching;
 
-  /** True once a fetch has succeeded in this session. */
-  boolean fetched;
+  /** The start of the last fetch. */
+  long requestNanos = System.nanoTime();
+
+  /** The transient error of the last fetch, which is repeated at {@link #retryNanos}. */
+  @Nullable String failure;
+
+  long retryNanos;
+  private int failureCount;
 
   /** True if the leader does not know the epoch of the last batch, which compaction has removed. */
   boolean epochRemoved;
@@ -70,7 +79,8 @@ final class PartitionCursor {
       epochRemoved = false;
     }
     offset = batches.nextOffset();
-    fetched = true;
+    failure = null;
+    failureCount = 0;
     finished = batches.finished();
     updateLag(data.lastStableOffset());
     unfetchedCount = lag;
@@ -81,6 +91,15 @@ final class PartitionCursor {
       time = endTime;
     }
     return batches;
+  }
+
+  /** A fetch that has blocked the thread for {@code blockedNanos} waits at least as long. */
+  void recordFailure(IOException cause, long blockedNanos) {
+    failure = String.valueOf(cause.getMessage());
+    validation = Validation.PENDING;
+    long backoffNanos =
+        TimeUnit.MILLISECONDS.toNanos(ClientThread.BACKOFF.computeDelayMillis(failureCount++));
+    retryNanos = System.nanoTime() + Math.max(backoffNanos, blockedNanos);
   }
 
   void updateLag(long lastStableOffset) {

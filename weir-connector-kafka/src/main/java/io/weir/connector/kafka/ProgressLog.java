@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.api.io.MalformedRecordException;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,17 +35,15 @@ final class ProgressLog {
    * @param committed the last committed record
    * @param unconfirmed the last record of each transaction that may have another outcome in the
    *     output topic: {@code committed}, or an aborted one after it
-   * @param lastTransactions the last one of each producer id
    */
-  record Tail(
-      ProgressRecord committed,
-      List<ProgressRecord> unconfirmed,
-      List<EndedTransaction> lastTransactions) {}
+  record Tail(ProgressRecord committed, List<ProgressRecord> unconfirmed) {}
 
-  record EndedTransaction(ProgressRecord record, boolean committed) {
-    ProgressRecord.Transaction transaction() {
-      return requireNonNull(record.transaction());
-    }
+  /** A transaction's last record. The {@code outcome} is unknown while it has no marker. */
+  record RecordedTransaction(ProgressRecord record, TransactionOutcome outcome) {}
+
+  interface TransactionListener {
+    /** Takes the last transaction of each producer id, in the order of their records. */
+    void handleTransactions(List<RecordedTransaction> transactions) throws IOException;
   }
 
   private final LogScanner scanner;
@@ -75,9 +74,11 @@ final class ProgressLog {
   /**
    * Returns the last records whose job sequence matches {@code jobFilter}, or null if none is
    * committed. Searches backward from the high watermark, so that the time does not grow with the
-   * log. No transaction may be open.
+   * log. No transaction may be open. {@code listener} gets those of all jobs before that is
+   * checked.
    */
-  @Nullable Tail findProgress(LongPredicate jobFilter) throws IOException {
+  @Nullable Tail findProgress(LongPredicate jobFilter, TransactionListener listener)
+      throws IOException {
     int index = partition.partition();
     long startOffset =
         requireNonNull(
@@ -91,6 +92,7 @@ final class ProgressLog {
       var reader = new TailReader(jobFilter);
       scanner.scanBatches(
           Map.of(partition.partition(), offset), Map.of(partition.partition(), endOffset), reader);
+      listener.handleTransactions(reader.listLastTransactions());
       tail = reader.getTail();
     }
     return tail;
@@ -104,7 +106,7 @@ final class ProgressLog {
     private final Map<Long, Map.Entry<Long, byte[]>> openRecords = new HashMap<>();
 
     private final NavigableMap<Long, ProgressRecord> unconfirmed = new TreeMap<>();
-    private final Map<Long, EndedTransaction> lastTransactions = new HashMap<>();
+    private final NavigableMap<Long, RecordedTransaction> transactionsByOffset = new TreeMap<>();
     private @Nullable ProgressRecord committed;
     private long committedOffset = -1;
 
@@ -134,6 +136,17 @@ final class ProgressLog {
       return true;
     }
 
+    List<RecordedTransaction> listLastTransactions() {
+      openRecords
+          .values()
+          .forEach(open -> addRecord(open.getKey(), open.getValue(), TransactionOutcome.UNKNOWN));
+      var producerIds = new HashSet<Long>();
+      return transactionsByOffset.descendingMap().values().stream()
+          .filter(each -> producerIds.add(requireNonNull(each.record().transaction()).producerId()))
+          .toList()
+          .reversed();
+    }
+
     @Nullable Tail getTail() throws IOException {
       if (!openRecords.isEmpty()) {
         throw new IOException(
@@ -142,10 +155,7 @@ final class ProgressLog {
       }
       return committed == null
           ? null
-          : new Tail(
-              committed,
-              List.copyOf(unconfirmed.tailMap(committedOffset).values()),
-              List.copyOf(lastTransactions.values()));
+          : new Tail(committed, List.copyOf(unconfirmed.tailMap(committedOffset).values()));
     }
 
     private void addRecord(long offset, byte[] value, TransactionOutcome outcome) {
@@ -153,12 +163,15 @@ final class ProgressLog {
       try {
         record = ProgressRecord.decodeValue(value);
       } catch (MalformedRecordException exception) {
-        if (outcome == TransactionOutcome.ABORTED) {
+        if (outcome != TransactionOutcome.COMMITTED) {
           return;
         }
         throw new IllegalStateException(
             "cannot read offset=%d of %s: %s".formatted(offset, partition, exception.getMessage()),
             exception);
+      }
+      if (record.transaction() != null) {
+        transactionsByOffset.put(offset, new RecordedTransaction(record, outcome));
       }
       if (!jobFilter.test(record.jobSequence())) {
         return;
@@ -166,11 +179,6 @@ final class ProgressLog {
       if (outcome == TransactionOutcome.COMMITTED && offset > committedOffset) {
         committed = record;
         committedOffset = offset;
-      }
-      if (record.transaction() != null) {
-        lastTransactions.put(
-            record.transaction().producerId(),
-            new EndedTransaction(record, outcome == TransactionOutcome.COMMITTED));
       }
       if (record.hasOutput()) {
         unconfirmed.put(offset, record);

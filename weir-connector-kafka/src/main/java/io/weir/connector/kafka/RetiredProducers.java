@@ -1,6 +1,12 @@
 package io.weir.connector.kafka;
 
+import static java.util.Objects.requireNonNull;
+
+import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.ShardClaim;
+import io.weir.connector.kafka.ProgressLog.RecordedTransaction;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
@@ -8,34 +14,55 @@ import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerSta
 
 /**
  * Writes the skipped markers of producer ids that no coordinator knows any more, as after the
- * expiry of their transactional ids. The progress log still has their outcomes. Such an id is never
- * used again, so no marker can reach a later transaction.
+ * expiry of their transactional ids. Such an id is never used again, so no marker can reach a later
+ * transaction.
  */
-final class RetiredProducers {
-  private RetiredProducers() {}
-
-  /** {@code tail} must hold only records from before the initialization of {@code transactions}. */
-  static void repairMarkers(ProgressLog.Tail tail, OutputLog outputLog, Transactions transactions)
-      throws IOException {
-    TransactionMarkers markers = transactions.getProducer().getMarkers();
-    for (ProgressLog.EndedTransaction last : tail.lastTransactions()) {
-      long producerId = last.transaction().producerId();
-      if (transactions.hasProducerId(producerId)) {
-        continue;
-      }
-      Map<TopicPartition, ProducerState> open = markers.fetchOpenTransactions(producerId);
-      if (open.isEmpty()) {
-        continue;
-      }
-      // Any other open transaction is a later one without a progress record, which never commits.
-      Set<Integer> recorded = outputLog.fetchOpenPartitions(last.transaction());
-      for (var entry : open.entrySet()) {
-        TopicPartition partition = entry.getKey();
-        if (partition.topic().equals(outputLog.getTopic())) {
-          boolean committed = last.committed() && recorded.contains(partition.partition());
-          markers.writeMarker(partition, entry.getValue(), committed);
-        }
+record RetiredProducers(
+    OutputLog outputLog, Transactions transactions, ShardClaim claim, ConnectorContext context) {
+  /** {@code recorded} has the last transaction of each producer id, in the order of the log. */
+  void repairMarkers(List<RecordedTransaction> recorded) throws IOException {
+    // A later writer may have producer ids that this one does not know.
+    if (recorded.stream().anyMatch(each -> isFromLaterWriter(each.record()))) {
+      return;
+    }
+    for (RecordedTransaction each : recorded) {
+      ProgressRecord.Transaction transaction = requireNonNull(each.record().transaction());
+      if (!transactions.hasProducerId(transaction.producerId())) {
+        repairMarkers(transaction, isCommitted(each, each.equals(recorded.getLast())));
       }
     }
+  }
+
+  /**
+   * If the progress record lacks its marker too, the writer's next transaction proves that it has
+   * requested the commit. An unconfirmed one may be aborted: the runtime still has its chunks, and
+   * the recovery completes a partial commit.
+   */
+  private boolean isCommitted(RecordedTransaction transaction, boolean last) {
+    ProgressRecord record = transaction.record();
+    return transaction.outcome() == TransactionOutcome.UNKNOWN
+        ? !last || claim.isPublicationConfirmed(record.toProgress(record.sequence()))
+        : transaction.outcome() == TransactionOutcome.COMMITTED;
+  }
+
+  private void repairMarkers(ProgressRecord.Transaction transaction, boolean committed)
+      throws IOException {
+    TransactionMarkers markers = transactions.getProducer().getMarkers();
+    Map<TopicPartition, ProducerState> open =
+        markers.fetchOpenTransactions(transaction.producerId());
+    Set<Integer> written = open.isEmpty() ? Set.of() : outputLog.fetchOpenPartitions(transaction);
+    for (var entry : open.entrySet()) {
+      TopicPartition partition = entry.getKey();
+      // Any other open transaction is a later one without a progress record, which never commits.
+      boolean recorded =
+          partition.equals(transactions.getProgressPartition())
+              || written.contains(partition.partition());
+      markers.writeMarker(partition, entry.getValue(), committed && recorded);
+    }
+  }
+
+  private boolean isFromLaterWriter(ProgressRecord record) {
+    return record.jobSequence() > context.jobSequence()
+        || (record.jobSequence() == context.jobSequence() && record.attempt() > context.attempt());
   }
 }

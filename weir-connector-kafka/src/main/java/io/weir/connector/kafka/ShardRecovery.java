@@ -44,7 +44,7 @@ final class ShardRecovery {
   private final Transactions transactions;
   private final ShardClaim claim;
   private final long jobSequence;
-  private final int attempt;
+  private final RetiredProducers retiredProducers;
 
   private @Nullable JobOutput ownerOutput;
 
@@ -62,7 +62,7 @@ final class ShardRecovery {
     this.transactions = transactions;
     this.claim = claim;
     jobSequence = context.jobSequence();
-    attempt = context.attempt();
+    retiredProducers = new RetiredProducers(outputLog, transactions, claim, context);
   }
 
   /** Returns the position in the claiming job's sequences. */
@@ -95,7 +95,7 @@ final class ShardRecovery {
   private @Nullable SinkProgress findProgress(LongPredicate jobFilter) throws IOException {
     ProgressLog.Tail tail;
     try {
-      tail = progressLog.findProgress(jobFilter);
+      tail = progressLog.findProgress(jobFilter, retiredProducers::repairMarkers);
     } catch (IOException exception) {
       raiseHighWatermarks(exception, Set.of(progressLog.getPartition()));
       throw exception;
@@ -103,17 +103,8 @@ final class ShardRecovery {
     if (tail == null) {
       return null;
     }
-    if (output == null && tail.lastTransactions().stream().noneMatch(this::isFromLaterWriter)) {
-      RetiredProducers.repairMarkers(tail, outputLog, transactions);
-    }
     output = findOutput(tail);
     return output.record.toProgress(output.position.sequence());
-  }
-
-  private boolean isFromLaterWriter(ProgressLog.EndedTransaction transaction) {
-    ProgressRecord record = transaction.record();
-    return record.jobSequence() > jobSequence
-        || (record.jobSequence() == jobSequence && record.attempt() > attempt);
   }
 
   private JobOutput findOutput(ProgressLog.Tail tail) throws IOException {

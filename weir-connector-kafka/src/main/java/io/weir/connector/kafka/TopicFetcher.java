@@ -9,8 +9,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -23,6 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -73,12 +72,15 @@ final class TopicFetcher {
   private final List<PartitionCursor> cursors = new CopyOnWriteArrayList<>();
   private final Queue<FetchedBatches> queue = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
+  private final FetchOrder order = new FetchOrder();
   private final Set<Node> fetchingNodes = new HashSet<>();
   private final Map<Node, Long> lastFetchNanos = new HashMap<>();
   private volatile int partitionCount;
   private volatile @Nullable RuntimeException failure;
   private volatile long pacingNanos = MIN_PACING_NANOS;
-  private int rotation;
+
+  /** True after a failed fetch, which a change of leader may explain. */
+  private boolean needsMetadata;
 
   /** A batch of the response that the task has read last. */
   private @Nullable ByteBuffer lastBatch;
@@ -86,12 +88,13 @@ final class TopicFetcher {
   TopicFetcher(
       KafkaSettings settings,
       String topic,
+      String group,
       boolean bounded,
       ConnectorContext context,
       Runnable wakeUp) {
     this.topic = topic;
     this.bounded = bounded;
-    this.committer = new OffsetCommitter(topic, context);
+    this.committer = new OffsetCommitter(topic, group, context);
     this.validator = new PositionValidator(topic);
     this.fetchBytes = Math.clamp(context.memoryBytes() / 3, MIN_FETCH_BYTES, MAX_FETCH_BYTES);
     this.maxDeferredBytes = context.memoryBytes();
@@ -193,7 +196,6 @@ final class TopicFetcher {
     fetchingNodes.clear();
     for (PartitionCursor cursor : cursors) {
       cursor.fetching = false;
-      cursor.fetched = false;
       cursor.validation = PartitionCursor.Validation.PENDING;
     }
     committer.forgetCoordinator();
@@ -202,6 +204,7 @@ final class TopicFetcher {
       // A cursor that is added later needs later metadata.
       List<PartitionCursor> active = List.copyOf(cursors);
       TopicLayout layout = client.fetchLayout(topic);
+      needsMetadata = false;
       for (PartitionCursor cursor : active) {
         validator.checkTopicId(client, layout, cursor);
       }
@@ -217,23 +220,31 @@ final class TopicFetcher {
           leaders.contains(Node.noNode()) ? LEADERLESS_INTERVAL_NANOS : METADATA_INTERVAL_NANOS;
       for (long startNanos = System.nanoTime();
           !thread.isStopped()
+              && !needsMetadata
               && cursors.size() == active.size()
               && System.nanoTime() - startNanos < intervalNanos; ) {
         committer.commitIfDue(client);
         client.pollResponses(
-            queuedBytes.get() < maxQueuedBytes
-                ? startFetches(client, layout, selectCursors(active, leaders), maxBytes)
-                : MAX_WAIT_MILLIS);
+            startFetches(client, layout, selectCursors(active, leaders), maxBytes));
       }
-      int leaderless = leaders.indexOf(Node.noNode());
-      if (leaderless >= 0) {
-        thread.setStallCause("topic=" + topic + " partition=" + leaderless + " has no leader");
-      } else if (active.stream().noneMatch(cursor -> cursor.fetching && !cursor.fetched)) {
-        thread.setStallCause("");
-      }
+      thread.setStallCause(findStallCause(active, leaders));
     }
     committer.commitLatest(client);
     client.awaitResponses();
+  }
+
+  private String findStallCause(List<PartitionCursor> active, List<Node> leaders) {
+    int leaderless = leaders.indexOf(Node.noNode());
+    return leaderless >= 0
+        ? "topic=" + topic + " partition=" + leaderless + " has no leader"
+        : active.stream().flatMap(each -> Stream.ofNullable(each.failure)).findFirst().orElse("");
+  }
+
+  /** The other partitions continue, on their own connections or in later fetches. */
+  private void recordFailure(List<PartitionCursor> failed, IOException cause, long blockedNanos) {
+    failed.forEach(cursor -> cursor.recordFailure(cause, blockedNanos));
+    thread.reportFailure(cause);
+    needsMetadata = true;
   }
 
   private long countLeaders(List<Node> leaders) {
@@ -251,8 +262,7 @@ final class TopicFetcher {
       BrokerClient client,
       TopicLayout layout,
       Map<Node, List<PartitionCursor>> cursorsByNode,
-      int maxBytes)
-      throws IOException {
+      int maxBytes) {
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(MAX_WAIT_MILLIS);
     long nowNanos = System.nanoTime();
     for (Map.Entry<Node, List<PartitionCursor>> entry : cursorsByNode.entrySet()) {
@@ -260,35 +270,35 @@ final class TopicFetcher {
       long remainingNanos = lastNanos == null ? 0 : lastNanos + pacingNanos - nowNanos;
       if (remainingNanos <= 0 || entry.getValue().stream().anyMatch(PartitionCursor::isInBacklog)) {
         lastFetchNanos.put(entry.getKey(), nowNanos);
-        startFetch(client, layout, entry.getKey(), entry.getValue(), maxBytes);
+        try {
+          startFetch(client, layout, entry.getKey(), entry.getValue(), maxBytes);
+        } catch (IOException exception) {
+          recordFailure(entry.getValue(), exception, System.nanoTime() - nowNanos);
+        }
       } else {
         waitNanos = Math.min(waitNanos, remainingNanos);
       }
     }
-    return Math.ceilDiv(waitNanos, 1_000_000);
+    return needsMetadata ? 0 : Math.ceilDiv(waitNanos, 1_000_000);
   }
 
-  /**
-   * Returns the partitions to fetch, by idle leader. A partition waits while it is more than one
-   * fetch ahead of another's backlog, because its records would only wait in the job's state.
-   */
+  /** Returns the partitions to fetch, by idle leader. */
   private Map<Node, List<PartitionCursor>> selectCursors(
       List<PartitionCursor> active, List<Node> leaders) throws IOException {
     var readable = new ArrayList<PartitionCursor>();
-    long maxTime = Long.MAX_VALUE;
     for (PartitionCursor cursor : active) {
       if (cursor.partition >= leaders.size()) {
         throw new IOException("the broker's metadata lacks partition=" + cursor.partition);
       }
       if (!cursor.isFinished() && !leaders.get(cursor.partition).isEmpty()) {
         readable.add(cursor);
-        maxTime = Math.min(maxTime, cursor.estimateNextTime());
       }
     }
     var cursorsByNode = new HashMap<Node, List<PartitionCursor>>();
-    for (PartitionCursor cursor : readable) {
+    boolean hasCapacity = queuedBytes.get() < maxQueuedBytes;
+    for (PartitionCursor cursor : order.selectCursors(readable, hasCapacity, System.nanoTime())) {
       Node leader = leaders.get(cursor.partition);
-      if (cursor.getTime() <= maxTime && !cursor.fetching && !fetchingNodes.contains(leader)) {
+      if (!fetchingNodes.contains(leader)) {
         cursorsByNode.computeIfAbsent(leader, _ -> new ArrayList<>()).add(cursor);
       }
     }
@@ -305,43 +315,59 @@ final class TopicFetcher {
     if (bounded) {
       resolveEndOffsets(client, layout, selected);
     }
-    // The broker fills the response in this order, so a backlog is read oldest first, in long runs.
-    Collections.rotate(selected, rotation++);
-    selected.sort(Comparator.comparingLong(PartitionCursor::getTime));
-    var partitions = new LinkedHashMap<TopicPartition, FetchRequest.PartitionData>();
-    var cursorsByPartition = new HashMap<Integer, PartitionCursor>();
     for (PartitionCursor cursor : selected) {
       resolveOffset(client, leader, cursor);
+    }
+    order.sortCursors(selected);
+    var partitions = new LinkedHashMap<TopicPartition, FetchRequest.PartitionData>();
+    for (PartitionCursor cursor : selected) {
       partitions.put(
           new TopicPartition(topic, cursor.partition),
-          cursor.createRequest(maxBytes, layout.leaderEpochs().get(cursor.partition)));
-      cursorsByPartition.put(cursor.partition, cursor);
+          cursor.createRequest(
+              order.getPartitionBytes(cursor, maxBytes),
+              layout.leaderEpochs().get(cursor.partition)));
       cursor.fetching = true;
+      cursor.requestNanos = System.nanoTime();
     }
     fetchingNodes.add(leader);
     int waitMillis = selected.size() == cursors.size() ? MAX_IDLE_WAIT_MILLIS : MAX_WAIT_MILLIS;
-    client.<FetchResponse>startRequest(
+    client.startFallibleRequest(
         leader,
         FetchRequest.Builder.forConsumer(FETCH_VERSION, waitMillis, 1, partitions)
             .isolationLevel(IsolationLevel.READ_COMMITTED)
             .setMaxBytes(maxBytes),
-        response -> {
+        outcome -> {
           fetchingNodes.remove(leader);
           selected.forEach(cursor -> cursor.fetching = false);
           try {
-            for (var data : LogRequests.getPartitions(response, topic)) {
-              acceptData(
-                  client,
-                  layout,
-                  requireNonNull(cursorsByPartition.get(data.partitionIndex())),
-                  data);
-            }
+            acceptResponse(client, layout, selected, outcome.getResponse());
+          } catch (IOException exception) {
+            recordFailure(selected, exception, 0);
           } finally {
             if (!queue.isEmpty()) {
               wakeUp.run();
             }
           }
         });
+  }
+
+  private void acceptResponse(
+      BrokerClient client,
+      TopicLayout layout,
+      List<PartitionCursor> selected,
+      FetchResponse response)
+      throws IOException {
+    var cursorsByPartition = new HashMap<Integer, PartitionCursor>();
+    selected.forEach(cursor -> cursorsByPartition.put(cursor.partition, cursor));
+    for (var data : LogRequests.getPartitions(response, topic)) {
+      PartitionCursor cursor = requireNonNull(cursorsByPartition.get(data.partitionIndex()));
+      long startNanos = System.nanoTime();
+      try {
+        acceptData(client, layout, cursor, data);
+      } catch (IOException exception) {
+        recordFailure(List.of(cursor), exception, System.nanoTime() - startNanos);
+      }
+    }
   }
 
   private static void resolveEndOffsets(

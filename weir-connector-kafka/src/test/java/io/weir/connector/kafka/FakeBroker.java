@@ -115,7 +115,7 @@ final class FakeBroker implements AutoCloseable {
     return MemoryRecords.withRecords(offset, Compression.NONE, 0, record);
   }
 
-  /** The {@code unfenced} brokers are in sync, and the first one leads. The replicas are 1 to 3. */
+  /** The {@code unfenced} brokers are in sync, and lead in turn. The replicas are 1 to 3. */
   void setMetadata(int epoch, FakeBroker... unfenced) {
     leaderEpoch = epoch;
     unfencedBrokers = List.of(unfenced);
@@ -222,7 +222,7 @@ final class FakeBroker implements AutoCloseable {
             .add(
                 new MetadataResponseData.MetadataResponsePartition()
                     .setPartitionIndex(index)
-                    .setLeaderId(brokers.getFirst().id())
+                    .setLeaderId(brokers.get(index % brokers.size()).id())
                     .setLeaderEpoch(leaderEpoch)
                     .setReplicaNodes(List.of(1, 2, 3))
                     .setIsrNodes(brokers.stream().map(Node::id).toList()));
@@ -238,7 +238,9 @@ final class FakeBroker implements AutoCloseable {
 
   private ApiMessage listOffsets(ListOffsetsRequest request) {
     var topic = request.topics().getFirst();
-    var result = new ListOffsetsResponseData.ListOffsetsPartitionResponse();
+    var result =
+        new ListOffsetsResponseData.ListOffsetsPartitionResponse()
+            .setPartitionIndex(topic.partitions().getFirst().partitionIndex());
     long timestamp = topic.partitions().getFirst().timestamp();
     if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
       result.setOffset(0);
@@ -269,6 +271,7 @@ final class FakeBroker implements AutoCloseable {
     long readableOffset = highWatermark;
     var result =
         new FetchResponseData.PartitionData()
+            .setPartitionIndex(topic.partitions().getFirst().partition())
             .setHighWatermark(readableOffset)
             .setLastStableOffset(readableOffset)
             .setRecords(MemoryRecords.EMPTY);

@@ -3,18 +3,22 @@ package io.weir.connector.kafka;
 import static io.weir.connector.kafka.TestKafka.getResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.Graph;
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.SourceReader;
+import io.weir.api.graph.Node;
+import io.weir.api.graph.Operation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Attempt 2 of job 2 has committed offset 50, and then another reader commits. */
 @Timeout(120)
 final class GroupOffsetsTest {
   @RegisterExtension static final SharedBroker BROKER = new SharedBroker();
@@ -22,6 +26,7 @@ final class GroupOffsetsTest {
   private final TestKafka kafka = BROKER.getKafka();
   private final String topic = kafka.createTopic(1);
 
+  /** Attempt 2 of job 2 has committed offset 50, and then another reader commits. */
   @ParameterizedTest
   @CsvSource({
     "2, 1, 10, 50",
@@ -43,10 +48,40 @@ final class GroupOffsetsTest {
     }
   }
 
+  @Test
+  void givesEachSourceOfOneTopicItsOwnGroup() throws IOException {
+    var graph = new Graph();
+    KafkaSource<String> source = TestReader.createSource(kafka.createSettings(Map.of()), topic);
+    KafkaSink<String> sink = TestSinks.createSink(kafka.createSettings(Map.of()), topic);
+    graph.readFrom("first", source).writeTo("first-output", sink);
+    graph.readFrom("second", source).writeTo("second-output", sink);
+
+    for (Node node : graph.toLogicalGraph().nodes()) {
+      if (node.operation() instanceof Operation.Read<?> read) {
+        var context = new ConnectorContext(topic, "id", 1, 1, node.name(), 1 << 20);
+        try (SourceReader<?> reader = read.source().createReader(context, () -> {})) {
+          reader.addPartition(0, 0);
+          reader.acknowledgeOffsets(Map.of(0, 0L));
+          startFetching(reader);
+          TestKafka.waitUntil("a commit", () -> fetchOffset(topic + "." + node.name()) == 0);
+        }
+      }
+    }
+    assertThat(fetchOffset(topic)).isEqualTo(-1);
+  }
+
+  @SuppressWarnings("unchecked")
+  private void startFetching(SourceReader<?> reader) throws IOException {
+    try (var output =
+        new TestReader(TestReader.createSource(kafka.createSettings(Map.of()), topic))) {
+      ((SourceReader<String>) reader).pollRecords(output);
+    }
+  }
+
   /** Makes one attempt, and returns the group's offset, or -1. */
   private long commitOffset(long jobSequence, int attempt, long offset) {
     var context = new ConnectorContext(topic, "id", jobSequence, attempt, "source", 1 << 20);
-    var committer = new OffsetCommitter(topic, context);
+    var committer = new OffsetCommitter(topic, "weir-" + topic, context);
     committer.acknowledgeOffsets(Map.of(0, offset));
     try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
       committer.commitLatest(client);
@@ -54,11 +89,15 @@ final class GroupOffsetsTest {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+    return fetchOffset(topic);
+  }
+
+  private long fetchOffset(String groupSuffix) {
     OffsetAndMetadata stored =
         getResult(
                 kafka
                     .admin
-                    .listConsumerGroupOffsets("weir-" + topic)
+                    .listConsumerGroupOffsets("weir-" + groupSuffix)
                     .partitionsToOffsetAndMetadata())
             .get(new TopicPartition(topic, 0));
     return stored == null ? -1 : stored.offset();

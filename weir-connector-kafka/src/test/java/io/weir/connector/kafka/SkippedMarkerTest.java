@@ -5,6 +5,8 @@ import static io.weir.connector.kafka.TestSinks.createContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.api.connector.ShardClaim;
+import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
 import java.io.IOException;
 import java.util.List;
@@ -14,6 +16,7 @@ import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -79,6 +82,55 @@ final class SkippedMarkerTest {
     }
   }
 
+  /** No partition has the marker, so only the runtime knows whether the commit was confirmed. */
+  @Test
+  void endsAnExpiredTransactionWhoseProgressLacksTheMarkerToo() throws IOException {
+    try (var kafka = new TestKafka(1, _ -> createBrokerSettings(true))) {
+      KafkaSettings settings = kafka.createSettings(Map.of());
+      KafkaSink<String> confirmedSink = TestSinks.createSink(settings, "committed");
+      KafkaSink<String> unconfirmedSink = TestSinks.createSink(settings, "aborted");
+      createTopicsOnSecondBroker(kafka, settings);
+      for (String topic : TOPICS) {
+        String progressTopic = TestMarkers.getProgressPartition(topic).topic();
+        kafka.deleteTopic(progressTopic);
+        createTopicOnSecondBroker(kafka, progressTopic);
+      }
+      List<byte[]> chunks = List.of(createChunk(confirmedSink, 1, List.of("a")));
+      try (SinkWriter confirmed = openWriter(confirmedSink);
+          SinkWriter unconfirmed = openWriter(unconfirmedSink)) {
+        confirmed.prepareChunks(chunks, 1);
+        unconfirmed.prepareChunks(chunks, 1);
+        kafka.stopBroker(2);
+        confirmed.publishChunks(chunks, 1);
+      }
+      TestKafka.waitUntil(
+          "the expiry", () -> TestKafka.getResult(kafka.admin.listTransactions().all()).isEmpty());
+      kafka.startBroker(2);
+
+      var claim =
+          new ShardClaim() {
+            @Override
+            public long resolveSequence(SinkProgress current, History history) {
+              return current.sequence();
+            }
+
+            @Override
+            public boolean isPublicationConfirmed(SinkProgress progress) {
+              return true;
+            }
+          };
+      try (SinkWriter confirmed =
+              TestSinks.retryOpening(
+                  () -> confirmedSink.claimShard(createContext(1, 2), 0, claim));
+          SinkWriter unconfirmed = openWriter(unconfirmedSink)) {
+        assertThat(confirmed.getPublishedSequence()).isEqualTo(1);
+        assertThat(unconfirmed.getPublishedSequence()).isZero();
+      }
+      assertThat(kafka.readCommitted("committed")).hasSize(1);
+      assertThat(kafka.readCommitted("aborted")).isEmpty();
+    }
+  }
+
   private static Map<String, String> createBrokerSettings(boolean idsExpire) {
     return Map.of(
         "broker.session.timeout.ms", "3000",
@@ -96,11 +148,13 @@ final class SkippedMarkerTest {
     }
     TestKafka.getResult(kafka.admin.deleteTopics(TOPICS).all());
     kafka.startBroker(2);
-    for (String topic : TOPICS) {
-      TestKafka.getResult(
-          kafka.admin.createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(2))))).all());
-      kafka.waitForPartitions(topic, 1);
-    }
+    TOPICS.forEach(topic -> createTopicOnSecondBroker(kafka, topic));
+  }
+
+  private static void createTopicOnSecondBroker(TestKafka kafka, String topic) {
+    TestKafka.getResult(
+        kafka.admin.createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(2))))).all());
+    kafka.waitForPartitions(topic, 1);
   }
 
   private static SinkWriter openWriter(KafkaSink<String> sink) throws IOException {

@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A source that cannot read reports the cause and its lag, and one that can read progresses. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -84,6 +88,31 @@ final class SourceStallTest {
       assertThat(log.getStallCause()).isEmpty();
       var _ = log.appendBatch(0, new byte[1]);
       waitUntil("a cause", () -> log.getStallCause().contains("no broker"));
+    }
+  }
+
+  /** Partition 1 has a backlog of earlier timestamps. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsAPartitionWhileAnothersBrokerIsUnreachable(boolean silent) throws Exception {
+    var other = new FakeBroker(2);
+    for (FakeBroker each : List.of(broker, other)) {
+      each.partitionCount = 2;
+      each.setMetadata(0, broker, other);
+    }
+    broker.batches = offset -> FakeBroker.createBatch(offset, 1_000_000 + offset);
+    broker.setRecordCount(0);
+    other.setRecordCount(1_000_000);
+    try (other;
+        TestReader reader = createReader(Map.of())) {
+      reader.readValues(1);
+      if (silent) {
+        other.handlers.remove(ApiKeys.FETCH);
+      } else {
+        other.close();
+      }
+      broker.setRecordCount(200);
+      reader.pollUntil(() -> reader.nextOffsets.getOrDefault(0, 0L) == 200);
     }
   }
 

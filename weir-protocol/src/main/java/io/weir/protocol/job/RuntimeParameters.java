@@ -44,6 +44,11 @@ public final class RuntimeParameters {
   /** Lets a new job read its savepoint's state files instead of copying them. */
   public static final String LINK_SAVEPOINT = "weir.link-savepoint";
 
+  /**
+   * Lets one submission or update move keys to the partitions that a sink's destination has gained.
+   */
+  public static final String REPARTITION_SINKS = "weir.repartition-sinks";
+
   public static final String NARROW_PARALLELISM = "weir.narrow-parallelism";
 
   /** The number of workers from which a vertex counts as wide. */
@@ -73,6 +78,7 @@ public final class RuntimeParameters {
           NARROW_PARALLELISM,
           PREVIOUS_LATENESS,
           RELAY_MIN_WORKERS,
+          REPARTITION_SINKS,
           SMALL_REGION_MIN_WORKERS,
           STORE_READ_MEGABYTES,
           STORE_READ_REQUESTS,

@@ -1,6 +1,7 @@
 package io.weir.runtime.plan;
 
 import io.weir.api.Parameters;
+import io.weir.api.connector.Sink;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.api.graph.RegionDeclaration;
@@ -153,7 +154,7 @@ public final class Planner {
       parallelism = Math.min(parallelism, partitionCount);
     } else if (vertex.head().operation() instanceof Operation.Write<?> write) {
       kind = JobPlan.VertexKind.SINK;
-      partitionCount = write.sink().fetchPartitionCount();
+      partitionCount = planSinkPartitions(id, write.sink());
       int defaultShardCount =
           findPreviousVertex(id)
               .map(JobPlan.Vertex::parallelism)
@@ -172,6 +173,25 @@ public final class Planner {
         partitionCount,
         names,
         stateRules.continueSchemas(id, StateCatalog.listDeclarations(graph, vertex, parallelism)));
+  }
+
+  /** Consumers see no order between a key's records in its former partition and in its new one. */
+  private int planSinkPartitions(String id, Sink<?> sink) throws IOException {
+    int currentCount = sink.fetchPartitionCount();
+    boolean repartitions =
+        new Parameters(job.parameters())
+            .getChoice(RuntimeParameters.REPARTITION_SINKS, "false", "true")
+            .equals("true");
+    if (repartitions
+        || (previousPlan != null
+            && previousPlan.findOperator(id) instanceof OperatorDescription.Sink previous
+            && !previous.destination().equals(sink.getDestination()))) {
+      return currentCount;
+    }
+    return findPreviousVertex(id)
+        .filter(vertex -> vertex.kind() == JobPlan.VertexKind.SINK && vertex.partitionCount() > 0)
+        .map(vertex -> Math.min(vertex.partitionCount(), currentCount))
+        .orElse(currentCount);
   }
 
   private int getRegionLimit() {

@@ -72,11 +72,24 @@ record ProgressCheck(
 
   @Override
   public boolean isPublicationUnconfirmed(SinkProgress progress) {
-    Optional<Predecessor> predecessor = findPredecessor(progress);
     return mayHoldChunk(progress)
+        && !isPublicationConfirmed(progress)
         && progress.sequence()
-            > confirmedSequence + predecessor.map(Predecessor::sequenceOffset).orElse(0L)
-        && progress.sequence() <= predecessor.map(Predecessor::lastSequence).orElse(maxSequence);
+            <= findPredecessor(progress).map(Predecessor::lastSequence).orElse(maxSequence);
+  }
+
+  @Override
+  public boolean isPublicationConfirmed(SinkProgress progress) {
+    long sequence = Math.max(minSequence, confirmedSequence);
+    if (isOwn(progress)) {
+      return ownership.status() != Status.ADDED && progress.sequence() <= sequence;
+    }
+    return findPredecessor(progress)
+        .filter(
+            job ->
+                progress.sequence()
+                    <= Math.min(job.lastSequence(), sequence + job.sequenceOffset()))
+        .isPresent();
   }
 
   @Override

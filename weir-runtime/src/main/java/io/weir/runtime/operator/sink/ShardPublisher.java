@@ -46,6 +46,7 @@ final class ShardPublisher {
   private final long confirmedBaseSequence;
 
   private final ObjLongConsumer<ShardOwnership> listener;
+  private final Runnable confirmationListener;
   private final Mailbox mailbox;
   private volatile boolean closed;
   private volatile @Nullable String stallCause;
@@ -53,6 +54,7 @@ final class ShardPublisher {
   private volatile @Nullable SinkWriter writer;
   private ShardOwnership ownership;
   private volatile long publishedSequence;
+  private volatile long confirmedSequence;
 
   /** The last chunk that this attempt or an earlier one may have published. */
   private long attemptedSequence;
@@ -67,13 +69,16 @@ final class ShardPublisher {
 
   /**
    * Creates a publisher that calls {@code listener} in the task, with the last published sequence,
-   * after each publication and after a conflict.
+   * after each publication and after a conflict, and {@code confirmationListener} after each
+   * confirmation.
    */
   ShardPublisher(
       OperatorContext context,
       Sink<?> sink,
       ShardState state,
-      ObjLongConsumer<ShardOwnership> listener) {
+      ObjLongConsumer<ShardOwnership> listener,
+      Runnable confirmationListener) {
+    this.confirmationListener = confirmationListener;
     this.context = context;
     this.listener = listener;
     shard = ShardIdentity.of(context, sink.isKeyed());
@@ -102,6 +107,16 @@ final class ShardPublisher {
    */
   void prepareChunks(ChunkRange chunks, long committedSequence) {
     executeCall(() -> attemptPreparation(chunks, committedSequence));
+  }
+
+  /** Confirms the publications so far without the usual delay. */
+  void confirmPublication() {
+    executeCall(this::attemptConfirmation);
+  }
+
+  /** Returns the last chunk that this attempt knows to be visible, or 0. */
+  long getConfirmedSequence() {
+    return confirmedSequence;
   }
 
   void announceChunk(byte[] chunk, long sequence) {
@@ -227,6 +242,8 @@ final class ShardPublisher {
     try {
       if (!closed) {
         openWriter().confirmPublication();
+        confirmedSequence = publishedSequence;
+        context.taskExecutor().execute(confirmationListener);
         if (failureCount == 0) {
           setStallCause(null);
         }

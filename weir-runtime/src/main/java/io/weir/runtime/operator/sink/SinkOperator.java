@@ -39,6 +39,10 @@ public final class SinkOperator implements Operator {
   private final StagedChunks staged;
   private final ShardPublisher publisher;
   private final long divertSequence;
+
+  /** The last chunk that an earlier attempt has published. */
+  private final long restoredSequence;
+
   private final NavigableMap<Long, Long> sequenceByCheckpoint = new TreeMap<>();
   private ShardOwnership ownership;
   private ChunkBuilder builder;
@@ -55,6 +59,9 @@ public final class SinkOperator implements Operator {
 
   /** The last chunk of the latest preparation, which one publication must include whole. */
   private long preparedSequence;
+
+  /** The last chunk of the latest request for a confirmation. */
+  private long confirmationSequence;
 
   private long backlogBytes;
   private int builderBytes;
@@ -80,11 +87,13 @@ public final class SinkOperator implements Operator {
       throw createConflictError();
     }
     divertSequence = state.divertSequence();
+    restoredSequence = state.releasedSequence();
     state.packs().forEach(pack -> pack.blob().retainBlob());
     staged =
         new StagedChunks(
             context.storage(), context.memoryLimit(), state.releasedSequence(), state.packs());
-    publisher = new ShardPublisher(context, sink, state, this::handlePublication);
+    publisher =
+        new ShardPublisher(context, sink, state, this::handlePublication, this::runBacklogListener);
     committedSequence = staged.getLastSequence();
     backlogBytes = staged.getByteCount();
     if (needsWriter) {
@@ -126,13 +135,13 @@ public final class SinkOperator implements Operator {
   @Override
   public void advanceTime(int port, long time) {
     inputTime = time;
+    confirmAtEnd();
   }
 
-  /** Reaches the end only once everything is published. */
+  /** Reaches the end only once everything is visible, since no later writer would repair it. */
   @Override
   public long getOutputTime() {
-    return inputTime == Times.END
-            && (builderBytes > 0 || staged.getReleasedSequence() < staged.getLastSequence())
+    return inputTime == Times.END && (builderBytes > 0 || !isVisible(staged.getLastSequence()))
         ? Times.END - 1
         : inputTime;
   }
@@ -184,14 +193,19 @@ public final class SinkOperator implements Operator {
     }
   }
 
-  /** Runs {@code listener} once all that has been committed so far is published. */
+  /**
+   * Runs {@code listener} once all that has been committed so far is published, and confirmed if
+   * this attempt has published any of it.
+   */
   public void notifyWhenPublished(Runnable listener) {
     long sequence = committedSequence;
     backlogListener =
         () -> {
-          if (staged.getReleasedSequence() >= sequence) {
+          if (sequence <= restoredSequence || isVisible(sequence)) {
             backlogListener = null;
             listener.run();
+          } else {
+            requestConfirmation(sequence);
           }
         };
     backlogListener.run();
@@ -312,8 +326,31 @@ public final class SinkOperator implements Operator {
     committedSequence = Math.max(committedSequence, publishedSequence);
     publishing = false;
     continuePublication();
+    confirmAtEnd();
+    runBacklogListener();
+  }
+
+  private void runBacklogListener() {
     if (backlogListener != null) {
       backlogListener.run();
+    }
+  }
+
+  private boolean isVisible(long sequence) {
+    return staged.getReleasedSequence() >= sequence && publisher.getConfirmedSequence() >= sequence;
+  }
+
+  private void confirmAtEnd() {
+    if (inputTime == Times.END && builderBytes == 0) {
+      requestConfirmation(staged.getLastSequence());
+    }
+  }
+
+  /** Does nothing until the chunks up to {@code sequence} are published. */
+  private void requestConfirmation(long sequence) {
+    if (staged.getReleasedSequence() >= sequence && confirmationSequence < sequence) {
+      confirmationSequence = sequence;
+      publisher.confirmPublication();
     }
   }
 

@@ -1,0 +1,71 @@
+package io.weir.connector.kafka;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Chooses the partitions to fetch. A partition waits while it is more than one fetch ahead of
+ * another's backlog, because its records would only wait in the job's state.
+ */
+final class FetchOrder {
+  /** A backlog whose fetch has had no response for this long holds back no other partition. */
+  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** After this wait a partition gets one small fetch, since its last batch may be misdated. */
+  private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final int SAMPLE_BYTES = 1024;
+
+  private long maxTime = Long.MAX_VALUE;
+  private int rotation;
+
+  /**
+   * Returns those {@code readable} partitions that are due. One that has failed is retried even
+   * without {@code hasCapacity}, so that its error does not outlast the fault.
+   */
+  List<PartitionCursor> selectCursors(
+      List<PartitionCursor> readable, boolean hasCapacity, long nowNanos) {
+    maxTime = Long.MAX_VALUE;
+    for (PartitionCursor cursor : readable) {
+      boolean silent = cursor.fetching && nowNanos - cursor.requestNanos > RESPONSE_TIMEOUT_NANOS;
+      if (cursor.failure == null && !silent) {
+        maxTime = Math.min(maxTime, cursor.estimateNextTime());
+      }
+    }
+    var selected = new ArrayList<PartitionCursor>();
+    for (PartitionCursor cursor : readable) {
+      boolean due =
+          cursor.failure == null
+              ? hasCapacity && (!isAhead(cursor) || isOverdue(cursor, nowNanos))
+              : nowNanos - cursor.retryNanos >= 0;
+      if (due && !cursor.fetching) {
+        selected.add(cursor);
+      }
+    }
+    return selected;
+  }
+
+  /**
+   * The broker fills the response in this order, so a backlog is read oldest first, in long runs.
+   */
+  void sortCursors(List<PartitionCursor> selected) {
+    Collections.rotate(selected, rotation++);
+    selected.sort(
+        Comparator.comparingLong(cursor -> isAhead(cursor) ? Long.MIN_VALUE : cursor.getTime()));
+  }
+
+  int getPartitionBytes(PartitionCursor cursor, int maxBytes) {
+    return isAhead(cursor) ? SAMPLE_BYTES : maxBytes;
+  }
+
+  private boolean isAhead(PartitionCursor cursor) {
+    return cursor.getTime() > maxTime;
+  }
+
+  private static boolean isOverdue(PartitionCursor cursor, long nowNanos) {
+    return cursor.lag > 0 && nowNanos - cursor.requestNanos > MAX_WAIT_NANOS;
+  }
+}

@@ -61,7 +61,7 @@ final class ShardCountTest {
 
     @Override
     public ChunkBuilder createChunkBuilder(int partitionCount) {
-      throw new UnsupportedOperationException();
+      return ChunkBuilder.createConcatenating(new byte[0]);
     }
 
     @Override

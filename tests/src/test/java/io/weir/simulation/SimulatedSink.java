@@ -58,6 +58,9 @@ final class SimulatedSink implements ClaimableSink<String> {
   boolean available = true;
   boolean hashConsistent = true;
   String destination = "log=output";
+  String hashDescription = "";
+  List<String> fields = List.of();
+  List<String> missingFields = List.of();
   long lineCount;
 
   /** A line that the destination refuses, or null. */
@@ -118,6 +121,21 @@ final class SimulatedSink implements ClaimableSink<String> {
   @Override
   public boolean fetchHashConsistency() {
     return hashConsistent;
+  }
+
+  @Override
+  public String describeHash() {
+    return hashDescription;
+  }
+
+  @Override
+  public List<String> listFields() {
+    return fields;
+  }
+
+  @Override
+  public List<String> fetchMissingFields(List<String> names) {
+    return names.stream().filter(missingFields::contains).toList();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.DataStream;
 import io.weir.api.Graph;
@@ -15,6 +16,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
+import io.weir.protocol.job.Retention;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
@@ -334,16 +336,54 @@ final class SinkProgressSimulationTest {
     assertExactOutput();
   }
 
+  /** The permission to drop output is none to reorder it. */
+  @SeededTest(seedCount = 9)
+  void refusesAnUpdateThatConflictsWithUnpublishedOutput(long seed) {
+    startJob(seed, true);
+    job.sink.hashDescription = "(meter, phase)";
+    job.sink.fields = List.of("meter", "watts");
+    updateJob(Map.of());
+    job.sink.available = false;
+    runFor(500);
+    String expected = "consider different keys equal";
+    if (seed % 3 == 0) {
+      job.sink.hashConsistent = false;
+    } else if (seed % 3 == 1 && job.sink.getShardCount() > 1) {
+      job.sink.hashDescription = "(phase, meter)";
+      expected = "its key changes";
+    } else {
+      job.sink.fields = List.of("meter", "power_w");
+      job.sink.missingFields = List.of("watts");
+      expected = "its destination lacks [watts]";
+    }
+    Map<String, String> parameters = Map.of(RuntimeParameters.ALLOW_DROPPED_OUTPUT, "true");
+
+    assertThatThrownBy(() -> updateJob(parameters)).hasMessageContaining(expected);
+
+    job.sink.available = true;
+    updateJob(parameters);
+    assertExactOutput();
+  }
+
   private void convertToFormatVersion1() throws IOException {
     List.copyOf(cluster.nodes.keySet()).forEach(id -> cluster.restartNode(id, 100));
     JobRecord record = cluster.getLastRecord();
     Deployment stored = record.deployment();
     assertThat(getSinkRouting()).isEqualTo(JobPlan.Routing.SHARDED);
+    List<JobPlan.Vertex> vertices =
+        stored.plan().vertices().stream()
+            .map(
+                vertex ->
+                    vertex.withStates(
+                        vertex.states().stream()
+                            .filter(state -> !Retention.isEntry(state))
+                            .toList()))
+            .toList();
     var undescribed =
         new Deployment(
             stored.job(),
             stored.attempt(),
-            stored.plan().withOperators(List.of()),
+            stored.plan().withOperators(List.of()).withVertices(vertices),
             stored.placement(),
             stored.base());
     new JobStore(cluster.store)

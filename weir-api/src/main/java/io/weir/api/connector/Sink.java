@@ -1,6 +1,7 @@
 package io.weir.api.connector;
 
 import java.io.IOException;
+import java.util.List;
 
 /**
  * An exactly-once destination with a fixed number of shards. Constructing one performs no I/O.
@@ -54,6 +55,28 @@ public interface Sink<T> {
    */
   default boolean fetchHashConsistency() throws IOException {
     return true;
+  }
+
+  /**
+   * Describes what the encoder's hash depends on, or returns "" if that is unknown. An update that
+   * changes it takes effect only once all output is published, since keys move to other shards.
+   * Performs no I/O.
+   */
+  default String describeHash() {
+    return "";
+  }
+
+  /** Returns the names of the destination's fields that each record needs, without I/O. */
+  default List<String> listFields() {
+    return List.of();
+  }
+
+  /**
+   * Returns those {@code names}, from {@link #listFields} before an update, that the destination
+   * lacks. If there are any, the update takes effect only once all output is published. May block.
+   */
+  default List<String> fetchMissingFields(List<String> names) throws IOException {
+    return List.of();
   }
 
   /** Creates a chunk builder for one task, without I/O. Its chunks may go to different shards. */

@@ -95,6 +95,31 @@ public final class PostgresSink<T extends Record> implements ClaimableSink<T> {
   }
 
   @Override
+  public String describeHash() {
+    return RowEncoder.describeHash(mapping);
+  }
+
+  @Override
+  public List<String> listFields() {
+    return List.copyOf(mapping.getComponentsByColumn().keySet());
+  }
+
+  @Override
+  public List<String> fetchMissingFields(List<String> names) throws IOException {
+    try (Session session = database.openSession()) {
+      List<String> columnNames =
+          TableCatalog.parseDescription(TableCatalog.fetchDescription(session, mapping.table()))
+              .attributes()
+              .stream()
+              .map(TableCatalog.Attribute::name)
+              .toList();
+      return names.stream().filter(name -> !columnNames.contains(name)).toList();
+    } catch (SQLException exception) {
+      throw new IOException(Database.describeError(mapping.table(), exception), exception);
+    }
+  }
+
+  @Override
   public SinkEncoder<T> createEncoder() {
     return new RowEncoder<>(mapping);
   }

@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Encoder;
+import io.weir.codec.Codecs;
 import io.weir.codec.Utf8;
 import io.weir.codec.json.Json;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
+import java.lang.reflect.Type;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Encodes a record as a JSON object and a comma. */
 final class RowEncoder<T extends Record> implements SinkEncoder<T> {
@@ -34,6 +38,33 @@ final class RowEncoder<T extends Record> implements SinkEncoder<T> {
     checkCharacters(output.getArray(), start, output.getPosition());
     output.writeByte(',');
     return computeKeyHash(value);
+  }
+
+  /** Lists the key columns in order, with what decides the text of their values. */
+  static String describeHash(TableMapping mapping) {
+    return mapping.keyColumns().stream()
+        .map(
+            column ->
+                column
+                    + " "
+                    + describeText(
+                        requireNonNull(mapping.getComponentsByColumn().get(column))
+                            .getGenericType()))
+        .collect(Collectors.joining(", ", "(", ")"));
+  }
+
+  /** An enum's constants are left out, since adding one moves no key. */
+  private static String describeText(Type type) {
+    if (!(type instanceof Class<?> raw)) {
+      return type.getTypeName();
+    }
+    Class<?> boxed = MethodType.methodType(raw).wrap().returnType();
+    if (boxed == Integer.class || boxed == Long.class) {
+      return "integer";
+    }
+    return raw.isRecord()
+        ? raw.getSimpleName() + Codecs.getSchema(raw)
+        : raw.isEnum() ? "enum" : boxed.getSimpleName();
   }
 
   /**

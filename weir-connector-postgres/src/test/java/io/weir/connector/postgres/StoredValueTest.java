@@ -28,6 +28,12 @@ class StoredValueTest extends TableTest {
 
   record Document(String text, Map<String, String> tags) {}
 
+  enum Phase {
+    L1
+  }
+
+  record TypedPhase(String meter, Phase phase, int time) {}
+
   private static final String CREATE_TABLE =
       """
       CREATE TABLE target (meter text PRIMARY KEY, time timestamp, energy float8, energy_wh bigint,
@@ -85,6 +91,25 @@ class StoredValueTest extends TableTest {
         "ALTER TABLE target RENAME energy_wh TO energy; ALTER TABLE target ALTER energy TYPE float8");
     publishRecords(sink, earlier);
     assertThat(server.executeSql("SELECT energy FROM target")).containsExactly("1.5");
+  }
+
+  @Test
+  void describesWhatAnUpdateMustNotChangeWithUnpublishedRows() throws Exception {
+    server.executeSql(CREATE_TABLE);
+    assertThat(createAppendSink(Reading.class).listFields())
+        .containsExactly("meter", "time", "energy");
+    assertThat(createAppendSink(Reading.class).fetchMissingFields(List.of("quality", "watts")))
+        .containsExactly("watts");
+
+    assertThat(describeHash(Phased.class, "meter", "phase"))
+        .isNotEqualTo(describeHash(Phased.class, "phase", "meter"))
+        .isNotEqualTo(describeHash(TypedPhase.class, "meter", "phase"));
+    assertThat(describeHash(Phased.class, "meter", "time"))
+        .isEqualTo(describeHash(TypedPhase.class, "meter", "time"));
+  }
+
+  private static String describeHash(Class<? extends Record> type, String... keyColumns) {
+    return PostgresSink.ofUpsert(server.getUrl(), "target", type, keyColumns).describeHash();
   }
 
   @Test

@@ -313,9 +313,15 @@ final class HaltController {
   }
 
   private void refuseDroppingOutput(JobObservation job) {
+    String conflict =
+        requireNonNull(pending).request instanceof HaltRequest.Update(JobChange change)
+            ? change.describeConflict(change.plan(), job.record().deployment().plan())
+            : "";
     refuseRequest(
-        "may hold committed output that is not published (%s): repeat the command after its publication, or pass --allow-dropped-output"
-            .formatted(job.describePublicationFailure()));
+        "may hold committed output that is not published (%s): repeat the command after its publication%s"
+            .formatted(
+                job.describePublicationFailure(),
+                conflict.isEmpty() ? ", or pass --allow-dropped-output" : conflict));
   }
 
   /**

@@ -29,58 +29,73 @@ record JobChange(JobSpec spec, JobPlan plan, @Nullable JobPlan statePlan) {
     }
     JobPlan required = base.unaligned() ? base.plan() : compatiblePlan;
     JobPlan adapted = routed.plan.keepPartitionCounts(required);
-    return adapted.keepsChannelsOf(required) && keepsOperatorsOf(required, base)
+    return adapted.keepsChannelsOf(required)
+            && keepsOperatorsOf(required, base)
+            && (!base.unaligned() || describeRoutingChange(base).isEmpty())
         ? new JobChange(spec, adapted, statePlan)
         : null;
   }
 
   /**
    * Returns the sinks of {@code earlier} whose output must be published before this change, since
-   * it removes or replaces them without the permission to drop output.
+   * it conflicts with that output, or removes or replaces them without the permission to drop it.
    */
   List<String> listSinksToPublish(JobPlan earlier) {
-    if ("true".equals(spec.parameters().get(RuntimeParameters.ALLOW_DROPPED_OUTPUT))) {
-      return List.of();
-    }
-    return earlier.vertices().stream()
-        .filter(vertex -> vertex.kind() == JobPlan.VertexKind.SINK && !keepsSink(vertex, earlier))
-        .map(JobPlan.Vertex::id)
+    return listSinkIds(earlier).stream()
+        .filter(id -> dropsOutput(id, earlier) || findConflict(plan, id, earlier) != null)
         .toList();
   }
 
-  /** Returns why a start from {@code base} would drop committed output, or null. */
+  /** Returns why a start from {@code base} would drop or reorder committed output, or null. */
   @Nullable String findDroppedOutput(Deployment.@Nullable Base base) {
-    JobPlan routed = keepSinkRouting(base).plan.withOperators(plan.operators());
+    if (base == null || !base.unpublished()) {
+      return null;
+    }
     List<String> sinkIds =
-        base != null && base.unpublished()
-            ? new JobChange(spec, routed, statePlan).listSinksToPublish(base.plan())
-            : List.of();
-    return sinkIds.isEmpty()
-        ? null
-        : "may hold unpublished output of the sinks %s: keep them, or pass --allow-dropped-output%s"
-            .formatted(sinkIds, describeRoutingChange(base));
+        listSinkIds(base.plan()).stream().filter(id -> dropsOutput(id, base.plan())).toList();
+    if (!sinkIds.isEmpty()) {
+      return "may hold unpublished output of the sinks %s: keep them, or pass --allow-dropped-output"
+          .formatted(sinkIds);
+    }
+    String conflict = describeRoutingChange(base);
+    return conflict.isEmpty() ? null : "may hold unpublished output" + conflict;
   }
 
-  /** Returns a sentence about a change that the job's code does not show, or "". */
+  /** Returns a sentence about a sink that cannot take the records of {@code base}, or "". */
   String describeRoutingChange(Deployment.@Nullable Base base) {
-    List<String> sinkIds =
-        base == null
-            ? List.of()
-            : SinkRouting.listSinksLimitedIn(keepSinkRouting(base).plan, base.plan());
-    return sinkIds.isEmpty()
-        ? ""
-        : ". The destinations of the sinks %s may now consider different keys equal, as through a trigger or a key column's type, so their records would move to one shard: undo that change until the job has published its output"
-            .formatted(sinkIds);
+    return base == null ? "" : describeConflict(keepSinkRouting(base).plan, base.plan());
   }
 
-  private boolean keepsSink(JobPlan.Vertex sink, JobPlan earlier) {
-    int index = plan.findVertex(sink.id());
-    var description = earlier.adoptDescriptions(statePlan).findOperator(sink.id());
-    return index >= 0
-        && plan.vertices().get(index).kind() == JobPlan.VertexKind.SINK
-        && SinkRouting.usesFirstShard(plan, sink.id())
-            == SinkRouting.usesFirstShard(earlier, sink.id())
-        && (description == null || description.equals(plan.findOperator(sink.id())));
+  /** Does so for {@code successor}, a form of this change's plan, after {@code earlier}. */
+  String describeConflict(JobPlan successor, JobPlan earlier) {
+    for (String id : listSinkIds(earlier)) {
+      String conflict = findConflict(successor, id, earlier);
+      if (conflict != null) {
+        return ". Sink %s cannot take its earlier records, since %s".formatted(id, conflict);
+      }
+    }
+    return "";
+  }
+
+  private @Nullable String findConflict(JobPlan successor, String sinkId, JobPlan earlier) {
+    return listSinkIds(successor).contains(sinkId)
+        ? SinkRouting.findConflict(successor, earlier.adoptDescriptions(statePlan), sinkId)
+        : null;
+  }
+
+  private boolean dropsOutput(String sinkId, JobPlan earlier) {
+    var description = earlier.adoptDescriptions(statePlan).findOperator(sinkId);
+    boolean kept =
+        listSinkIds(plan).contains(sinkId)
+            && (description == null || description.equals(plan.findOperator(sinkId)));
+    return !kept && !"true".equals(spec.parameters().get(RuntimeParameters.ALLOW_DROPPED_OUTPUT));
+  }
+
+  private static List<String> listSinkIds(JobPlan plan) {
+    return plan.vertices().stream()
+        .filter(vertex -> vertex.kind() == JobPlan.VertexKind.SINK)
+        .map(JobPlan.Vertex::id)
+        .toList();
   }
 
   private JobChange keepSinkRouting(Deployment.@Nullable Base base) {

@@ -1,7 +1,11 @@
 package io.weir.coordinator.leader;
 
+import static io.weir.protocol.job.SinkEncoding.usesFirstShard;
+
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobPlan.Routing;
+import io.weir.protocol.job.Retention;
+import io.weir.protocol.job.SinkEncoding;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -13,16 +17,31 @@ import org.jspecify.annotations.Nullable;
 final class SinkRouting {
   private SinkRouting() {}
 
-  static boolean usesFirstShard(JobPlan plan, String sinkId) {
-    return plan.edges().stream()
-        .anyMatch(
-            edge ->
-                edge.routing() == Routing.FIRST_SHARD
-                    && edge.targetVertex() == plan.findVertex(sinkId));
+  /**
+   * Returns why the sink {@code sinkId} of {@code plan} cannot start while it has records from
+   * {@code earlier}, and what to do, or null.
+   */
+  static @Nullable String findConflict(JobPlan plan, JobPlan earlier, String sinkId) {
+    List<String> hash = Retention.listValues(plan, sinkId, SinkEncoding.HASH);
+    List<String> missingFields =
+        Retention.listValues(plan, sinkId, SinkEncoding.MISSING_FIELDS).stream()
+            .filter(Retention.listValues(earlier, sinkId, SinkEncoding.FIELDS)::contains)
+            .toList();
+    if (!missingFields.isEmpty()) {
+      return "its destination lacks %s: add them, or rename them back, until the job has published its output. Then stop the job, change the destination and resume it with the update"
+          .formatted(missingFields);
+    }
+    if (usesFirstShard(plan, sinkId) != usesFirstShard(earlier, sinkId)) {
+      return "its destination has changed whether it may consider different keys equal, as through a trigger or a key column's type, so keys would move to other shards: undo that change until the job has published its output";
+    }
+    return SinkEncoding.changesHash(hash, earlier, sinkId)
+        ? "its key changes from %s to %s, so keys would move to other shards: repeat that change once the job has published its output"
+            .formatted(Retention.listValues(earlier, sinkId, SinkEncoding.HASH), hash)
+        : null;
   }
 
   /** Returns the sinks of both plans that use only their first shard in {@code plan} alone. */
-  static List<String> listSinksLimitedIn(JobPlan plan, JobPlan other) {
+  private static List<String> listSinksLimitedIn(JobPlan plan, JobPlan other) {
     return other.vertices().stream()
         .filter(vertex -> vertex.kind() == JobPlan.VertexKind.SINK)
         .map(JobPlan.Vertex::id)

@@ -35,7 +35,7 @@ final class JobChangeTest {
 
     assertThat(change.findDroppedOutput(base)).isNull();
     assertThat(change.findDroppedOutput(base.withUnpublished(true)))
-        .contains("[output] may now consider different keys equal");
+        .contains("Sink output", "consider different keys equal");
   }
 
   private static List<String> listSinksToPublish(Routing earlierRouting, Routing routing) {

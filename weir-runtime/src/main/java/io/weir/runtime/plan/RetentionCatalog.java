@@ -5,6 +5,7 @@ import io.weir.api.graph.Operation;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Retention;
 import io.weir.runtime.upgrade.RetentionRules;
+import io.weir.runtime.upgrade.SinkRules;
 import io.weir.runtime.upgrade.StateDeclaration;
 import io.weir.runtime.upgrade.StateRules;
 import java.util.ArrayList;
@@ -18,12 +19,15 @@ import org.jspecify.annotations.Nullable;
 public final class RetentionCatalog {
   private final PhysicalGraph graph;
   private final JobPlan plan;
+  private final @Nullable JobPlan previous;
   private final RetentionRules rules;
   private final List<String> stampValues;
 
-  private RetentionCatalog(PhysicalGraph graph, JobPlan plan, RetentionRules rules) {
+  private RetentionCatalog(
+      PhysicalGraph graph, JobPlan plan, @Nullable JobPlan previous, RetentionRules rules) {
     this.graph = graph;
     this.plan = plan;
+    this.previous = previous;
     this.rules = rules;
     stampValues = hasMergedPaths() ? List.of(Retention.MERGED_PATHS) : List.of();
   }
@@ -34,7 +38,8 @@ public final class RetentionCatalog {
       JobPlan plan,
       @Nullable JobPlan previous,
       Map<String, String> parameters) {
-    var catalog = new RetentionCatalog(graph, plan, new RetentionRules(previous, parameters));
+    var catalog =
+        new RetentionCatalog(graph, plan, previous, new RetentionRules(previous, parameters));
     return plan.withVertices(plan.vertices().stream().map(catalog::describeVertex).toList());
   }
 
@@ -64,11 +69,21 @@ public final class RetentionCatalog {
       states.add(
           rules.continueChunkHeaders(
               planned.id(), write.sink().createChunkBuilder(planned.partitionCount()).getHeader()));
+      states.addAll(
+          SinkRules.createEntries(planned, write.sink(), holdsJoinedRecords(head), previous));
     }
     if (vertex.nodes().stream().anyMatch(graph::receivesStamps)) {
       states.add(Retention.createEntry(Retention.STAMPS, stampValues));
     }
     return planned.withStates(states);
+  }
+
+  /** A reorder buffer holds the records that follow one that waits in a temporal join. */
+  private boolean holdsJoinedRecords(Node sink) {
+    return (graph.needsReordering(sink) || graph.needsStampOrder(sink))
+        && graph.getVertices().stream()
+            .flatMap(vertex -> vertex.nodes().stream())
+            .anyMatch(node -> node.operation() instanceof Operation.TemporalJoin);
   }
 
   private boolean hasMergedPaths() {

@@ -1,0 +1,61 @@
+package io.weir.runtime.upgrade;
+
+import io.weir.api.connector.Sink;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobPlan.StateSchema;
+import io.weir.protocol.job.Retention;
+import io.weir.protocol.job.SinkEncoding;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives a sink's {@link SinkEncoding} entries, and checks them against the earlier plan. */
+public final class SinkRules {
+  private SinkRules() {}
+
+  /**
+   * Returns the entries that have values. May block.
+   *
+   * @param holdsRecords true if encoded records can wait in a shard for an unbounded time
+   */
+  public static List<StateSchema> createEntries(
+      JobPlan.Vertex vertex, Sink<?> sink, boolean holdsRecords, @Nullable JobPlan previous) {
+    List<String> hash =
+        vertex.parallelism() == 1 || sink.describeHash().isEmpty()
+            ? List.of()
+            : List.of(sink.describeHash());
+    if (previous != null && holdsRecords && SinkEncoding.changesHash(hash, previous, vertex.id())) {
+      throw new IllegalArgumentException(
+          "the key of sink %s changes from %s to %s, so new records could overtake those that its shards hold behind a join: keep the order and the types of its components, or give the sink a new id"
+              .formatted(
+                  vertex.id(),
+                  Retention.listValues(previous, vertex.id(), SinkEncoding.HASH),
+                  hash));
+    }
+    return Stream.of(
+            Retention.createEntry(SinkEncoding.HASH, hash),
+            Retention.createEntry(SinkEncoding.FIELDS, sink.listFields()),
+            Retention.createEntry(
+                SinkEncoding.MISSING_FIELDS, fetchMissingFields(vertex.id(), sink, previous)))
+        .filter(entry -> !entry.valueSchemas().isEmpty())
+        .toList();
+  }
+
+  private static List<String> fetchMissingFields(
+      String sinkId, Sink<?> sink, @Nullable JobPlan previous) {
+    if (previous == null) {
+      return List.of();
+    }
+    List<String> removed =
+        Retention.listValues(previous, sinkId, SinkEncoding.FIELDS).stream()
+            .filter(name -> !sink.listFields().contains(name))
+            .toList();
+    try {
+      return removed.isEmpty() ? removed : sink.fetchMissingFields(removed);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception.getMessage(), exception);
+    }
+  }
+}

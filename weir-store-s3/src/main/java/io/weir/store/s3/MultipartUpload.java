@@ -15,7 +15,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
@@ -24,9 +23,15 @@ final class MultipartUpload implements WritableByteChannel {
   /** S3's minimum for each part but the last. */
   private static final long MIN_PART_BYTES = 5 << 20;
 
-  private static final int MAX_PART_COUNT = 32;
+  /** A failure repeats a part, so a very large object has more parts instead of larger ones. */
+  private static final long PREFERRED_MAX_PART_BYTES = 32 << 20;
 
-  private final S3Client client;
+  private static final int PREFERRED_PART_COUNT = 32;
+
+  /** S3's limit. */
+  private static final int MAX_PART_COUNT = 10_000;
+
+  private final UploadClient client;
   private final UploadPartRequest template;
   private final long partBytes;
   private final FileChannel file;
@@ -36,11 +41,18 @@ final class MultipartUpload implements WritableByteChannel {
   private long startedBytes;
 
   /** {@code template} has the bucket, the key and the upload id. */
-  MultipartUpload(S3Client client, UploadPartRequest template, long sizeBytes, int connectionCount)
+  MultipartUpload(
+      UploadClient client, UploadPartRequest template, long sizeBytes, int connectionCount)
       throws IOException {
     this.client = client;
     this.template = template;
-    partBytes = Math.max(MIN_PART_BYTES, Math.ceilDiv(sizeBytes, MAX_PART_COUNT));
+    partBytes =
+        Math.max(
+            Math.clamp(
+                Math.ceilDiv(sizeBytes, PREFERRED_PART_COUNT),
+                MIN_PART_BYTES,
+                PREFERRED_MAX_PART_BYTES),
+            Math.ceilDiv(sizeBytes, MAX_PART_COUNT));
     // On POSIX the file is unlinked at once, so that a killed process leaves nothing.
     file =
         FileChannel.open(
@@ -102,11 +114,7 @@ final class MultipartUpload implements WritableByteChannel {
     long start = startedBytes;
     startedBytes += length;
     int partNumber = parts.size() + 1;
-    UploadPartRequest request =
-        template.toBuilder()
-            .partNumber(partNumber)
-            .overrideConfiguration(S3Store.createUploadTimeout(length))
-            .build();
+    UploadPartRequest request = template.toBuilder().partNumber(partNumber).build();
     RequestBody body =
         RequestBody.fromContentProvider(
             () -> new PartStream(start, start + length), length, S3Store.CONTENT_TYPE);
@@ -115,7 +123,7 @@ final class MultipartUpload implements WritableByteChannel {
             () ->
                 CompletedPart.builder()
                     .partNumber(partNumber)
-                    .eTag(client.uploadPart(request, body).eTag())
+                    .eTag(client.uploadPart(request, body, length).eTag())
                     .build()));
   }
 

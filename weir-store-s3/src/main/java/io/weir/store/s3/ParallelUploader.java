@@ -30,6 +30,7 @@ final class ParallelUploader {
   private static final int MAX_EXTRA_CONNECTION_COUNT = 24;
 
   private final S3Client client;
+  private final UploadClient uploadClient;
   private final S3Location location;
   private final Semaphore extraConnections = new Semaphore(MAX_EXTRA_CONNECTION_COUNT);
   private final AtomicReference<Instant> nextCleanupTime = new AtomicReference<>(Instant.EPOCH);
@@ -37,7 +38,8 @@ final class ParallelUploader {
   /** By upload id. If the server omits a start time, it is that of the first listing. */
   private Map<String, Instant> startTimes = Map.of();
 
-  ParallelUploader(S3Client client, S3Location location) {
+  ParallelUploader(S3Client client, UploadClient uploadClient, S3Location location) {
+    this.uploadClient = uploadClient;
     this.client = client;
     this.location = location;
   }
@@ -97,7 +99,7 @@ final class ParallelUploader {
       connectionCount++;
     }
     try (var upload =
-        new MultipartUpload(client, template, content.getSizeBytes(), connectionCount)) {
+        new MultipartUpload(uploadClient, template, content.getSizeBytes(), connectionCount)) {
       content.writeTo(upload);
       return upload.finishParts();
     } finally {

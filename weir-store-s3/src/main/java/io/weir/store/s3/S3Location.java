@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -43,7 +44,7 @@ record S3Location(
     int copyCount) {
   private static final Set<String> PARAMETERS =
       Set.of("endpoint", "region", "credentials", "copies");
-  private static final int MAX_ATTEMPT_COUNT = 6;
+  static final int MAX_ATTEMPT_COUNT = 6;
   private static final int MAX_CONNECTION_COUNT = 64;
 
   /** Errors never quote the URI or its values, since a user may have put a secret there. */
@@ -78,6 +79,11 @@ record S3Location(
   }
 
   S3Client createClient() {
+    return createClient(Duration.ofSeconds(10));
+  }
+
+  /** A {@code socketTimeout} of zero disables it. */
+  S3Client createClient(Duration socketTimeout) {
     S3ClientBuilder builder =
         S3Client.builder()
             .region(Region.of(region))
@@ -89,9 +95,12 @@ record S3Location(
                     .maxConnections(MAX_CONNECTION_COUNT)
                     .expectContinueEnabled(false)
                     .connectionTimeout(Duration.ofSeconds(3))
-                    .socketTimeout(Duration.ofSeconds(10)))
+                    .socketTimeout(socketTimeout))
             .overrideConfiguration(
-                configuration -> configuration.retryStrategy(createRetryStrategy()));
+                configuration ->
+                    configuration
+                        .retryStrategy(createRetryStrategy())
+                        .addExecutionInterceptor(new ResponseBodyInterceptor()));
     if (endpoint != null) {
       // Compatible servers often lack bucket host names and trailing checksums, and require
       // Content-MD5 for DeleteObjects.
@@ -116,7 +125,8 @@ record S3Location(
   }
 
   /**
-   * Adds 409 ConditionalRequestConflict, which S3 asks clients to retry, to the SDK's conditions.
+   * Adds 409 ConditionalRequestConflict, which S3 asks clients to retry, to the SDK's conditions,
+   * and a response that ends within its XML.
    */
   private static RetryStrategy createRetryStrategy() {
     return AwsRetryStrategy.standardRetryStrategy().toBuilder()
@@ -127,6 +137,7 @@ record S3Location(
             BackoffStrategy.exponentialDelay(Duration.ofMillis(100), Duration.ofSeconds(2)))
         .retryOnException(
             failure -> failure instanceof S3Exception response && response.statusCode() == 409)
+        .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
         .build();
   }
 

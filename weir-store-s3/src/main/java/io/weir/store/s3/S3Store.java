@@ -13,7 +13,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.file.NoSuchFileException;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -32,7 +31,10 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Stores objects in an S3 bucket. */
 final class S3Store implements ScanningStore {
-  private static final long MAX_OBJECT_BYTES = 5_000_000_000L;
+  private static final long MAX_OBJECT_BYTES = 5_000_000_000_000L;
+
+  /** S3's limit for a copy in one request. */
+  private static final long MAX_COPY_BYTES = 5_000_000_000L;
 
   /**
    * S3 accepts 1,000, but a server that deletes them one by one then exceeds the socket timeout.
@@ -40,7 +42,6 @@ final class S3Store implements ScanningStore {
   private static final int MAX_DELETE_COUNT = 64;
 
   private static final int MAX_DELETE_CONNECTION_COUNT = 4;
-  private static final long MIN_UPLOAD_BYTES_PER_SECOND = 1 << 20;
   static final String CONTENT_TYPE = "application/octet-stream";
 
   /** Larger objects are uploaded in parts, and are not hedged. */
@@ -57,6 +58,7 @@ final class S3Store implements ScanningStore {
   private final S3Location location;
   private final String bucket;
   private final S3Client client;
+  private final UploadClient uploadClient;
   private final ParallelUploader uploader;
   private final Hedger hedger;
 
@@ -68,7 +70,8 @@ final class S3Store implements ScanningStore {
     this.bucket = location.bucket();
     this.client = location.createClient();
     hedger = new Hedger(location.copyCount());
-    uploader = new ParallelUploader(client, location);
+    uploadClient = new UploadClient(location, client);
+    uploader = new ParallelUploader(client, uploadClient, location);
   }
 
   @Override
@@ -94,9 +97,13 @@ final class S3Store implements ScanningStore {
     RequestBody body =
         RequestBody.fromContentProvider(
             () -> new ByteArrayInputStream(bytes), bytes.length, CONTENT_TYPE);
-    Hedger selected = sizeBytes <= Hedger.SMALL_REQUEST_BYTES ? hedger : largeRequestHedger;
     translateErrors(
-        name, () -> selected.sendRequest(sizeBytes, () -> client.putObject(request, body)));
+        name,
+        () ->
+            sizeBytes <= Hedger.SMALL_REQUEST_BYTES
+                ? hedger.sendRequest(sizeBytes, () -> client.putObject(request, body))
+                : largeRequestHedger.sendRequest(
+                    sizeBytes, () -> uploadClient.putObject(request, body, sizeBytes)));
   }
 
   @Override
@@ -104,10 +111,11 @@ final class S3Store implements ScanningStore {
     return STRIPE_BYTES;
   }
 
-  /** Copies on the server if both stores use the same one. */
+  /** Copies on the server if both stores use the same one, and one request can. */
   @Override
   public void copyObject(ObjectStore source, ObjectInfo object, String name) throws IOException {
-    if (!(source.unwrapStore() instanceof S3Store other
+    if (!(object.sizeBytes() <= MAX_COPY_BYTES
+        && source.unwrapStore() instanceof S3Store other
         && Objects.equals(other.location.endpoint(), location.endpoint()))) {
       ScanningStore.super.copyObject(source, object, name);
       return;
@@ -225,13 +233,14 @@ final class S3Store implements ScanningStore {
   public void close() {
     hedger.close();
     largeRequestHedger.close();
+    uploadClient.close();
     client.close();
   }
 
   /** The socket timeout covers only reads, so a stalled upload needs a timeout of its own. */
-  static AwsRequestOverrideConfiguration createUploadTimeout(long sizeBytes) {
+  private static AwsRequestOverrideConfiguration createUploadTimeout(long sizeBytes) {
     return AwsRequestOverrideConfiguration.builder()
-        .apiCallAttemptTimeout(Duration.ofSeconds(10 + sizeBytes / MIN_UPLOAD_BYTES_PER_SECOND))
+        .apiCallAttemptTimeout(UploadPacer.computeTimeout(sizeBytes, 1))
         .build();
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.weir.api.store.ObjectContent;
+import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -26,6 +27,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the store against scripted responses. */
 class S3FaultTest {
@@ -126,6 +129,37 @@ class S3FaultTest {
     var target = ByteBuffer.allocate(4);
     store.readRange("a", 5, target);
     assertThat(target.array()).asString(StandardCharsets.UTF_8).isEqualTo("abcd");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "<CopyObjectResult><ETag>"})
+  void repeatsACopyAndAListingWhoseResponsesAreTruncated(String start) throws IOException {
+    addResponse(200, start, 100);
+    addResponse(200, "<CopyObjectResult><ETag>e</ETag></CopyObjectResult>", 0);
+    store.copyObject(store, new ObjectInfo("a", 1), "b");
+    assertThat(responses).isEmpty();
+
+    addResponse(200, start, 100);
+    addResponse(
+        200,
+        "<ListBucketResult><Contents><Key>b</Key><Size>1</Size></Contents></ListBucketResult>",
+        0);
+    assertThat(store.listObjects("", "")).containsExactly(new ObjectInfo("b", 1));
+  }
+
+  /** S3 takes at most 5 GB in one upload or copy request. */
+  @Test
+  void writesAndCopiesAVeryLargeObjectInParts() {
+    var requests = new ConcurrentLinkedQueue<String>();
+    responses.add(
+        exchange -> {
+          requests.add(exchange.getRequestMethod() + " " + exchange.getRequestURI());
+          exchange.sendResponseHeaders(403, -1);
+        });
+
+    assertThatThrownBy(() -> store.copyObject(store, new ObjectInfo("a", 6_000_000_000L), "b"))
+        .hasMessageContaining("403");
+    assertThat(requests).containsExactly("POST /bucket/b?uploads");
   }
 
   @Test

@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How cold state survives or reports damaged disks and objects. */
 final class StateDamageTest extends TieredStateFixture {
@@ -35,6 +37,7 @@ final class StateDamageTest extends TieredStateFixture {
   void finishesAFlushOnceTheDiskAcceptsWritesAgain() throws IOException {
     startWorker(AMPLE_CACHE_BYTES);
     Files.delete(directory);
+    Files.createFile(directory);
     for (int key = 0; !store.isOverBudget(); key++) {
       writeKey(key, 0);
     }
@@ -43,9 +46,50 @@ final class StateDamageTest extends TieredStateFixture {
       scheduler.runActions(2);
     }
     assertThat(store.isOverBudget()).isTrue();
+    assertThat(store.getStallCause()).contains("flush", directory.toString());
+    Files.delete(directory);
     Files.createDirectory(directory);
     writeKeys(1);
     checkKeys(1);
+    assertThat(store.getStallCause()).isNull();
+  }
+
+  @Test
+  void createsADeletedDirectoryAgain() throws IOException {
+    startWorker(AMPLE_CACHE_BYTES);
+    Files.delete(directory);
+    for (int key = 0; !store.isOverBudget(); key++) {
+      writeKey(key, 0);
+    }
+    for (int count = 0; count < 10; count++) {
+      store.takeSnapshot(++checkpointId);
+      scheduler.runActions(2);
+    }
+    assertThat(store.isOverBudget()).isFalse();
+  }
+
+  /** A flush reads a small run back into memory, and a compaction merges a large one. */
+  @ParameterizedTest
+  @ValueSource(longs = {MEMORY_BYTES, 64 * MEMORY_BYTES})
+  void reportsACorruptObjectThatOnlyBackgroundWorkReads(long memoryBytes) throws IOException {
+    startColdWorker(0);
+    String name = listFiles().getFirst().name();
+    byte[] bytes = objects.readObject(name);
+    bytes[0] ^= 1;
+    objects.putObject(name, ObjectContent.wrapBytes(bytes));
+    startWorker(memoryBytes, 0);
+
+    assertThatThrownBy(
+            () -> {
+              for (int index = 0; index < 10 * KEY_COUNT; index++) {
+                writeKey(index % KEY_COUNT, 1);
+                if (index % 500 == 0) {
+                  commitSnapshot(store.takeSnapshot(++checkpointId));
+                  scheduler.runActions(10);
+                }
+              }
+            })
+        .hasMessageContaining("object " + name + " is corrupt");
   }
 
   @Test

@@ -168,6 +168,9 @@ public final class Task {
 
   private @Nullable String findStallCause() {
     String cause = (chain.sink == null ? chain.operators.getFirst() : chain.sink).getStallCause();
+    if (cause == null && store != null) {
+      cause = store.getStallCause();
+    }
     return cause != null
         ? cause
         : edgeLogs.stream()

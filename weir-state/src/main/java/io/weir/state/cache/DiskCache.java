@@ -71,6 +71,12 @@ public final class DiskCache {
     return directory;
   }
 
+  /** Creates a temporary file, and the directory if an operator has deleted it. */
+  public Path createFile(String prefix) throws IOException {
+    restoreDirectory();
+    return Files.createTempFile(directory, prefix, null);
+  }
+
   /** Returns false if the last attempt to add bytes has failed. */
   public boolean isWritable() {
     return writable;
@@ -164,6 +170,7 @@ public final class DiskCache {
 
   /** Returns true if {@code byteCount} may be added. Shrinks the cache if the disk is filling. */
   private boolean reserveSpace(long byteCount) {
+    restoreDirectory();
     long missingBytes =
         Math.min(RESERVED_BYTES, capacityBytes / 8) - directory.toFile().getUsableSpace();
     if (missingBytes > 0) {
@@ -175,6 +182,11 @@ public final class DiskCache {
     return writable && byteCount <= capacityBytes;
   }
 
+  /** A failure shows in the next use of the directory. */
+  private void restoreDirectory() {
+    var _ = directory.toFile().mkdirs();
+  }
+
   private synchronized @Nullable Copy findCopy(String name, long rangeOffset) {
     Copy copy = copies.get(name);
     return copy != null && (copy.complete || copy.rangeOffsets.contains(rangeOffset)) ? copy : null;
@@ -183,7 +195,7 @@ public final class DiskCache {
   private synchronized Copy openCopy(String name) throws IOException {
     Copy copy = copies.get(name);
     if (copy == null) {
-      copy = new Copy(Files.createTempFile(directory, "cache-", null));
+      copy = new Copy(createFile("cache-"));
       copies.put(name, copy);
     }
     return copy;

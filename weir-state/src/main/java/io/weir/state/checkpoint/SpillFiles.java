@@ -119,7 +119,7 @@ final class SpillFiles {
   private synchronized Range reserveRange(int length, int checksum) throws IOException {
     SpillFile file = latest;
     if (file == null || file.rangeCount == 0 || file.sizeBytes + length > MAX_SHARED_BYTES) {
-      file = new SpillFile(Files.createTempFile(directory, "spill-", null));
+      file = new SpillFile(cache.createFile("spill-"));
       latest = file;
     }
     file.rangeCount++;

@@ -46,7 +46,7 @@ public final class RunFileWriter implements Closeable, ObjectContent {
     this.disk = disk;
     this.name = name;
     segmentBytes = Math.clamp(memoryBytes / 64, 1, SEGMENT_BYTES);
-    localFile = Files.createTempFile(disk.getDirectory(), "run-", null);
+    localFile = disk.createFile("run-");
     channel = FileChannel.open(localFile, StandardOpenOption.READ, StandardOpenOption.WRITE);
   }
 

@@ -6,6 +6,7 @@ import io.weir.protocol.job.SavepointLink;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.cache.ThrottledStore;
 import io.weir.state.file.FileCaches.ExtentId;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -185,10 +186,16 @@ public final class StateFiles {
     var bytes = new byte[extent.length()];
     try {
       readRange(name, extent.offset(), bytes, demanded);
+    } catch (EOFException | NoSuchFileException exception) {
+      throw new DamagedFileException(exception);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    try {
       Checksums.verifyChecksum(bytes, 0, bytes.length, extent.checksum(), name);
       return bytes;
     } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      throw new DamagedFileException(exception);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.weir.state.keyed;
 
 import io.weir.protocol.job.KeyGroupRange;
+import io.weir.state.file.DamagedFileException;
 import io.weir.state.file.Run;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -102,7 +103,7 @@ final class Compaction {
 
   /**
    * Returns {@code runs} with the result in place of its inputs, or unchanged if they are gone.
-   * Rethrows a failure that is not one of I/O.
+   * Rethrows a failure that another compaction would have too.
    */
   List<Run> replaceRuns(Manifest.NamespaceId id, List<Run> runs) {
     Map<Manifest.NamespaceId, Run> merged = outputs.join();
@@ -156,6 +157,10 @@ final class Compaction {
     try {
       outputs.complete(batch.writeRuns(() -> abandoned));
     } catch (IOException | UncheckedIOException exception) {
+      if (exception instanceof DamagedFileException damage && !damage.isMissing()) {
+        outputs.completeExceptionally(damage);
+        return;
+      }
       if (!abandoned) {
         LOGGER.warn("abandoning the compaction into {}: {}", getFiles(), exception.toString());
       }

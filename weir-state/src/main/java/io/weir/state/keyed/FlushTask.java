@@ -3,6 +3,7 @@ package io.weir.state.keyed;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.protocol.job.KeyGroupRange;
+import io.weir.state.file.DamagedFileException;
 import io.weir.state.file.Run;
 import io.weir.state.file.StoredKey;
 import io.weir.state.memory.MemoryTable;
@@ -58,6 +59,7 @@ final class FlushTask {
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private boolean started;
   private volatile boolean abandoned;
+  private volatile @Nullable String stallCause;
 
   FlushTask(
       StateResources resources,
@@ -95,6 +97,11 @@ final class FlushTask {
 
   List<String> getFiles() {
     return batch.getFiles();
+  }
+
+  /** Returns the error after which the flush is being repeated, or null. */
+  @Nullable String getStallCause() {
+    return stallCause;
   }
 
   boolean isRunning() {
@@ -146,9 +153,12 @@ final class FlushTask {
           outputs.put(input.id(), new Output(runs, selectBase(input, runs)));
         }
       }
+    } catch (DamagedFileException exception) {
+      failure = exception;
     } catch (IOException | UncheckedIOException exception) {
       releaseOutputs();
       if (!abandoned) {
+        stallCause = "a failed flush of its state: " + exception;
         LOGGER.warn("retrying the flush of {}: {}", getFiles(), exception.toString());
         resources
             .scheduler()
@@ -159,6 +169,7 @@ final class FlushTask {
     } catch (RuntimeException exception) {
       failure = exception;
     }
+    stallCause = null;
     releaseInputs();
     var _ = failure == null ? completion.complete(true) : completion.completeExceptionally(failure);
   }

@@ -1,6 +1,7 @@
 package io.weir.state.keyed;
 
 import io.weir.state.KeyedSnapshot;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One task's keyed state. Calls on it and its tables are serialized, but come from different
@@ -39,6 +40,9 @@ public interface KeyedStore extends AutoCloseable {
 
   /** Returns true while writers must pause for memory. That ends at a later snapshot. */
   boolean isOverBudget();
+
+  /** Returns the error after which a flush is being repeated, or null. */
+  @Nullable String getStallCause();
 
   /** Promises that, from the next snapshot on, nothing needs values that expire by {@code time}. */
   void advanceTime(long time);

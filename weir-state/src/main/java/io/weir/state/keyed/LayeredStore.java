@@ -5,6 +5,7 @@ import io.weir.state.KeyedSnapshot;
 import io.weir.state.memory.NativeMemory;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A keyed store whose durable form is a manifest of sorted runs and a log of deltas. When the log
@@ -103,6 +104,11 @@ public final class LayeredStore implements KeyedStore {
   public boolean needsSnapshot() {
     return directory.log.isSpilling()
         || (memory.isUnderPressure() && (maintenance.canFreeMemory() || isOverBudget()));
+  }
+
+  @Override
+  public @Nullable String getStallCause() {
+    return maintenance.getStallCause();
   }
 
   @Override

@@ -72,6 +72,10 @@ final class RunMaintenance implements AutoCloseable {
     return flush == null ? directory.hasChanges() && directory.holdsMemory() : !flush.isRunning();
   }
 
+  @Nullable String getStallCause() {
+    return flush == null ? null : flush.getStallCause();
+  }
+
   void undoFreeze() {
     directory.listNamespaces().forEach(namespace -> namespace.layers.undoFreeze());
     requireNonNull(flush).abandonFlush();

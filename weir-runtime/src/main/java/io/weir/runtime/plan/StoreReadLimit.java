@@ -12,8 +12,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Divides a job's limit on store reads among its workers. Each worker derives its share from the
- * deployment, so the limit needs no messages and holds during a partition.
+ * Divides a job's limit on store reads equally among its regions, and then among their workers.
+ * Each worker derives its share from the deployment and the graph, so the limit needs no messages
+ * and holds during a partition.
  */
 public final class StoreReadLimit {
 
@@ -28,22 +29,24 @@ public final class StoreReadLimit {
   }
 
   /** Returns an equal share. */
-  public static ReadLimit computeSteadyShare(Deployment deployment) {
-    return parseLimit(deployment.job()).scaleBy(1.0 / deployment.placement().workers().size());
+  public static ReadLimit computeSteadyShare(Deployment deployment, int regionCount) {
+    return parseLimit(deployment.job())
+        .scaleBy(1.0 / regionCount / deployment.placement().workers().size());
   }
 
   /**
    * Returns the share at the start of an attempt: half of the limit goes to all workers, and half
    * to those that have received tasks.
    */
-  public static ReadLimit computeRestoreShare(Deployment deployment, int workerIndex) {
+  public static ReadLimit computeRestoreShare(
+      Deployment deployment, int regionCount, int workerIndex) {
     Set<Integer> restoring = findRestoringWorkers(deployment);
     if (restoring.isEmpty()) {
-      return computeSteadyShare(deployment);
+      return computeSteadyShare(deployment, regionCount);
     }
     double extraShare = restoring.contains(workerIndex) ? 0.5 / restoring.size() : 0;
     return parseLimit(deployment.job())
-        .scaleBy(0.5 / deployment.placement().workers().size() + extraShare);
+        .scaleBy((0.5 / deployment.placement().workers().size() + extraShare) / regionCount);
   }
 
   /** Returns none if the plan has changed, since then all workers restore alike. */

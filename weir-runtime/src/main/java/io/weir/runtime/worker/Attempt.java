@@ -19,6 +19,7 @@ import io.weir.runtime.checkpoint.CheckpointNode;
 import io.weir.runtime.checkpoint.CheckpointRoot;
 import io.weir.runtime.checkpoint.CheckpointSummary;
 import io.weir.runtime.operator.source.BacklogLimits;
+import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.StoreReadLimit;
 import io.weir.runtime.task.Failures;
 import io.weir.runtime.task.TaskActor;
@@ -70,6 +71,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   private final CheckpointNode checkpointNode;
   private final AtomicInteger startedCount = new AtomicInteger();
   private final AtomicBoolean failed = new AtomicBoolean();
+  private final AtomicBoolean readLimitSet = new AtomicBoolean();
   private volatile boolean stopped;
 
   Attempt(
@@ -84,7 +86,6 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
     this.storage = storage;
     startNanos = services.scheduler().getNanoTime();
     initialReadBytes = storage.getReadBytes();
-    limitStoreReads(workerIndex);
     base = new BaseCheckpoint(deployment, storage);
     links = new AttemptLinks(services, deployment, workerIndex);
     localIndex = workerIndex;
@@ -97,7 +98,9 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
             ? new BoundedExecutor(services.scheduler(), MAX_CONCURRENT_STARTS)
             : loadExecutor;
     services.buffers().addTasks(taskIds.size());
-    var slotContext = new TaskSlot.Context(services, this, deployment, storage, base, loadExecutor);
+    var slotContext =
+        new TaskSlot.Context(
+            services, this, deployment, storage, base, loadExecutor, this::limitStoreReads);
     var channelMemory = new ChannelMemory(deployment.plan(), taskIds, services.buffers());
     taskIds.forEach(
         id -> slots.put(id, new TaskSlot(slotContext, id, channelMemory.createLimit(id))));
@@ -326,10 +329,21 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
     return actor;
   }
 
-  /** The larger shares end first, so that workers that deploy a little apart keep the limit. */
-  private void limitStoreReads(int workerIndex) {
-    ReadLimit initial = StoreReadLimit.computeRestoreShare(deployment, workerIndex);
-    ReadLimit steady = StoreReadLimit.computeSteadyShare(deployment);
+  /**
+   * Sets the limit with the first task's graph, before any task reads state. The larger shares end
+   * first, so that workers that deploy a little apart keep the limit.
+   */
+  private void limitStoreReads(PhysicalGraph graph) {
+    synchronized (readLimitSet) {
+      if (!readLimitSet.getAndSet(true) && !stopped) {
+        limitStoreReads(graph.listRegionGraphs().size());
+      }
+    }
+  }
+
+  private void limitStoreReads(int regionCount) {
+    ReadLimit initial = StoreReadLimit.computeRestoreShare(deployment, regionCount, localIndex);
+    ReadLimit steady = StoreReadLimit.computeSteadyShare(deployment, regionCount);
     storage.setReadLimit(initial);
     long delaySeconds =
         RESTORE_SECONDS + (initial.bytesPerSecond() < steady.bytesPerSecond() ? 5 : 0);

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,8 @@ final class TaskSlot {
       Deployment deployment,
       JobStorage storage,
       BaseCheckpoint base,
-      Executor loadExecutor) {}
+      Executor loadExecutor,
+      Consumer<PhysicalGraph> graphListener) {}
 
   /**
    * The successor of a task that stays in one call this long loads its state from the store. The
@@ -169,9 +171,15 @@ final class TaskSlot {
     return store;
   }
 
+  private PhysicalGraph buildGraph() throws IOException {
+    PhysicalGraph graph = context.services().buildGraph(context.deployment().job());
+    context.graphListener().accept(graph);
+    return graph;
+  }
+
   private Task createTask(long reserveBytes, Runnable readyListener) throws IOException {
     Deployment deployment = context.deployment();
-    PhysicalGraph graph = context.services().buildGraph(deployment.job());
+    PhysicalGraph graph = buildGraph();
     graph.checkMatches(deployment.plan());
     RestoredState restored = restoreState(graph);
     double memoryShare = OperatorMemory.computeShare(deployment, id);

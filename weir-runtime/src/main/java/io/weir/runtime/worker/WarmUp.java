@@ -153,7 +153,8 @@ final class WarmUp {
             deployment,
             storage,
             new BaseCheckpoint(deployment, storage),
-            scheduler::executeBlocking);
+            scheduler::executeBlocking,
+            _ -> {});
     for (int vertexIndex = 0; vertexIndex < plan.vertices().size(); vertexIndex++) {
       var slot = new TaskSlot(context, new TaskId(vertexIndex, 0), () -> TASK_MEMORY_BYTES / 2);
       slot.startTask(new LocalTaskState(), 0, () -> {});

@@ -30,17 +30,30 @@ final class StoreReadLimitTest {
   }
 
   @Test
+  void dividesTheLimitAmongRegions() {
+    assertThat(listShares(createPlacement(4, 1, List.of(0, 1, 2, 3, 1)), 4))
+        .containsExactly(25e6, 125e6, 25e6, 25e6);
+    assertThat(listShares(createPlacement(4, 2, List.of(0, 1, 2, 3, 1)), 4)).containsOnly(50e6);
+  }
+
+  @Test
   void refusesALimitOfZero() {
     assertThatThrownBy(() -> StoreReadLimit.parseLimit(createJob("0")))
         .hasMessageContaining("weir.store-read-megabytes-per-second");
   }
 
   private static List<Double> listShares(Placement placement) {
+    return listShares(placement, 1);
+  }
+
+  private static List<Double> listShares(Placement placement, int regionCount) {
     var deployment =
         new Deployment(
             createJob("800"), 2, PLAN, placement, new Deployment.Base(1, PLAN, BASE, false));
     return IntStream.range(0, placement.workers().size())
-        .mapToObj(index -> StoreReadLimit.computeRestoreShare(deployment, index).bytesPerSecond())
+        .mapToObj(
+            index ->
+                StoreReadLimit.computeRestoreShare(deployment, regionCount, index).bytesPerSecond())
         .toList();
   }
 

@@ -91,6 +91,10 @@ final class ExpectedOutput {
     return lines.get(text).remainingCount == 0;
   }
 
+  int getMissingCount() {
+    return missingCount;
+  }
+
   boolean isComplete() {
     return missingCount == 0;
   }

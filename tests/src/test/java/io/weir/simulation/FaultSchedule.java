@@ -15,7 +15,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Draws faults and job changes, and applies them to a cluster. Every fault ends by itself. */
+/**
+ * Draws faults and job changes, and applies them to a cluster. All but a {@link PermanentFault} end
+ * by themselves.
+ */
 final class FaultSchedule {
   /** What can happen. */
   enum Kind {
@@ -25,6 +28,8 @@ final class FaultSchedule {
     ONE_WAY_PARTITION,
     ISOLATE_NODE,
     BREAK_LINK,
+    REFUSE_CONNECTIONS,
+    NODE_STORE_OUTAGE,
     LOSE_MAJORITY,
     UNCERTAIN_APPENDS,
     TRUNCATE_LOG,
@@ -102,6 +107,17 @@ final class FaultSchedule {
             leader -> leader.updateJob("job", spec -> spec.withParallelism(parallelism)));
   }
 
+  /** Starts a fault that never ends, and a worker that it spares. */
+  void injectPermanentFault() {
+    PermanentFault fault = drawElement(List.of(PermanentFault.values()));
+    history.add(fault + "(" + queue.getMillis() + ")");
+    fault.applyTo(cluster, random);
+    if (random.nextInt(3) == 0) {
+      history.add(Kind.LOSE_MAJORITY.toString());
+      loseMajority(random.nextInt(15_000));
+    }
+  }
+
   void killLeaderOrWorker() {
     String leaderId = cluster.raft.getLeaderId();
     String nodeId =
@@ -158,6 +174,16 @@ final class FaultSchedule {
                     cutLink(peer, node, endNanos);
                   });
       case BREAK_LINK -> node.breakLink();
+      case REFUSE_CONNECTIONS -> {
+        // Only a leader acts on the report of a refusal.
+        if (random.nextBoolean()) {
+          loseMajority(durationMillis + random.nextInt(8000));
+        }
+        listPeers(node).stream()
+            .filter(_ -> random.nextBoolean())
+            .forEach(peer -> peer.refusedUntilNanos.put(nodeId, endNanos));
+      }
+      case NODE_STORE_OUTAGE -> node.storeOutageUntilNanos = endNanos;
       case LOSE_MAJORITY -> loseMajority(durationMillis);
       case UNCERTAIN_APPENDS -> cluster.raft.startUncertainAppends(durationMillis);
       case TRUNCATE_LOG -> truncateLog(durationMillis);

@@ -12,6 +12,7 @@ import io.weir.coordinator.session.ControlMessage;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.net.Network;
 import io.weir.store.MemoryStore;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -190,7 +191,8 @@ final class JobRepairTest {
   }
 
   private void recordAlignedProposal(byte[] message) {
-    if (ControlMessage.decodeMessage(message) instanceof ControlMessage.Heartbeat heartbeat) {
+    if (message[0] == Network.COORDINATOR_PROTOCOL
+        && ControlMessage.decodeMessage(message) instanceof ControlMessage.Heartbeat heartbeat) {
       for (ControlMessage.AttemptStatus status : heartbeat.attempts()) {
         if (status.proposal() != null && status.proposal().aligned() != null) {
           alignedCheckpointIds.add(status.proposal().aligned().checkpointId());

@@ -116,7 +116,11 @@ final class ScriptedCluster {
         id,
         new Coordinator(
             new Coordinator.Services(
-                node, node, raft.openReplica(node, state), state, new JobStore(store))));
+                node,
+                node,
+                raft.openReplica(node, state),
+                state,
+                new JobStore(new NodeStore(store, node)))));
   }
 
   private SimulatedNode createNode(String id) {

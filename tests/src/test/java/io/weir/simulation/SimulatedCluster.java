@@ -153,6 +153,13 @@ final class SimulatedCluster {
         .callLeader(operation);
   }
 
+  /** Starts a worker that no other fault affects, and returns its id. */
+  String addWorker() {
+    String id = "added-" + nodes.size();
+    startNode(id);
+    return id;
+  }
+
   void restartNode(String id, int delayMillis) {
     if (nodes.get(id).alive) {
       nodes.get(id).killNode();
@@ -162,6 +169,7 @@ final class SimulatedCluster {
 
   private void startNode(String id) {
     var node = new SimulatedNode(queue, nodes, credits, id, "host-" + random.nextInt(2));
+    var nodeStore = new NodeStore(store, node);
     List<LogTransportProvider> logProviders =
         List.of(
             new SimulatedLogTransport(node, logBatches, checkpointLogs, () -> edgeLogStallCause));
@@ -175,7 +183,7 @@ final class SimulatedCluster {
                   node,
                   raft.openReplica(node, state),
                   state,
-                  new JobStore(store, logProviders))));
+                  new JobStore(nodeStore, logProviders))));
       return;
     }
     var session =
@@ -186,11 +194,11 @@ final class SimulatedCluster {
                 .map(coordinator -> new NodeAddress(coordinator, 0, coordinator, Map.of()))
                 .toList(),
             1,
-            store);
+            nodeStore);
     try {
       var backend =
           new StateBackend(
-              store,
+              nodeStore,
               getDisk(id).directory(),
               (16 * 1024) << random.nextInt(7),
               (1L << (5 * random.nextInt(6))) - 1,

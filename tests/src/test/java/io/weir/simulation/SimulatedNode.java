@@ -32,11 +32,15 @@ final class SimulatedNode implements Scheduler, Network {
   /** Until when what this node sends to another, by id, is held back. */
   final Map<String, Long> cutUntilNanos = new HashMap<>();
 
+  /** Until when another node, by id, refuses this one's connections, as through a firewall. */
+  final Map<String, Long> refusedUntilNanos = new HashMap<>();
+
   /** Observes each message that this node receives. */
   Consumer<byte[]> messageListener = _ -> {};
 
   long pausedUntilNanos;
   long slowUntilNanos;
+  long storeOutageUntilNanos;
   long loopCpuNanos;
   boolean alive = true;
 
@@ -135,6 +139,11 @@ final class SimulatedNode implements Scheduler, Network {
   }
 
   @Override
+  public int countLinkedWorkers() {
+    return (int) links.keySet().stream().filter(peer -> peer.incarnation() != 0).count();
+  }
+
+  @Override
   public void setReceiver(byte protocol, MessageReceiver receiver) {
     receivers.put(protocol, receiver);
   }
@@ -207,7 +216,7 @@ final class SimulatedNode implements Scheduler, Network {
     /** Fails the link if the peer's process has ended, and returns false if it has failed. */
     boolean checkPeer() {
       boolean running = target.alive && (peer.incarnation() == 0 || peer.equals(target.address));
-      if (!running) {
+      if (!running || refusedUntilNanos.getOrDefault(peer.id(), 0L) > queue.getNanos()) {
         failLink(true);
       }
       return !failed;

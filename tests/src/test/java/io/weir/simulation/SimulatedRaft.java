@@ -3,9 +3,11 @@ package io.weir.simulation;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.ReplicatedLog;
 import io.weir.coordinator.state.ReplicatedState;
+import io.weir.protocol.net.NodeAddress;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -110,6 +112,22 @@ final class SimulatedRaft {
             }
           });
       return result;
+    }
+
+    @Override
+    public List<NodeAddress> listPeers() {
+      return replicaIds.stream()
+          .filter(id -> !id.equals(node.getLocalAddress().id()))
+          .map(id -> new NodeAddress(id, 0, id, Map.of()))
+          .toList();
+    }
+
+    @Override
+    public void transferLeadership(String replicaId) {
+      if (isLeader()) {
+        leaderId = replicaId;
+        term++;
+      }
     }
 
     private boolean isLeader() {

@@ -8,7 +8,9 @@ import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.leader.RefusalException;
 import io.weir.http.status.ClusterMonitor;
+import io.weir.http.status.JobSnapshot;
 import io.weir.http.status.JobStatus;
+import io.weir.http.status.TaskStatus;
 import io.weir.protocol.job.JarObjects;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
@@ -93,11 +95,7 @@ final class ApiRoutes {
         + (path.group(3) == null ? "" : "/INDEX")) {
       case "GET" -> monitor.createSnapshot(view).status();
       case "GET/checkpoints" -> monitor.createSnapshot(view).checkpoints();
-      case "GET/tasks/INDEX" ->
-          monitor.createSnapshot(view).tasks().stream()
-              .skip(Integer.parseInt(path.group(3)))
-              .findFirst()
-              .orElse(List.of());
+      case "GET/tasks/INDEX" -> listTasks(view, Integer.parseInt(path.group(3)));
       case "POST/update" -> {
         JobRequest request = parseRequest(body, JobRequest.class);
         if (request.savepoint() != null) {
@@ -147,6 +145,21 @@ final class ApiRoutes {
       }
       default -> throw createNotFound(method, path.group());
     };
+  }
+
+  /** The result is empty unless the job should be running. */
+  private List<TaskStatus> listTasks(JobView view, int vertexIndex) {
+    JobSnapshot snapshot = monitor.createSnapshot(view);
+    int vertexCount =
+        view.listRegions().stream()
+            .mapToInt(region -> region.record().deployment().plan().vertices().size())
+            .sum();
+    if (vertexIndex >= vertexCount) {
+      throw new HttpException(
+          HTTP_NOT_FOUND,
+          "there is no vertex with index=" + vertexIndex + ", since vertexCount=" + vertexCount);
+    }
+    return snapshot.tasks().stream().skip(vertexIndex).findFirst().orElse(List.of());
   }
 
   private JobView findJob(String encodedName) {

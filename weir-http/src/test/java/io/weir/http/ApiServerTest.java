@@ -169,6 +169,7 @@ class ApiServerTest {
     assertThat(http.send(deletion, HttpResponse.BodyHandlers.ofString()).statusCode())
         .isEqualTo(404);
     assertThat(sendRequest("/api/jobs/sample/tasks/2", token, null).statusCode()).isEqualTo(200);
+    assertThat(sendRequest("/api/jobs/sample/tasks/3", token, null).statusCode()).isEqualTo(404);
   }
 
   @Test

@@ -165,6 +165,18 @@ public final class NodeNetwork implements Network, Closeable {
   }
 
   @Override
+  public int countLinkedWorkers() {
+    return (int)
+        links.values().stream()
+            .filter(OutboundLink::isActive)
+            .map(OutboundLink::getPeer)
+            .filter(peer -> peer.incarnation() != 0)
+            .map(NodeAddress::id)
+            .distinct()
+            .count();
+  }
+
+  @Override
   public TransportScope getScope(String transport) {
     Transport found = transports.get(transport);
     if (found != null) {

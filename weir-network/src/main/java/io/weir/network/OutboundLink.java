@@ -101,6 +101,10 @@ final class OutboundLink implements Link {
     return transport.getName();
   }
 
+  boolean isActive() {
+    return state == State.ACTIVE;
+  }
+
   String getRequestedTransportName() {
     return requestedTransport.getName();
   }

@@ -33,6 +33,7 @@ public final class Coordinator {
   private final Services services;
   private final Mailbox mailbox;
   private final WorkerTable workers;
+  private final LeaderHandover handover;
   private @Nullable LeaderContext context;
   private @Nullable Leader leader;
   private int tickCount;
@@ -41,6 +42,7 @@ public final class Coordinator {
     this.services = services;
     mailbox = new Mailbox(services.scheduler()::executeAction);
     workers = new WorkerTable(services.scheduler());
+    handover = new LeaderHandover(services, workers, mailbox);
     services
         .network()
         .setReceiver(
@@ -53,7 +55,9 @@ public final class Coordinator {
         .addPeerListener(
             new PeerListener() {
               @Override
-              public void handlePeerSilence(Link link, long silenceMillis) {}
+              public void handlePeerSilence(Link link, long silenceMillis) {
+                mailbox.execute(() -> workers.recordUnreachable(link.getPeer(), silenceMillis));
+              }
 
               @Override
               public void handleLinkFailure(Link link, boolean processEnded) {
@@ -61,6 +65,8 @@ public final class Coordinator {
                     () -> {
                       if (processEnded && workers.markEnded(link.getPeer())) {
                         withLeader(Leader::reconcileJobs);
+                      } else if (processEnded) {
+                        workers.recordUnreachable(link.getPeer(), 0);
                       }
                     });
               }
@@ -113,6 +119,7 @@ public final class Coordinator {
 
   private void handleTick() {
     long term = services.log().getLeaderTerm();
+    handover.handleTick(term != 0);
     boolean reconciling = tickCount++ % TICKS_PER_RECONCILIATION == 0;
     if (context != null && context.term != term) {
       context.endPeriod("this replica no longer leads");

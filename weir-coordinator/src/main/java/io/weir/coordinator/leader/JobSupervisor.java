@@ -274,8 +274,11 @@ final class JobSupervisor {
         next.deployment().attempt(),
         next.deployment().placement().workers().size());
     List<NodeAddress> formerWorkers = record.deployment().placement().workers();
-    if (!CheckpointLogs.isSelected(next.deployment().job())) {
-      new LogRecovery(context, record.deployment()).deleteLog();
+    if (CheckpointLogs.isSelected(record.deployment().job())
+        && !CheckpointLogs.isSelected(next.deployment().job())) {
+      // A later leader may have turned the log on again.
+      var _ =
+          context.confirmPeriod().thenRun(new LogRecovery(context, record.deployment())::deleteLog);
     }
     activateRecord(next, true);
     if (next.state() == JobRecord.State.RUNNING) {
@@ -328,6 +331,10 @@ final class JobSupervisor {
     if (unequalEnd != null) {
       return unequalEnd;
     }
+    String linkStall = new LossDetector(context.workers, record.deployment()).findStallCause();
+    if (linkStall != null) {
+      return linkStall;
+    }
     String taskStall = reports.findStall();
     if (taskStall != null || !isStalled()) {
       return taskStall;
@@ -344,14 +351,16 @@ final class JobSupervisor {
   private void reconcileAttempt() {
     boolean committed = readHistory().hasCommitted();
     progress.observeAttempt(committed, context.workers.getMillis());
-    String loss =
+    LossDetector.Loss loss =
         failure == null
             ? new LossDetector(context.workers, record.deployment())
                 .findLoss(migration.getAttemptMillis(), committed, progress)
             : null;
     if (loss != null) {
-      progress.recordWorkerLoss(committed);
-      recordFailure(new JobError(loss, "", "", "", false));
+      if (!loss.networkFault()) {
+        progress.recordWorkerLoss(committed);
+      }
+      recordFailure(new JobError(loss.cause(), "", "", "", false));
     }
     if (failure != null) {
       if (context.workers.getMillis() >= restartMillis && migration.hasEnoughWorkers()) {

@@ -11,7 +11,6 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.net.NodeAddress;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -49,13 +48,32 @@ final class LossDetector {
   private static final long ROOT_SILENCE_MILLIS = 10_000;
 
   /**
+   * After this time, one such worker is enough. A leader that is cut off has handed over by then.
+   */
+  private static final long MAX_ROOT_SILENCE_MILLIS = 20_000;
+
+  /** Lets the other ends of a firewall's refusals report theirs too. */
+  private static final long REFUSAL_DELAY_MILLIS = 1000;
+
+  /**
+   * Why an attempt has lost a worker.
+   *
+   * @param networkFault true if the worker runs normally, so that an overload is not the cause
+   */
+  record Loss(String cause, boolean networkFault) {}
+
+  /**
    * What the recently heard members report about each other.
    *
    * @param silenceMillis the longest reported silence of each member
-   * @param conflictCounts the number of partitioned links that each member has
+   * @param partitioned true if some link has been silent for {@link #PARTITION_MILLIS}
+   * @param refused true if a live member has refused a connection during this attempt
    */
   private record Suspicions(
-      Map<NodeAddress, Long> silenceMillis, Map<Worker, Integer> conflictCounts) {}
+      Map<NodeAddress, Long> silenceMillis,
+      ConflictGraph conflicts,
+      boolean partitioned,
+      boolean refused) {}
 
   private final WorkerTable workers;
   private final Deployment deployment;
@@ -72,10 +90,10 @@ final class LossDetector {
    * reason, since the job may be healthy; a responsive peer must have lost the worker too. The root
    * is the exception, because nothing commits without it.
    */
-  @Nullable String findLoss(long attemptMillis, boolean attemptCommitted, CommitProgress progress) {
+  @Nullable Loss findLoss(long attemptMillis, boolean attemptCommitted, CommitProgress progress) {
     String fault = findDefiniteFault();
     if (fault != null) {
-      return fault;
+      return new Loss(fault, false);
     }
     Suspicions suspicions = collectSuspicions(attemptMillis);
     if (attemptCommitted
@@ -83,7 +101,7 @@ final class LossDetector {
         && RegionPlacer.isSmall(deployment)
         && isSilentAlone(members.getFirst())) {
       workers.expireOverdueWorkers();
-      return members.getFirst().id() + " is silent";
+      return new Loss(members.getFirst().id() + " is silent", false);
     }
     int lostStartCount = progress.getLostStartCount();
     long startSilenceMillis =
@@ -99,14 +117,23 @@ final class LossDetector {
               || (members.size() == 1 && !workers.listStable(SILENCE_MILLIS).isEmpty());
       if (confirmed && workers.getSilenceMillis(member) >= timeoutMillis) {
         workers.expireOverdueWorkers();
-        return member.id() + " is silent";
+        return new Loss(member.id() + " is silent", false);
       }
+    }
+    if (suspicions.refused()) {
+      return resolveConflicts(suspicions.conflicts());
     }
     if (starting) {
       return null;
     }
     if (isRootUnreachable()) {
-      return "the root " + members.getFirst().id() + " does not reach the coordinator";
+      return new Loss(
+          "the root " + members.getFirst().id() + " does not reach the coordinator", false);
+    }
+    Worker unreachable = findUnreachableMember(ROOT_SILENCE_MILLIS);
+    if (unreachable != null && !workers.listAvailable().isEmpty()) {
+      workers.quarantineWorker(unreachable);
+      return new Loss(describeUnreachable(unreachable), true);
     }
     // Reports from a slow start can outlive its first commit. Later ones count despite commits,
     // which continue even if a sink's worker receives no notice of them.
@@ -115,14 +142,49 @@ final class LossDetector {
             < PARTITION_MILLIS - RECONNECT_MARGIN_MILLIS) {
       return null;
     }
-    return suspicions.conflictCounts().entrySet().stream()
-        .max(Map.Entry.comparingByValue())
-        .map(
-            conflict -> {
-              workers.quarantineWorker(conflict.getKey());
-              return conflict.getKey().address.id() + " is cut off from its peers";
-            })
-        .orElse(null);
+    return suspicions.partitioned() ? resolveConflicts(suspicions.conflicts()) : null;
+  }
+
+  /** Returns why the attempt lacks the leader's messages, or null. It may still commit. */
+  @Nullable String findStallCause() {
+    Worker unreachable = findUnreachableMember(SILENCE_MILLIS);
+    return unreachable == null ? null : describeUnreachable(unreachable);
+  }
+
+  /** The root needs the leader's commit notices, and the other members only their deployment. */
+  private @Nullable Worker findUnreachableMember(long durationMillis) {
+    for (NodeAddress member : members) {
+      Worker worker = workers.getWorker(member);
+      if (worker != null
+          && workers.getSilenceMillis(member) < SILENCE_MILLIS
+          && workers.getUnreachableMillis(member) >= durationMillis
+          && (member.equals(members.getFirst()) || worker.getStatus(deployment) == null)) {
+        return worker;
+      }
+    }
+    return null;
+  }
+
+  private static String describeUnreachable(Worker worker) {
+    return "the leader cannot connect to " + worker.address.id();
+  }
+
+  /** An overload can silence many links, so only workers that run normally leave together. */
+  private Loss resolveConflicts(ConflictGraph conflicts) {
+    List<Worker> removed = conflicts.removeConflicts();
+    boolean networkFault = removed.stream().allMatch(this::runsNormally);
+    List<Worker> evicted = networkFault ? removed : removed.subList(0, 1);
+    evicted.forEach(workers::quarantineWorker);
+    String others = evicted.size() == 1 ? "" : ", and so are " + (evicted.size() - 1) + " more";
+    return new Loss(
+        evicted.getFirst().address.id() + " is cut off from its peers" + others, networkFault);
+  }
+
+  private boolean runsNormally(Worker worker) {
+    return !worker.stalls.isStarved()
+        && workers.getMillis() - worker.lastSeenMillis <= 2 * MAX_REGULAR_GAP_MILLIS
+        && (workers.getMillis() - worker.responsiveSinceMillis >= PARTITION_MILLIS
+            || worker.refutedEndMillis > workers.getMillis());
   }
 
   private @Nullable String findDefiniteFault() {
@@ -142,7 +204,9 @@ final class LossDetector {
 
   private Suspicions collectSuspicions(long attemptMillis) {
     var silenceMillis = new HashMap<NodeAddress, Long>();
-    var conflictCounts = new LinkedHashMap<Worker, Integer>();
+    var conflicts = new ConflictGraph();
+    boolean partitioned = false;
+    boolean refused = false;
     var memberSet = new HashSet<>(members);
     for (NodeAddress member : members) {
       Worker reporter = workers.getWorker(member);
@@ -155,17 +219,26 @@ final class LossDetector {
         }
         silenceMillis.merge(suspicion.peer(), suspicion.silenceMillis(), Math::max);
         Worker suspect = workers.getWorker(suspicion.peer());
-        // A silence from before the attempt may be that of a healed link that has yet to
-        // reconnect.
-        if (suspect != null
-            && Math.min(suspicion.silenceMillis(), attemptMillis - RECONNECT_MARGIN_MILLIS)
-                >= PARTITION_MILLIS) {
-          conflictCounts.merge(suspect, 1, Integer::sum);
-          conflictCounts.merge(reporter, 1, Integer::sum);
+        if (suspect == null) {
+          continue;
+        }
+        // A report from before the attempt may be that of a healed link that has yet to reconnect.
+        long durationMillis =
+            Math.min(suspicion.silenceMillis(), attemptMillis - RECONNECT_MARGIN_MILLIS);
+        if (!suspicion.processEnded() && durationMillis >= PARTITION_MILLIS / 2) {
+          conflicts.addConflict(reporter, suspect, suspicion.linkCount());
+          partitioned |= durationMillis >= PARTITION_MILLIS;
+        } else if (suspicion.processEnded()
+            && suspicion.silenceMillis() <= attemptMillis
+            && workers.getSilenceMillis(suspicion.peer()) < suspicion.silenceMillis()) {
+          conflicts.addConflict(reporter, suspect, suspicion.linkCount());
+          refused |=
+              suspicion.silenceMillis() >= REFUSAL_DELAY_MILLIS + MAX_REGULAR_GAP_MILLIS
+                  && workers.getSilenceMillis(suspicion.peer()) <= MAX_REGULAR_GAP_MILLIS;
         }
       }
     }
-    return new Suspicions(silenceMillis, conflictCounts);
+    return new Suspicions(silenceMillis, conflicts, partitioned, refused);
   }
 
   /**
@@ -184,10 +257,15 @@ final class LossDetector {
                         && workers.getMillis() - other.lastSeenMillis < MAX_REGULAR_GAP_MILLIS);
   }
 
-  /** Requires workers for half of the placement, so that a leader that is cut off moves no job. */
+  /** At first it requires workers for half of the placement, in case this leader is cut off. */
   private boolean isRootUnreachable() {
     Worker root = workers.getWorker(members.getFirst());
-    return (root == null || workers.getMillis() - root.lastSeenMillis > ROOT_SILENCE_MILLIS)
-        && 2 * workers.listStable(ROOT_SILENCE_MILLIS).size() >= members.size();
+    if (root != null && workers.getMillis() - root.lastSeenMillis <= ROOT_SILENCE_MILLIS) {
+      return false;
+    }
+    int stableCount = workers.listStable(ROOT_SILENCE_MILLIS).size();
+    return 2 * stableCount >= members.size()
+        || (stableCount > 0
+            && workers.getSilenceMillis(members.getFirst()) > MAX_ROOT_SILENCE_MILLIS);
   }
 }

@@ -8,6 +8,9 @@ import java.util.TreeSet;
 
 /** Sets the exclusion that workers report, from which {@link MigrationPolicy} moves their tasks. */
 final class WorkerDraining {
+  /** A worker that confirms no request for this long is unavailable, or the request was lost. */
+  private static final long REQUEST_LIFETIME_MILLIS = 10_000;
+
   private WorkerDraining() {}
 
   /** Implements {@link Leader#setDrained}. */
@@ -21,20 +24,29 @@ final class WorkerDraining {
     if (!unknownIds.isEmpty()) {
       throw new RefusalException("there is no responsive worker " + unknownIds.getFirst());
     }
+    long nowMillis = context.workers.getMillis();
     Exclusion exclusion = drained ? Exclusion.DRAINED : Exclusion.NONE;
     List<WorkerTable.Worker> pending =
-        selected.stream().filter(worker -> worker.heartbeat.exclusion() != exclusion).toList();
+        selected.stream()
+            .filter(
+                worker ->
+                    worker.heartbeat.exclusion() != exclusion
+                        || (!drained && worker.drainRequestEndMillis > nowMillis))
+            .toList();
     if (drained
         && !pending.isEmpty()
-        && context.listAvailableWorkers().stream()
-            .allMatch(address -> workerIds.contains(address.id()))) {
+        && context.workers.listAvailable().stream()
+            .allMatch(
+                worker ->
+                    workerIds.contains(worker.address.id())
+                        || worker.drainRequestEndMillis > nowMillis)) {
       throw new RefusalException(
           "no other worker can take the tasks of " + String.join(", ", new TreeSet<>(workerIds)));
     }
-    pending.forEach(
-        worker ->
-            context.sendMessage(
-                worker.address, new ControlMessage.Exclude(exclusion).encodeMessage()));
+    for (WorkerTable.Worker worker : pending) {
+      worker.drainRequestEndMillis = drained ? nowMillis + REQUEST_LIFETIME_MILLIS : Long.MIN_VALUE;
+      context.sendMessage(worker.address, new ControlMessage.Exclude(exclusion).encodeMessage());
+    }
     return pending.isEmpty()
         && (!drained
             || selected.stream().allMatch(worker -> worker.heartbeat.attempts().isEmpty()));

@@ -8,6 +8,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.net.NodeAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +30,19 @@ public final class WorkerTable {
 
   static final int MAX_MISSED_PROBE_COUNT = 6;
 
+  /** Longer than the intervals at which a silent or refused link is reported. */
+  private static final long UNREACHABLE_REPORT_MILLIS = 2000;
+
+  /**
+   * A heartbeat that arrives this long after a refused connection is not an ended process's last.
+   */
+  private static final long REFUTATION_MILLIS = 1000;
+
+  /**
+   * How long refused connections to a worker that has outlived one count only as network faults.
+   */
+  private static final long REFUTED_MILLIS = 120_000;
+
   /** One worker process. */
   public static final class Worker {
     public final NodeAddress address;
@@ -44,6 +58,15 @@ public final class WorkerTable {
     long exclusionChangeMillis;
     int missedProbeCount;
     long quarantineEndMillis = Long.MIN_VALUE;
+    long refutedEndMillis = Long.MIN_VALUE;
+
+    /** The period in which this replica's messages have not reached it. */
+    long unreachableSinceMillis;
+
+    long unreachableUntilMillis = Long.MIN_VALUE;
+
+    /** Until then, it counts as drained although no heartbeat has confirmed that. */
+    long drainRequestEndMillis = Long.MIN_VALUE;
 
     /** Until then, it gets tasks only if no other worker can. */
     long starvationEndMillis = Long.MIN_VALUE;
@@ -75,6 +98,7 @@ public final class WorkerTable {
   private final Scheduler scheduler;
   private final Map<NodeAddress, Worker> workers = new LinkedHashMap<>();
   private final Set<NodeAddress> ended = new HashSet<>();
+  private final Map<NodeAddress, Long> firstRefusalMillis = new HashMap<>();
   private final long startMillis;
 
   public WorkerTable(Scheduler scheduler) {
@@ -103,17 +127,59 @@ public final class WorkerTable {
     }
     worker.reports = heartbeat.reports().isEmpty() ? worker.reports : heartbeat.reports();
     ended.remove(sender);
+    if (getMillis() - firstRefusalMillis.getOrDefault(sender, getMillis()) > REFUTATION_MILLIS) {
+      firstRefusalMillis.remove(sender);
+      worker.refutedEndMillis = getMillis() + REFUTED_MILLIS;
+    }
     boolean anyEnded = false;
     for (ControlMessage.Suspicion suspicion : heartbeat.suspicions()) {
       anyEnded |= suspicion.processEnded() && markEnded(suspicion.peer());
+      extendQuarantine(worker, workers.get(suspicion.peer()));
     }
     return anyEnded;
   }
 
-  /** Returns true if that is news. */
+  /** Takes the report of a refused connection, and returns true if a process has newly ended. */
   public boolean markEnded(NodeAddress address) {
+    Worker worker = workers.get(address);
+    if (worker != null && worker.refutedEndMillis > getMillis()) {
+      worker.refutedEndMillis = getMillis() + REFUTED_MILLIS;
+      return false;
+    }
     workers.remove(address);
+    firstRefusalMillis.putIfAbsent(address, getMillis());
     return ended.add(address);
+  }
+
+  /** Takes this replica's report of a silent or refused link. */
+  void recordUnreachable(NodeAddress address, long silenceMillis) {
+    Worker worker = workers.get(address);
+    if (worker != null) {
+      long sinceMillis = getMillis() - silenceMillis;
+      worker.unreachableSinceMillis =
+          worker.unreachableUntilMillis > getMillis()
+              ? Math.min(worker.unreachableSinceMillis, sinceMillis)
+              : sinceMillis;
+      worker.unreachableUntilMillis = getMillis() + UNREACHABLE_REPORT_MILLIS;
+    }
+  }
+
+  /** Returns how long this replica has heard a worker without reaching it, or 0. */
+  long getUnreachableMillis(NodeAddress address) {
+    Worker worker = workers.get(address);
+    return worker == null || worker.unreachableUntilMillis <= getMillis()
+        ? 0
+        : Math.max(
+            0,
+            worker.unreachableUntilMillis
+                - UNREACHABLE_REPORT_MILLIS
+                - Math.max(worker.unreachableSinceMillis, worker.responsiveSinceMillis));
+  }
+
+  /** Counts the workers with which this replica can exchange messages. */
+  int countReachable() {
+    return (int)
+        workers.values().stream().filter(this::isResponsive).filter(this::isReachable).count();
   }
 
   /** Returns the workers that can take tasks, by host label and id. */
@@ -122,7 +188,8 @@ public final class WorkerTable {
         listResponsive().stream()
             .filter(
                 worker ->
-                    worker.quarantineEndMillis < getMillis()
+                    isReachable(worker)
+                        && worker.quarantineEndMillis < getMillis()
                         && worker.missedProbeCount <= MAX_MISSED_PROBE_COUNT)
             .toList();
     List<Worker> preferred =
@@ -266,6 +333,22 @@ public final class WorkerTable {
         worker.lastSeenMillis = Math.min(worker.lastSeenMillis, getMillis() - SILENCE_MILLIS);
       }
     }
+  }
+
+  /** Keeps a worker out of the placements while it and one that can take tasks lack a link. */
+  private void extendQuarantine(Worker reporter, @Nullable Worker suspect) {
+    if (suspect != null
+        && isResponsive(suspect)
+        && (reporter.quarantineEndMillis >= getMillis())
+            != (suspect.quarantineEndMillis >= getMillis())) {
+      Worker quarantined = reporter.quarantineEndMillis >= getMillis() ? reporter : suspect;
+      quarantined.quarantineEndMillis =
+          Math.max(quarantined.quarantineEndMillis, getMillis() + SILENCE_MILLIS);
+    }
+  }
+
+  private boolean isReachable(Worker worker) {
+    return getUnreachableMillis(worker.address) < SILENCE_MILLIS;
   }
 
   private boolean isResponsive(@Nullable Worker worker) {

@@ -100,6 +100,11 @@ public final class SameStoreNetwork implements Network {
   }
 
   @Override
+  public int countLinkedWorkers() {
+    return network.countLinkedWorkers();
+  }
+
+  @Override
   public void addPeerListener(PeerListener listener) {
     network.addPeerListener(listener);
   }

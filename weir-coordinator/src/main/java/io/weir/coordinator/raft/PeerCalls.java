@@ -71,6 +71,10 @@ final class PeerCalls {
     return peers.keySet().stream().filter(id -> !id.equals(getLocalId())).sorted().toList();
   }
 
+  List<NodeAddress> listPeers() {
+    return listPeerIds().stream().map(id -> requireNonNull(peers.get(id))).toList();
+  }
+
   void startServing(Handler handler) {
     network.setReceiver(
         Network.RAFT_PROTOCOL,

@@ -50,6 +50,7 @@ import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -228,6 +229,16 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   }
 
   @Override
+  public List<NodeAddress> listPeers() {
+    return calls.listPeers();
+  }
+
+  @Override
+  public void transferLeadership(String replicaId) {
+    scheduler.executeBlocking(() -> startTransfer(RaftPeerId.valueOf(replicaId)));
+  }
+
+  @Override
   public void close() throws IOException {
     closed = true;
     server.close();
@@ -237,14 +248,24 @@ public final class RatisLog implements ReplicatedLog, Closeable {
    * Ratis never lowers a follower's match index within a term, so a follower with an old disk can
    * only catch up in a new one.
    */
-  @SuppressWarnings("NullAway")
   private void stepDown() {
     LOGGER.warn("a follower has lost log entries: starting a new term, in which it catches up");
+    startTransfer(null);
+  }
+
+  /** Without a {@code successor}, any replica may win the next election. */
+  @SuppressWarnings("NullAway")
+  private void startTransfer(@Nullable RaftPeerId successor) {
     try {
       var _ =
           server.transferLeadershipAsync(
               new TransferLeadershipRequest(
-                  clientId, server.getId(), GROUP_ID, callCount.incrementAndGet(), null, 3000));
+                  clientId,
+                  server.getId(),
+                  GROUP_ID,
+                  callCount.incrementAndGet(),
+                  successor,
+                  3000));
     } catch (IOException exception) {
       LOGGER.warn("cannot step down: {}", exception.toString());
     }

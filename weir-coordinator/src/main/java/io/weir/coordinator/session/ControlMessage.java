@@ -84,8 +84,13 @@ public sealed interface ControlMessage {
       @Nullable JobError failure,
       @Nullable CommitProposal proposal) {}
 
-  /** A peer that the sending worker cannot reach. */
-  record Suspicion(NodeAddress peer, boolean processEnded, long silenceMillis) {}
+  /**
+   * A peer that the sending worker cannot reach.
+   *
+   * @param silenceMillis with {@code processEnded}, the time since the refused connection
+   * @param linkCount the number of workers to which the sender has links, reachable or not
+   */
+  record Suspicion(NodeAddress peer, boolean processEnded, long silenceMillis, int linkCount) {}
 
   static ControlMessage decodeMessage(byte[] message) {
     return CODEC.readValue(new ByteReader().wrapRange(message, 1, message.length - 1));

@@ -58,7 +58,8 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
    */
   private static final String PROBE_PREFIX = "coordinator/probes/";
 
-  private record TimedSuspicion(ControlMessage.Suspicion suspicion, long expiryNanos) {}
+  private record TimedSuspicion(
+      NodeAddress peer, boolean processEnded, long startNanos, long expiryNanos) {}
 
   private final Scheduler scheduler;
   private final Network network;
@@ -143,26 +144,30 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
 
   @Override
   public void handlePeerSilence(Link link, long silenceMillis) {
+    long nowNanos = scheduler.getNanoTime();
     addSuspicion(
-        new ControlMessage.Suspicion(link.getPeer(), false, silenceMillis),
-        SILENCE_REPORT_LIFETIME_NANOS);
+        new TimedSuspicion(
+            link.getPeer(),
+            false,
+            nowNanos - TimeUnit.MILLISECONDS.toNanos(silenceMillis),
+            nowNanos + SILENCE_REPORT_LIFETIME_NANOS));
   }
 
   @Override
   public void handleLinkFailure(Link link, boolean processEnded) {
     if (processEnded) {
+      long nowNanos = scheduler.getNanoTime();
       addSuspicion(
-          new ControlMessage.Suspicion(link.getPeer(), true, 0), FAILURE_REPORT_LIFETIME_NANOS);
+          new TimedSuspicion(
+              link.getPeer(), true, nowNanos, nowNanos + FAILURE_REPORT_LIFETIME_NANOS));
     }
   }
 
-  private void addSuspicion(ControlMessage.Suspicion suspicion, long lifetimeNanos) {
+  private void addSuspicion(TimedSuspicion suspicion) {
     if (suspicion.peer().incarnation() != 0) {
       mailbox.execute(
           () -> {
-            suspicions.put(
-                suspicion.peer(),
-                new TimedSuspicion(suspicion, scheduler.getNanoTime() + lifetimeNanos));
+            suspicions.put(suspicion.peer(), suspicion);
             if (suspicion.processEnded()) {
               sendHeartbeat(coordinators, List.of());
             }
@@ -356,6 +361,25 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
             .anyMatch(status -> status.failure() != null || status.proposal() != null);
   }
 
+  private List<ControlMessage.Suspicion> listSuspicions() {
+    if (suspicions.isEmpty()) {
+      return List.of();
+    }
+    // A refused link no longer exists.
+    int linkCount =
+        network.countLinkedWorkers()
+            + (int) suspicions.values().stream().filter(TimedSuspicion::processEnded).count();
+    return suspicions.values().stream()
+        .map(
+            timed ->
+                new ControlMessage.Suspicion(
+                    timed.peer(),
+                    timed.processEnded(),
+                    TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - timed.startNanos()),
+                    linkCount))
+        .toList();
+  }
+
   private void sendHeartbeat(List<NodeAddress> targets, List<AttemptReport> reports) {
     suspicions.values().removeIf(timed -> timed.expiryNanos() - scheduler.getNanoTime() < 0);
     byte[] message =
@@ -366,7 +390,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
                 stallMeter.getScore(),
                 priorityCpuNanos,
                 List.copyOf(attempts.values()),
-                suspicions.values().stream().map(TimedSuspicion::suspicion).toList(),
+                listSuspicions(),
                 reports)
             .encodeMessage();
     targets.forEach(

@@ -1,5 +1,7 @@
 package io.weir.coordinator.state;
 
+import io.weir.protocol.net.NodeAddress;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The log behind {@link ReplicatedState}. Thread-safe and non-blocking. */
@@ -22,4 +24,10 @@ public interface ReplicatedLog {
    * outcome unknown.
    */
   CompletableFuture<?> appendEntry(LogEntry entry);
+
+  /** Returns the other replicas. */
+  List<NodeAddress> listPeers();
+
+  /** Asks the follower {@code replicaId} to start an election at once, which it may lose. */
+  void transferLeadership(String replicaId);
 }

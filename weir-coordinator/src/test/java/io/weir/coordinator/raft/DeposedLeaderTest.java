@@ -58,6 +58,14 @@ class DeposedLeaderTest implements ReplicatedLog {
     return new CompletableFuture<>();
   }
 
+  @Override
+  public List<NodeAddress> listPeers() {
+    return List.of();
+  }
+
+  @Override
+  public void transferLeadership(String replicaId) {}
+
   private static Optional<List<JobView>> listJobs(Coordinator coordinator) {
     return coordinator
         .callLeader(leader -> CompletableFuture.completedFuture(leader.listJobs()))

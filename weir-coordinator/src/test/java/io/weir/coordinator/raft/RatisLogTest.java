@@ -114,6 +114,19 @@ class RatisLogTest {
   }
 
   @Test
+  void transfersTheLeadershipToAFollower() throws Exception {
+    String successorId = listFollowers().getLast();
+    waitUntil(
+        () -> {
+          findLeader()
+              .filter(id -> !id.equals(successorId))
+              .ifPresent(id -> replicas.get(id).log().transferLeadership(successorId));
+          return replicas.get(successorId).log().getLeaderTerm() != 0;
+        });
+    commitCheckpoint(2);
+  }
+
+  @Test
   void readsReplicaIdsOfStoppedLog() throws Exception {
     stopReplica("a");
     assertThat(RatisLog.readReplicaIds(directory.resolve("a")))

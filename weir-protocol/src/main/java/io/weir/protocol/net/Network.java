@@ -19,6 +19,9 @@ public interface Network {
   /** The first byte of messages between two workers with one id. */
   byte DUPLICATE_ID_PROTOCOL = 3;
 
+  /** The first byte of messages that find a better leader among the replicas. */
+  byte HANDOVER_PROTOCOL = 4;
+
   /** The period of pings and of the reports of a silent peer. */
   long TICK_MILLIS = Long.getLong("weir.network-tick-ms", 250);
 
@@ -32,6 +35,13 @@ public interface Network {
    * failed.
    */
   Link getLink(NodeAddress peer, String transport);
+
+  /**
+   * Returns the number of workers to which this node has a link in use, or 0 if that is unknown.
+   */
+  default int countLinkedWorkers() {
+    return 0;
+  }
 
   /** Sets the receiver of the messages whose first byte is {@code protocol}. */
   void setReceiver(byte protocol, MessageReceiver receiver);

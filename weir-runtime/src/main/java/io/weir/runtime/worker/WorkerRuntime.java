@@ -38,6 +38,7 @@ import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +47,13 @@ import org.slf4j.LoggerFactory;
 /** Runs the tasks of all jobs on one worker. */
 public final class WorkerRuntime implements JobHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerRuntime.class);
+
+  /**
+   * A leader normally replaces an attempt as soon as a peer's process has ended. It cannot if none
+   * hears the report in time, or if a firewall refused the connection, and the link has lost
+   * frames.
+   */
+  private static final long ENDED_PEER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final WorkerServices services;
   private final Map<Long, JobRuntime> jobsBySequence = new ConcurrentHashMap<>();
@@ -100,11 +108,14 @@ public final class WorkerRuntime implements JobHost {
           @Override
           public void handlePeerSilence(Link link, long silenceMillis) {}
 
-          // The coordinator replaces an ended process by itself.
           @Override
           public void handleLinkFailure(Link link, boolean processEnded) {
-            if (!processEnded) {
-              listAttempts().forEach(attempt -> attempt.handleLinkFailure(link));
+            Runnable failure =
+                () -> listAttempts().forEach(attempt -> attempt.handleLinkFailure(link));
+            if (processEnded) {
+              scheduler.scheduleAction(ENDED_PEER_DELAY_NANOS, failure);
+            } else {
+              failure.run();
             }
           }
         });

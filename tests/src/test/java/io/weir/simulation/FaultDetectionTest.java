@@ -1,0 +1,131 @@
+package io.weir.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weir.protocol.net.NodeAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A job continues by itself while a majority, a worker and the store are there. */
+final class FaultDetectionTest {
+  private static final long END_NANOS = TimeUnit.DAYS.toNanos(1);
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @EnumSource
+  void finishesDuringAPermanentFault(PermanentFault fault) {
+    for (long seed = 0; seed < 4; seed++) {
+      var scenario = new RescueScenario(seed, directory.resolve("seed-" + seed));
+      fault.applyTo(scenario.cluster, new Random(seed));
+      // A recovery needs a leader that can use the store.
+      if (fault == PermanentFault.LEADER_WITHOUT_STORE) {
+        scenario.cluster.restartNode("worker-1", 100);
+      }
+      scenario.finishJob();
+    }
+  }
+
+  @SeededTest(seedCount = 6)
+  void finishesAfterConnectionsWereRefusedWithoutALeader(long seed) {
+    var scenario = new RescueScenario(seed, directory);
+    SimulatedCluster cluster = scenario.cluster;
+    cluster.raft.loseMajority();
+    long endNanos = scenario.queue.getNanos() + TimeUnit.SECONDS.toNanos(1);
+    for (String id : cluster.workerIds) {
+      cluster.workerIds.stream()
+          .filter(peer -> !peer.equals(id))
+          .forEach(peer -> cluster.nodes.get(id).refusedUntilNanos.put(peer, endNanos));
+    }
+    scenario.advanceClock(10_000);
+    cluster.raft.electLeader();
+    scenario.finishJob();
+  }
+
+  @Test
+  void movesAJobWhoseWorkersAreAllSilentToOneNewWorker() {
+    var cluster = new ScriptedCluster(3);
+    cluster.submitJob("job");
+    IntStream.range(0, 3)
+        .forEach(index -> cluster.nodes.get("worker-" + index).pausedUntilNanos = END_NANOS);
+    ScriptedWorker added = cluster.addWorker();
+    cluster.advanceClock(24_000);
+    assertThat(added.getTaskCount()).isEqualTo(3);
+  }
+
+  @Test
+  void reportsAndLeavesARootThatTheLeaderCannotReach() {
+    var cluster = new ScriptedCluster(3);
+    cluster.submitJob("job");
+    cluster.nodes.get(cluster.raft.getLeaderId()).cutUntilNanos.put("worker-0", END_NANOS);
+    cluster.advanceClock(6000);
+    assertThat(cluster.getJob("job").stallCause())
+        .isEqualTo("the leader cannot connect to worker-0");
+    cluster.advanceClock(60_000);
+    assertThat(listMemberIds(cluster)).containsExactly("worker-1", "worker-2");
+    assertThat(cluster.getJob("job").record().deployment().attempt()).isEqualTo(2);
+  }
+
+  /** Only the root has links to the other side, so it has the most conflicts. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void leavesTheSmallerSideOfAPartitionInOneRollback(int cutCount) {
+    var cluster = new ScriptedCluster(9);
+    cluster.submitJob("job");
+    List<String> ids = listMemberIds(cluster);
+    List<String> remainingIds = ids.subList(0, ids.size() - cutCount);
+    SimulatedNode root = cluster.nodes.get(ids.getFirst());
+    for (String id : ids.subList(1, ids.size())) {
+      SimulatedNode node = cluster.nodes.get(id);
+      root.getLink(node.getLocalAddress(), "auto");
+      node.getLink(root.getLocalAddress(), "auto");
+      if (!remainingIds.contains(id)) {
+        root.cutUntilNanos.put(id, END_NANOS);
+      }
+    }
+    cluster.advanceClock(100_000);
+    assertThat(listMemberIds(cluster)).isEqualTo(remainingIds);
+    assertThat(cluster.getJob("job").record().deployment().attempt()).isEqualTo(2);
+  }
+
+  @Test
+  void keepsItsLeaderInOutagesThatAllReplicasShare() {
+    var cluster = new ScriptedCluster(2);
+    String leaderId = cluster.raft.getLeaderId();
+    cluster.store.startErrors(20_000, 1);
+    assertThat(cluster.queue.runUntil(30_000, () -> !leaderId.equals(cluster.raft.getLeaderId())))
+        .isFalse();
+    List.of("worker-0", "worker-1")
+        .forEach(id -> cluster.nodes.get(id).pausedUntilNanos = END_NANOS);
+    assertThat(cluster.queue.runUntil(30_000, () -> !leaderId.equals(cluster.raft.getLeaderId())))
+        .isFalse();
+  }
+
+  @Test
+  void refusesTheSecondOfTwoDrainsThatLeaveNoWorker() {
+    var cluster = new ScriptedCluster(2);
+    assertThatThrownBy(
+            () ->
+                cluster.queryLeader(
+                    leader ->
+                        leader.setDrained(Set.of("worker-0"), true)
+                            == leader.setDrained(Set.of("worker-1"), true)))
+        .hasMessageContaining("no other worker can take the tasks of worker-1");
+  }
+
+  private static List<String> listMemberIds(ScriptedCluster cluster) {
+    return cluster.getJob("job").record().deployment().placement().workers().stream()
+        .map(NodeAddress::id)
+        .toList();
+  }
+}

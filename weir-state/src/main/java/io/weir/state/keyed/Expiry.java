@@ -31,7 +31,9 @@ final class Expiry {
     }
   }
 
+  /** A rollback may apply a reset of the time, so it also lowers the removal time. */
   void handleRollback() {
+    removalTime = Long.MIN_VALUE;
     snapshotTimes.clear();
     currentTime = Long.MIN_VALUE;
   }

@@ -16,6 +16,9 @@ final class OutputLog {
   private final List<Object> unreadValues = new ArrayList<>();
   private long publishedSequence;
 
+  /** The shard count that the replaced sink declares, or 0. */
+  private int declaredShardCount;
+
   long getPublishedSequence() {
     return publishedSequence;
   }
@@ -26,8 +29,12 @@ final class OutputLog {
     return values;
   }
 
-  /** The encoder of {@code original} still runs, so that it can refuse a record. */
+  /**
+   * The replacement has one shard, and needs order only if {@code original} does. The encoder of
+   * that still runs, so that it can refuse a record.
+   */
   <T> Sink<T> createSink(Sink<T> original) {
+    checkShardCount(original);
     return new Sink<>() {
       @Override
       public String getDestination() {
@@ -37,6 +44,11 @@ final class OutputLog {
       @Override
       public int getShardCount() {
         return 1;
+      }
+
+      @Override
+      public boolean isKeyed() {
+        return original.isKeyed();
       }
 
       @Override
@@ -65,6 +77,20 @@ final class OutputLog {
         return new Writer();
       }
     };
+  }
+
+  /** Refuses what a cluster's planner would refuse. */
+  private void checkShardCount(Sink<?> sink) {
+    int count = sink.withDefaultShardCount(1).getShardCount();
+    if (count != sink.withDefaultShardCount(2).getShardCount()) {
+      return;
+    }
+    if (declaredShardCount != 0 && count != declaredShardCount) {
+      throw new IllegalArgumentException(
+          "cannot restore the output of a sink that changed from shardCount=%d to shardCount=%d"
+              .formatted(declaredShardCount, count));
+    }
+    declaredShardCount = count;
   }
 
   private final class Writer implements SinkWriter {

@@ -6,3 +6,5 @@
 - **Fix.** Bytes in which the reader has found no complete record count as unread only once the file's size changes.
 - **Test.** `GrowingInputTest.countsNoIncompleteLineAsAnUnreadRecord`.
 - **Cost.** None. The incomplete line still holds the watermark.
+
+**The runtime's part.** A limit lapsed only if its whole task read nothing. Now a partition that has not been read for 2 s sets none, whatever its source reports (`IdlePartitionTest.pausesNoTaskForABacklogThatIsNotRead`).

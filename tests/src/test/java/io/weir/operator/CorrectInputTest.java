@@ -152,6 +152,50 @@ final class CorrectInputTest {
   }
 
   @Test
+  void refutesAMisdatedRecordThatEndsAPause() {
+    long[] times =
+        LongStream.range(0, 60)
+            .map(
+                index ->
+                    START
+                        + 1000 * index
+                        + (index < 30 ? 0 : 10 * MINUTE)
+                        + (index == 30 ? 4 * MINUTE : 0))
+            .toArray();
+    assertThat(runCount(createEventTime(5_000), times)).noneMatch(line -> line.endsWith("LATE"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {12_000, CENTURY})
+  void rejectsNoRefutedRecordAsFuture(long pauseMillis) {
+    EventTime<Event> eventTime =
+        EventTime.withinLogTime(Event::time, Duration.ofSeconds(10), Duration.ofSeconds(5));
+    long[] times =
+        LongStream.range(0, 60)
+            .map(index -> START + 10 * index + (index >= 30 && index < 40 ? pauseMillis : 0))
+            .toArray();
+    assertThat(
+            runJoin(
+                TimeJobs.createJoinJob(false, TimeJobs.SOURCE, eventTime),
+                new long[][] {times, times}))
+        .hasSize(times.length)
+        .noneMatch(line -> line.endsWith("FUTURE"));
+  }
+
+  @Test
+  void refutesABatchOfLargeMisdatedRecords() {
+    Job job = TimeJobs.createJoinJob(false, TimeJobs.SOURCE, createEventTime(5_000));
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      pipeTimes(driver, "versions", START, START + 1);
+      for (int index = 0; index < 30; index++) {
+        driver.pipeInput("versions", new Event("key", START + 24 * HOUR, "x".repeat(100_000)));
+      }
+      pipeTimes(driver, "versions", START + 2);
+      assertThat(finishJob(driver)).isEmpty();
+    }
+  }
+
+  @Test
   void acceptsTimesBefore1970() {
     long[] times = LongStream.range(-5, 5).map(index -> index * HOUR).toArray();
     assertThat(runCount(createEventTime(MINUTE), times))

@@ -23,6 +23,14 @@ public interface Source<T> {
   }
 
   /**
+   * Returns true if added partitions may continue the earlier ones with a delay, as daily files do.
+   * An idle partition then follows the source's highest log time, and not the wall clock.
+   */
+  default boolean hasSequentialPartitions() {
+    return false;
+  }
+
+  /**
    * Returns the decoder with which tombstones delete keys from temporal joins, or null to reject
    * them.
    */

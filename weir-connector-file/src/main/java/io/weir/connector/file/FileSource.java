@@ -56,6 +56,11 @@ public final class FileSource<T extends Record> implements Source<T> {
     return !following;
   }
 
+  @Override
+  public boolean hasSequentialPartitions() {
+    return following && Files.isDirectory(path);
+  }
+
   /** Also checks the start of each file, so that a wrong header is refused at submission. */
   @Override
   public int fetchPartitionCount() throws IOException {

@@ -2,23 +2,30 @@ package io.weir.runtime.operator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.weir.api.graph.Input;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.protocol.job.Repair;
+import io.weir.runtime.plan.UpstreamSources;
 import io.weir.runtime.record.Origins;
+import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Times;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** The {@code reset-time} repairs that one operator must apply to its restored state. */
 public final class TimeResets {
+  public static final TimeResets NONE = new TimeResets(List.of(), 0, Set.of());
+
   private final List<Repair> repairs;
   private final long latenessMillis;
 
-  private TimeResets(List<Repair> repairs, long latenessMillis) {
+  /** The sources that a record without an origin can derive from. */
+  private final Set<String> recordSourceIds;
+
+  private TimeResets(List<Repair> repairs, long latenessMillis, Set<String> recordSourceIds) {
+    this.recordSourceIds = recordSourceIds;
     this.repairs =
         repairs.stream()
             .filter(repair -> repair.action() == Repair.Action.RESET_TIME)
@@ -29,27 +36,31 @@ public final class TimeResets {
 
   /** Returns the resets of the task's source. */
   public static TimeResets findForSource(OperatorContext context) {
-    return new TimeResets(context.listRepairs(), 0);
+    return new TimeResets(context.listRepairs(), 0, Set.of());
   }
 
-  /** Returns the resets of the sources whose time reaches {@code node}. */
+  /** Returns the resets of the sources whose time reaches {@code node}, for its port 0. */
   public static TimeResets findUpstream(OperatorContext context, Node node) {
-    List<String> upstreamIds =
-        collectUpstream(node, true, new HashMap<>()).values().stream()
-            .filter(upstream -> upstream.operation() instanceof Operation.Read)
-            .map(Node::name)
-            .toList();
-    long latenessMillis = 0;
-    for (Node upstream : collectUpstream(node, false, new HashMap<>()).values()) {
-      if (upstream.operation() instanceof Operation.Read<?> read) {
-        latenessMillis = Math.max(latenessMillis, read.eventTime().latenessMillis());
-      }
-    }
+    return findUpstream(context, node, 0);
+  }
+
+  /** Returns the same resets, for the stored records of {@code port}. */
+  public static TimeResets findUpstream(OperatorContext context, Node node, int port) {
+    var upstreamIds = UpstreamSources.collectNames(UpstreamSources.listTimeSources(node, 0));
+    upstreamIds.addAll(UpstreamSources.collectNames(UpstreamSources.listTimeSources(node, 1)));
+    long latenessMillis =
+        (node.operation() instanceof Operation.TemporalJoin ? Stream.of(0) : Stream.of(0, 1))
+            .flatMap(each -> UpstreamSources.listRecordSources(node, each).stream())
+            .mapToLong(
+                source -> ((Operation.Read<?>) source.operation()).eventTime().latenessMillis())
+            .max()
+            .orElse(0);
     return new TimeResets(
         context.deployment().repairs().stream()
             .filter(repair -> upstreamIds.contains(repair.operatorId()))
             .toList(),
-        latenessMillis);
+        latenessMillis,
+        UpstreamSources.collectNames(UpstreamSources.listRecordSources(node, port)));
   }
 
   /** Returns the resets in ascending order of their times. */
@@ -64,34 +75,39 @@ public final class TimeResets {
         : Math.min(watermark, Times.subtractMillis(getTime(repairs.getFirst()), latenessMillis));
   }
 
-  /** Lowers a {@code logTime} of the partition {@code origin} to the times of its resets. */
+  /**
+   * Lowers a {@code logTime} of the partition {@code origin} to the times of its resets. The result
+   * of a window, a timer or an interval join can derive from any partition before it.
+   */
   public long limitLogTime(int origin, long logTime) {
     long result = logTime;
     for (Repair repair : repairs) {
-      if (Origins.getSourceCode(origin) == Origins.computeSourceCode(repair.operatorId())
-          && repair.coversPartition(Origins.getPartition(origin))) {
+      if (origin == Origins.NONE
+          ? recordSourceIds.contains(repair.operatorId())
+          : Origins.getSourceCode(origin) == Origins.computeSourceCode(repair.operatorId())
+              && repair.coversPartition(Origins.getPartition(origin))) {
         result = Math.min(result, getTime(repair));
       }
     }
     return result;
   }
 
-  public static long getTime(Repair repair) {
-    return Math.max(0, requireNonNull(repair.timeMillis()));
+  /** Returns {@code records} with the log times that {@link #limitLogTime} gives them. */
+  public byte[] limitLogTimes(byte[] records) {
+    if (repairs.isEmpty()) {
+      return records;
+    }
+    byte[] result = records.clone();
+    for (int start = 0; start < result.length; start += Records.getLength(result, start)) {
+      Records.setLogTime(
+          result,
+          start,
+          limitLogTime(Records.getOrigin(result, start), Records.getLogTime(result, start)));
+    }
+    return result;
   }
 
-  /** Adds {@code node} and the operators before it to {@code nodeByIndex}, and returns that. */
-  private static Map<Integer, Node> collectUpstream(
-      Node node, boolean includesVersions, Map<Integer, Node> nodeByIndex) {
-    if (nodeByIndex.put(node.index(), node) == null) {
-      for (Input input : node.inputs()) {
-        if (includesVersions
-            || input.port() == 0
-            || !(node.operation() instanceof Operation.TemporalJoin)) {
-          collectUpstream(input.output().node(), includesVersions, nodeByIndex);
-        }
-      }
-    }
-    return nodeByIndex;
+  public static long getTime(Repair repair) {
+    return Math.max(0, requireNonNull(repair.timeMillis()));
   }
 }

@@ -55,6 +55,7 @@ public final class PhysicalGraph {
   private final BitSet frontierConsumers = new BitSet();
   private final BitSet stampConsumers = new BitSet();
   private final BitSet stampProducers = new BitSet();
+  private final BitSet keyedSinkAncestors = new BitSet();
 
   /** Builds the job's undivided graph. An invalid one causes an IllegalArgumentException. */
   public PhysicalGraph(Job job, Map<String, String> parameters) {
@@ -82,6 +83,7 @@ public final class PhysicalGraph {
     }
     logical.nodes().forEach(node -> addVertex(getHead(node), new HashSet<>()));
     logical.nodes().forEach(this::addEdges);
+    logical.nodes().reversed().forEach(this::markKeyedSinkAncestors);
     logical.nodes().reversed().forEach(this::markStampConsumers);
     logical.nodes().reversed().forEach(this::markFrontierConsumers);
   }
@@ -142,6 +144,17 @@ public final class PhysicalGraph {
     return requestsOffsetOrder(node) && getInputProperties(node, 0).needsReordering();
   }
 
+  /**
+   * Like {@link #needsReordering}, but includes each stateful function on the way to a keyed sink.
+   * Plans do not list that buffer, so an update may remove it.
+   */
+  public boolean needsOffsetOrder(Node node) {
+    return needsReordering(node)
+        || (isStatefulProcess(node)
+            && keyedSinkAncestors.get(node.index())
+            && getInputProperties(node, 0).needsReordering());
+  }
+
   /** Returns true if the operator takes its input in stamp order, which implies offset order. */
   public boolean needsStampOrder(Node node) {
     return receivesStamps(node) && dependsOnOrder(node);
@@ -178,7 +191,12 @@ public final class PhysicalGraph {
     return needsStampOrder(node)
         ? edges.stream()
             .anyMatch(edge -> edge.consumer().index() == node.index() && !awaitsStamps(edge))
-        : needsReordering(node);
+        : needsOffsetOrder(node);
+  }
+
+  public static boolean hasTimers(Node node) {
+    return node.operation() instanceof Operation.ProcessKeys<?, ?, ?> process
+        && handlesTimers(process.function());
   }
 
   public static boolean isStatefulProcess(Node node) {
@@ -319,14 +337,21 @@ public final class PhysicalGraph {
     }
   }
 
-  private static boolean requestsOffsetOrder(Node node) {
+  static boolean requestsOffsetOrder(Node node) {
     return (node.operation() instanceof Operation.Write<?> write && write.sink().isKeyed())
         || (node.operation() instanceof Operation.ProcessKeys<?, ?, ?> process
             && process.ordered());
   }
 
-  private static boolean dependsOnOrder(Node node) {
+  static boolean dependsOnOrder(Node node) {
     return requestsOffsetOrder(node) || isStatefulProcess(node);
+  }
+
+  private void markKeyedSinkAncestors(Node node) {
+    if (keyedSinkAncestors.get(node.index())
+        || (node.operation() instanceof Operation.Write<?> write && write.sink().isKeyed())) {
+      node.inputs().forEach(input -> keyedSinkAncestors.set(input.output().node().index()));
+    }
   }
 
   /** Stamps start at the nearest sources and combining operators. */

@@ -10,7 +10,12 @@ import io.weir.codec.Codecs;
 import io.weir.protocol.job.InputRules;
 import io.weir.runtime.record.Origins;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one source treats time jumps, tombstones and backlogs, given the job's rules and its
@@ -42,12 +47,21 @@ public record SourceRules(
       maxJumpMillis =
           jobRules.confirmsTimeJumps() ? EventTime.DEFAULT_MAX_JUMP.toMillis() : Long.MAX_VALUE;
     }
-    boolean holdsJumpRecords =
-        maxJumpMillis != Long.MAX_VALUE
-            && graph.listRegionGraphs().stream().anyMatch(region -> feedsJoin(region, source));
-    if (holdsJumpRecords) {
-      checkRecordType(source, read.source().getRecordType());
+    List<PhysicalGraph> regions =
+        maxJumpMillis == Long.MAX_VALUE ? List.of() : graph.listRegionGraphs();
+    String typeError = regions.isEmpty() ? null : findTypeError(read.source().getRecordType());
+    if (typeError != null && regions.stream().anyMatch(region -> feedsJoin(region, source))) {
+      throw new IllegalArgumentException(
+          "source %s feeds a temporal join, so checkpoints store its records during a time jump: %s. Decode to a supported type, or use EventTime.withoutJumpConfirmation()"
+              .formatted(source.name(), typeError));
     }
+    boolean holdsJumpRecords =
+        typeError == null
+            && regions.stream().anyMatch(region -> feedsWaitingOperator(region, source, _ -> true));
+    boolean keepsLogTimeOrder =
+        regions.stream()
+            .anyMatch(
+                region -> feedsWaitingOperator(region, source, PhysicalGraph::requestsOffsetOrder));
     KeyDecoder<?> keyDecoder = read.source().getKeyDecoder();
     if (keyDecoder != null && eventTime.tombstonesAsHeartbeats()) {
       throw new IllegalArgumentException(
@@ -57,7 +71,7 @@ public record SourceRules(
     return new SourceRules(
         maxJumpMillis,
         holdsJumpRecords,
-        false,
+        keepsLogTimeOrder,
         keyDecoder != null || (jobRules.detectsTombstones() && !eventTime.tombstonesAsHeartbeats()),
         keyDecoder == null ? List.of() : findDeletionEdges(graph, source, keyDecoder),
         keyDecoder != null
@@ -78,14 +92,38 @@ public record SourceRules(
         .anyMatch(port -> graph.getInputProperties(join, port).sourceCodes().contains(code));
   }
 
-  private static void checkRecordType(Node source, Class<?> recordType) {
+  /**
+   * Returns true if the log times of the source's records reach an operator that {@code filter}
+   * accepts and in which records wait for their log time. Only a window replaces them.
+   */
+  private static boolean feedsWaitingOperator(
+      PhysicalGraph graph, Node source, Predicate<Node> filter) {
+    Set<String> sortedNames = VersionOrder.findSortedOperators(graph);
+    BiPredicate<Node, Input> passesLogTime =
+        (consumer, input) ->
+            consumer.operation() instanceof Operation.IntervalJoin
+                || (input.port() == 0 && !(consumer.operation() instanceof Operation.Combining));
+    return graph.getLogicalGraph().nodes().stream()
+        .filter(
+            node ->
+                node.operation() instanceof Operation.TemporalJoin
+                    || sortedNames.contains(node.name()))
+        .filter(filter)
+        .flatMap(
+            node ->
+                Stream.of(0, 1)
+                    .flatMap(
+                        port -> UpstreamSources.listOperators(node, port, passesLogTime).stream()))
+        .anyMatch(node -> node.name().equals(source.name()));
+  }
+
+  /** Returns the reason why a checkpoint cannot store {@code recordType}, or null. */
+  private static @Nullable String findTypeError(Class<?> recordType) {
     try {
       var _ = Codecs.getSchema(recordType);
+      return null;
     } catch (IllegalArgumentException exception) {
-      throw new IllegalArgumentException(
-          "source %s feeds a temporal join, so checkpoints store its records during a time jump: %s. Decode to a supported type, or use EventTime.withoutJumpConfirmation()"
-              .formatted(source.name(), exception.getMessage()),
-          exception);
+      return String.valueOf(exception.getMessage());
     }
   }
 

@@ -2,7 +2,11 @@ package io.weir.runtime.plan;
 
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Checks that a temporal join can order its versions. It compares their input positions, which
@@ -16,19 +20,55 @@ public final class VersionOrder {
         && edge.input().port() == 1;
   }
 
-  /**
-   * Returns true if a vertex takes its input in log time order. That delays no join, which waits
-   * for the same partitions, but would delay other consumers and reorder the updates of an earlier
-   * function.
-   */
+  /** Returns true if a vertex takes its input in log time order. */
   public static boolean needsLogTimeOrder(PhysicalGraph graph, int vertexIndex) {
-    Node head = graph.getVertices().get(vertexIndex).head();
-    List<PhysicalGraph.Edge> outputs =
-        graph.getEdges().stream().filter(edge -> edge.sourceVertex() == vertexIndex).toList();
-    return PhysicalGraph.isStatefulProcess(head)
-        && graph.getInputProperties(head, 0).updates() == StreamProperties.Updates.NONE
-        && !outputs.isEmpty()
-        && outputs.stream().allMatch(VersionOrder::carriesVersions);
+    return findSortedOperators(graph).contains(graph.getVertices().get(vertexIndex).head().name());
+  }
+
+  /**
+   * Returns the names of the operators that take their input in log time order. Those are the
+   * stateful functions that send versions. To keep the order of emission, each stateful function
+   * before a sorted operator is sorted too, as is each operator behind one that depends on order.
+   */
+  static Set<String> findSortedOperators(PhysicalGraph graph) {
+    var names = new HashSet<String>();
+    for (PhysicalGraph.Edge edge : graph.getEdges()) {
+      Node producer = graph.getVertices().get(edge.sourceVertex()).head();
+      if (carriesVersions(edge) && PhysicalGraph.isStatefulProcess(producer)) {
+        names.add(producer.name());
+      }
+    }
+    for (int previousCount = 0; previousCount < names.size(); ) {
+      previousCount = names.size();
+      for (Node node : graph.getLogicalGraph().nodes()) {
+        if (PhysicalGraph.dependsOnOrder(node)) {
+          Set<String> functionNames = UpstreamSources.collectNames(listFunctionsBefore(node));
+          if (names.contains(node.name()) || !Collections.disjoint(names, functionNames)) {
+            names.add(node.name());
+            names.addAll(functionNames);
+          }
+        }
+      }
+    }
+    return names;
+  }
+
+  /** Returns true if the results of timers can reach {@code function} or come from it. */
+  public static boolean dependsOnTimers(Node function) {
+    return Stream.concat(Stream.of(function), listFunctionsBefore(function).stream())
+        .anyMatch(PhysicalGraph::hasTimers);
+  }
+
+  /** Returns the stateful functions whose results reach {@code node} without an aggregation. */
+  private static List<Node> listFunctionsBefore(Node node) {
+    return UpstreamSources.listOperators(
+            node,
+            0,
+            (consumer, input) ->
+                input.port() == 0 && !(consumer.operation() instanceof Operation.Combining))
+        .stream()
+        .filter(PhysicalGraph::isStatefulProcess)
+        .toList();
   }
 
   static void checkEdges(PhysicalGraph graph) {

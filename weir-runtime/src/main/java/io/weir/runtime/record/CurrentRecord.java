@@ -32,12 +32,12 @@ public class CurrentRecord implements RecordContext {
     setStamp(other.stamp);
   }
 
-  /** Describes a result of a window or a timer. */
+  /** Describes a result of a window or a timer. Its log time precedes the end of the input. */
   public void setDerived(long timestamp, long logTime) {
     this.origin = Origins.NONE;
     this.offset = -1;
     this.timestamp = timestamp;
-    this.logTime = logTime;
+    this.logTime = Math.min(logTime, Times.END - 1);
     setStamp(Stamp.NONE);
   }
 

@@ -36,6 +36,11 @@ public final class Stamp implements Comparable<Stamp> {
     this.indexes = indexes;
   }
 
+  /** Returns a key for sorting by the three values, which is no position in the order of stamps. */
+  public static Stamp createSortKey(long first, long second, long third) {
+    return new Stamp(first, second, new long[] {third});
+  }
+
   /** Reads the stamp that ends at the index {@code end}. */
   public static Stamp readBefore(byte[] array, int end) {
     int start = end - getLengthBefore(array, end);
@@ -62,6 +67,10 @@ public final class Stamp implements Comparable<Stamp> {
     int position = output.getPosition();
     Bytes.putShort(output.reserveBytes(Short.BYTES), position, (short) indexes.length);
     output.setPosition(position + Short.BYTES);
+  }
+
+  public long getRound() {
+    return round;
   }
 
   public boolean isNone() {

@@ -33,7 +33,9 @@ import io.weir.runtime.operator.source.SourceSetup;
 import io.weir.runtime.operator.window.WindowOperators;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.SourceRules;
+import io.weir.runtime.plan.StreamProperties;
 import io.weir.runtime.plan.VersionOrder;
+import io.weir.runtime.plan.WaitCycles;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Times;
@@ -72,13 +74,18 @@ final class OperatorChain {
   @Nullable KeyedStore store;
   private final Emitter.Targets headTargets;
   private final @Nullable Stamper stamper;
+  private final boolean sorted;
   private @Nullable VersionPositions versionPositions;
+
+  /** By the join's name and the producer's operator count, the edge that carries all versions. */
+  private final Map<List<Object>, Consumer<Object>> versionInputs = new HashMap<>();
 
   OperatorChain(TaskSetup setup, InputGate gate) {
     this.setup = setup;
     this.gate = gate;
     this.vertex = setup.graph().getVertices().get(setup.vertexIndex());
     this.store = setup.store();
+    sorted = VersionOrder.needsLogTimeOrder(setup.graph(), setup.vertexIndex());
     stamper = createStamper();
     Emitter.Targets targets = createTargets(vertex.head(), 1);
     headTargets = stamper == null ? targets : stamper.wrapTargets(targets);
@@ -129,7 +136,8 @@ final class OperatorChain {
     if (!setup.graph().emitsStamps(head)) {
       return null;
     }
-    if (!setup.graph().receivesStamps(head)) {
+    // The consumers of a sorted function need its stamps only to break ties of the log time.
+    if (!setup.graph().receivesStamps(head) || (sorted && PhysicalGraph.isStatefulProcess(head))) {
       return new ClockStamper(setup.context());
     }
     return PhysicalGraph.isStatefulProcess(head)
@@ -145,22 +153,37 @@ final class OperatorChain {
     if (stamper != null) {
       stamper.restoreSnapshot();
     }
-    if (VersionOrder.needsLogTimeOrder(setup.graph(), setup.vertexIndex())) {
-      operator = new LogTimeSorter(context, operator, TimeResets.findUpstream(context, head));
+    boolean needsOffsetOrder = setup.graph().needsOffsetOrder(head);
+    TimeResets resets = TimeResets.findUpstream(context, head);
+    if (sorted) {
+      boolean receivesUpdates =
+          setup.graph().getInputProperties(head, 0).updates()
+              == StreamProperties.Updates.NEED_STAMPS;
+      operator =
+          new LogTimeSorter(
+              context,
+              operator,
+              resets,
+              new LogTimeSorter.Options(
+                  receivesUpdates,
+                  PhysicalGraph.hasTimers(head),
+                  sink != null && !needsOffsetOrder));
     }
-    boolean needsOffsetOrder = setup.graph().needsReordering(head);
+    var rules =
+        new OrderedOperator.Rules(resets, !WaitCycles.canBlockAwaitedVersions(setup.graph(), head));
     if (setup.graph().needsStampOrder(head)) {
       return OrderedOperator.orderByStamp(
           context,
           operator,
           gate::getFrontierStamp,
           setup.graph().awaitsOffsets(head) ? gate::getFrontierOffset : null,
-          sink != null && !needsOffsetOrder);
+          sink != null && !needsOffsetOrder,
+          rules);
     }
     if (needsOffsetOrder) {
-      return new OrderedOperator(context, operator, gate::getFrontierOffset);
+      return new OrderedOperator(context, operator, gate::getFrontierOffset, rules);
     }
-    return OrderedOperator.releaseRestoredRecords(context, operator, sink != null);
+    return OrderedOperator.releaseRestoredRecords(context, operator, sink != null, rules);
   }
 
   @SuppressWarnings("unchecked")
@@ -179,7 +202,8 @@ final class OperatorChain {
           new ProcessOperator(
               createKeyedSetup(node, targets),
               (Operation.ProcessKeys<Object, Object, Object>) process,
-              versionPositions);
+              versionPositions,
+              sorted);
       case Operation.AggregateWindows<?, ?, ?> aggregate ->
           WindowOperators.createAggregator(
               createKeyedSetup(node, targets),
@@ -227,7 +251,8 @@ final class OperatorChain {
         getLateness(node),
         getStore(),
         new Emitter(setup.context().record(), targets),
-        RestoredStamps.selectJoinRule(setup.context().deployment(), setup.graph(), node));
+        RestoredStamps.selectJoinRule(setup.context().deployment(), setup.graph(), node),
+        !WaitCycles.canBlockAwaitedVersions(setup.graph(), node));
   }
 
   /**
@@ -284,7 +309,14 @@ final class OperatorChain {
   private Consumer<Object> createEdgeInput(int edgeIndex, int operatorCount) {
     Consumer<Object> input = createOutputEdge(edgeIndex, operatorCount).getInput();
     PhysicalGraph.Edge edge = setup.graph().getEdges().get(edgeIndex);
-    if (!VersionOrder.carriesVersions(edge) || !PhysicalGraph.isStatefulProcess(vertex.head())) {
+    if (!VersionOrder.carriesVersions(edge)) {
+      return input;
+    }
+    // Versions with one position replace each other in their order of arrival, which only one edge
+    // keeps.
+    versionInputs.putIfAbsent(List.of(edge.consumer().name(), operatorCount), input);
+    input = requireNonNull(versionInputs.get(List.of(edge.consumer().name(), operatorCount)));
+    if (!PhysicalGraph.isStatefulProcess(vertex.head())) {
       return input;
     }
     if (versionPositions == null) {
@@ -294,13 +326,17 @@ final class OperatorChain {
   }
 
   private OutputEdge createOutputEdge(int edgeIndex, int operatorCount) {
+    boolean carriesVersions = VersionOrder.carriesVersions(setup.graph().getEdges().get(edgeIndex));
     OutputEdge edge =
         OutputEdge.createEdge(
             setup.createEdgeSetup(edgeIndex),
             new OutputEdge.ProgressSource() {
               @Override
               public long getTime() {
-                return operators.get(operatorCount - 1).getOutputTime();
+                long time = operators.get(operatorCount - 1).getOutputTime();
+                return carriesVersions && versionPositions != null
+                    ? versionPositions.getTime(time)
+                    : time;
               }
 
               @Override

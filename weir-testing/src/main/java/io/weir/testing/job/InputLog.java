@@ -54,6 +54,11 @@ final class InputLog {
   }
 
   <T> Source<T> createSource(Class<T> type, @Nullable KeyDecoder<?> keyDecoder, boolean bounded) {
+    return createSource(type, keyDecoder, bounded, false);
+  }
+
+  <T> Source<T> createSource(
+      Class<T> type, @Nullable KeyDecoder<?> keyDecoder, boolean bounded, boolean sequential) {
     recordType = type;
     return new Source<>() {
       @Override
@@ -69,6 +74,11 @@ final class InputLog {
       @Override
       public boolean isBounded() {
         return bounded;
+      }
+
+      @Override
+      public boolean hasSequentialPartitions() {
+        return sequential;
       }
 
       @Override

@@ -191,7 +191,8 @@ public final class JobTestDriver implements AutoCloseable {
         input.createSource(
             read.source().getRecordType(),
             read.source().getKeyDecoder(),
-            read.source().isBounded()),
+            read.source().isBounded(),
+            read.source().hasSequentialPartitions()),
         read.eventTime());
   }
 

@@ -32,8 +32,8 @@ final class AggregatedVersionsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void joinsTheLastUpdateOfACountWithAnotherConsumer(boolean broadcast) {
-    assertVersions(joinCounts(broadcast, AggregatedVersionsTest::addConsumer), 1);
+  void joinsExactCountsOfAFunctionWithAnotherConsumer(boolean broadcast) {
+    assertVersions(joinCounts(broadcast, AggregatedVersionsTest::addConsumer), 2);
   }
 
   /** The records of partition 1 exceed the sorter's memory. */
@@ -93,7 +93,7 @@ final class AggregatedVersionsTest {
                     .apply(counts)
                     .keyBy(String.class, _ -> "key")
                     .reduce("last", (_, next) -> next)),
-        1);
+        2);
   }
 
   private static DataStream<Long> addConsumer(DataStream<Long> counts) {

@@ -1,6 +1,7 @@
 package io.weir.runtime.operator.join;
 
 import io.weir.api.function.JoinFunction;
+import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
@@ -12,6 +13,7 @@ import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.runtime.operator.window.PaneAssigner;
 import io.weir.runtime.operator.window.PaneTable;
 import io.weir.runtime.operator.window.RecordLists;
+import io.weir.runtime.plan.UpstreamSources;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Times;
@@ -20,6 +22,7 @@ import io.weir.state.StateKey;
 import io.weir.state.keyed.StateTable;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A symmetric hash join: a record probes the other port's records and is then stored. Records lie
@@ -42,6 +45,11 @@ public final class IntervalJoinOperator implements Operator {
   private final InputWatermarks watermarks;
   private final List<Side> sides;
   private final long paneMillis;
+
+  /** A record further ahead of its log time is misdated. Its element ends with that log time. */
+  private final long maxSkewMillis;
+
+  private final ByteWriter misdatedValue = new ByteWriter();
   private final PaneAssigner storeAssigner;
   private final PaneAssigner probeAssigner;
   private final long[] hashes = new long[RECORDS_PER_CALL];
@@ -64,6 +72,7 @@ public final class IntervalJoinOperator implements Operator {
                 new RecordLists(setup, 0, tableFactory), join.lowerMillis(), join.upperMillis()),
             new Side(
                 new RecordLists(setup, 1, tableFactory), -join.upperMillis(), -join.lowerMillis()));
+    maxSkewMillis = findMaxSkew(setup.node());
     storeAssigner = new PaneAssigner(paneMillis);
     probeAssigner = new PaneAssigner(paneMillis);
   }
@@ -87,10 +96,17 @@ public final class IntervalJoinOperator implements Operator {
       long timestamp = current.timestamp;
       StateKey key = cursor.getKey(hashes[index]);
       ByteReader value = cursor.getValue();
+      long time =
+          timestamp > Times.addMillis(current.logTime, maxSkewMillis) ? current.logTime : timestamp;
       if (shiftTime(timestamp, side.upperMillis()) >= watermarks.getWatermark(1 - port)) {
-        side.records().appendRecord(storeAssigner.findPane(timestamp), key, timestamp, value);
+        side.records()
+            .appendRecord(
+                storeAssigner.findPane(timestamp),
+                key,
+                timestamp,
+                time == timestamp ? value : appendTime(value, time));
       }
-      emitMatches(port, key, timestamp, value);
+      emitMatches(port, key, timestamp, time, value);
       if (signals.mustYield()) {
         return;
       }
@@ -118,7 +134,16 @@ public final class IntervalJoinOperator implements Operator {
   @Override
   public void writeSnapshot(SnapshotWriter snapshot) {}
 
-  private void emitMatches(int port, StateKey key, long timestamp, ByteReader encodedValue) {
+  private ByteReader appendTime(ByteReader value, long time) {
+    misdatedValue.setPosition(0);
+    misdatedValue.writeBytes(value.getArray(), value.getPosition(), value.getRemaining());
+    misdatedValue.writeLong(time);
+    return new ByteReader(misdatedValue.toByteArray());
+  }
+
+  /** {@code time} is the record's timestamp or, if that is misdated, its log time. */
+  private void emitMatches(
+      int port, StateKey key, long timestamp, long time, ByteReader encodedValue) {
     Side side = sides.get(port);
     RecordLists candidates = sides.get(1 - port).records();
     long minTimestamp = shiftTime(timestamp, side.lowerMillis());
@@ -138,11 +163,21 @@ public final class IntervalJoinOperator implements Operator {
         (otherTimestamp, encodedOther) -> {
           if (otherTimestamp >= minTimestamp && otherTimestamp <= maxTimestamp) {
             Object other = candidates.codec.readValue(encodedOther);
-            long resultTimestamp = Math.max(timestamp, otherTimestamp);
-            current.setDerived(resultTimestamp, resultTimestamp);
+            long otherTime =
+                encodedOther.getRemaining() > 0 ? encodedOther.readLong() : otherTimestamp;
+            current.setDerived(Math.max(timestamp, otherTimestamp), Math.max(time, otherTime));
             function.joinRecords(port == 0 ? value : other, port == 0 ? other : value, output);
           }
         });
+  }
+
+  private static long findMaxSkew(Node node) {
+    return Stream.of(0, 1)
+        .flatMap(port -> UpstreamSources.listRecordSources(node, port).stream())
+        .map(source -> ((Operation.Read<?>) source.operation()).eventTime())
+        .mapToLong(eventTime -> eventTime.logTimeFromValues() ? 0 : eventTime.maxSkewMillis())
+        .max()
+        .orElse(0);
   }
 
   private static long shiftTime(long time, long millis) {

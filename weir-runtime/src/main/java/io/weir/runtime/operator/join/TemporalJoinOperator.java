@@ -53,6 +53,7 @@ public final class TemporalJoinOperator implements Operator {
   private final Emitter output;
   private final Codec<Object> valueCodec;
   private final long latenessMillis;
+  private final long maxWaitingBytes;
   private final VersionTable versions;
   private final WaitingRecords waiting;
   private final RecordCursor released;
@@ -70,7 +71,8 @@ public final class TemporalJoinOperator implements Operator {
 
   /**
    * Creates the operator of {@code node}. {@code latenessMillis} is that of port 0, and {@code
-   * stampRule} adapts the restored records.
+   * stampRule} adapts the restored records. Unless it {@code pausesInput}, only the disk limits
+   * those that wait.
    */
   @SuppressWarnings("unchecked")
   public TemporalJoinOperator(
@@ -79,7 +81,9 @@ public final class TemporalJoinOperator implements Operator {
       long latenessMillis,
       KeyedStore store,
       Emitter output,
-      UnaryOperator<byte[]> stampRule) {
+      UnaryOperator<byte[]> stampRule,
+      boolean pausesInput) {
+    this.maxWaitingBytes = pausesInput ? MAX_WAITING_BYTES : Long.MAX_VALUE;
     var join = (Operation.TemporalJoin<Object, Object, Object>) node.operation();
     this.current = context.record();
     this.signals = context.signals();
@@ -106,7 +110,7 @@ public final class TemporalJoinOperator implements Operator {
     TimeResets resets = TimeResets.findUpstream(context, node);
     minLookupTime = resets.limitWatermark(minLookupTime);
     if (!resets.getRepairs().isEmpty()) {
-      versions.applyResets(resets);
+      versions.applyResets(TimeResets.findUpstream(context, node, 1));
     }
     sections.forEach(
         section ->
@@ -164,7 +168,7 @@ public final class TemporalJoinOperator implements Operator {
     return port == 1
         || (!signals.isBlocked()
             && passTime == releasedTime
-            && (waiting.getByteCount() < MAX_WAITING_BYTES || signals.isDraining()));
+            && (waiting.getByteCount() < maxWaitingBytes || signals.isDraining()));
   }
 
   @Override
@@ -294,31 +298,13 @@ public final class TemporalJoinOperator implements Operator {
     function.joinRecord(value, version, output);
   }
 
-  /**
-   * Returns the waiting records of {@code blob}, with the log times that {@code resets} give them.
-   */
-  private static byte[] readRecords(TimeResets resets, Blob blob) {
-    if (resets.getRepairs().isEmpty()) {
-      return blob.readBytes();
-    }
-    byte[] records = blob.readBytes().clone();
-    for (int start = 0; start < records.length; start += Records.getLength(records, start)) {
-      Records.setLogTime(
-          records,
-          start,
-          resets.limitLogTime(
-              Records.getOrigin(records, start), Records.getLogTime(records, start)));
-    }
-    return records;
-  }
-
   private void restoreRecords(
       OperatorContext context,
       boolean broadcast,
       TimeResets resets,
       UnaryOperator<byte[]> stampRule,
       Blob blob) {
-    byte[] stored = readRecords(resets, blob);
+    byte[] stored = resets.limitLogTimes(blob.readBytes());
     byte[] records = stampRule.apply(stored);
     outputTimeLimit.addRestoredRecords(records);
     if (!context.restored().isRescaled()

@@ -115,7 +115,8 @@ final class VersionHistory {
     var merged = new VersionSegment();
     for (int index = firstIndex; index < segmentCount; index++) {
       for (Version version : storage.readSegment(key, starts[index]).versions) {
-        merged.addVersion(
+        // Of the versions that move to one time, the latest wins whatever its partition.
+        merged.putVersion(
             version.withLogTime(resets.limitLogTime(version.origin, version.logTime)));
       }
     }

@@ -11,11 +11,20 @@ final class VersionSegment {
   int storedCount;
 
   void addVersion(Version version) {
+    insertVersion(version, false);
+  }
+
+  /** Replaces any version with the same log time. */
+  void putVersion(Version version) {
+    insertVersion(version, true);
+  }
+
+  private void insertVersion(Version version, boolean replacesAny) {
     storedCount++;
     int count = countVersionsThrough(version.logTime);
     if (count == 0 || versions.get(count - 1).logTime < version.logTime) {
       versions.add(count, version);
-    } else if (version.replacesVersion(versions.get(count - 1))) {
+    } else if (replacesAny || version.replacesVersion(versions.get(count - 1))) {
       versions.set(count - 1, version);
     }
   }

@@ -25,17 +25,20 @@ public final class ProcessOperator extends TimerOperator {
   private final FunctionContext functionContext;
   private final TimestampFloor floor;
   private final @Nullable VersionPositions versionPositions;
+  private final boolean sorted;
 
-  /** {@code versionPositions} is null unless stateful results become versions of a join. */
+  /**
+   * {@code versionPositions} is null unless stateful results become versions of a join. If {@code
+   * sorted}, records arrive in log time order, and the results of timers keep that order.
+   */
   public ProcessOperator(
       KeyedSetup setup,
       Operation.ProcessKeys<Object, Object, Object> process,
-      @Nullable VersionPositions versionPositions) {
+      @Nullable VersionPositions versionPositions,
+      boolean sorted) {
     super(setup);
     this.versionPositions = versionPositions;
-    if (versionPositions != null) {
-      versionPositions.openTable(setup);
-    }
+    this.sorted = sorted;
     function = process.function();
     valueCodec = setup.createValueCodec(0);
     functionContext = new FunctionContext(setup, process.states());
@@ -44,11 +47,21 @@ public final class ProcessOperator extends TimerOperator {
             .mapToLong(section -> section.value().outputTime())
             .min()
             .orElse(Times.UNKNOWN);
+    long storedTime = outputTime;
     outputTime =
         Math.min(
             outputTime,
             Times.addMillis(setup.findTimeResets().limitWatermark(Times.END), latenessMillis));
     floor = TimestampFloor.restoreFloor(setup.context(), outputTime, latenessMillis);
+    if (versionPositions != null) {
+      versionPositions.restoreState(setup, outputTime, outputTime < storedTime);
+    }
+  }
+
+  /** A timer that is set behind the watermark follows all sorted records of its log time. */
+  @Override
+  protected boolean mustFireTimers() {
+    return timers.hasDueTimers() && (!sorted || outputTime < inputTime);
   }
 
   @Override
@@ -65,12 +78,10 @@ public final class ProcessOperator extends TimerOperator {
   protected boolean processRecord(StateKey key, ByteReader value) {
     functionContext.setKey(key);
     if (versionPositions != null) {
-      versionPositions.startRecord(key);
+      versionPositions.startCall(key);
     }
     function.processRecord(valueCodec.readValue(value), functionContext);
-    if (versionPositions != null) {
-      versionPositions.finishRecord();
-    }
+
     return !signals.mustYield();
   }
 
@@ -83,6 +94,9 @@ public final class ProcessOperator extends TimerOperator {
   public void writeSnapshot(SnapshotWriter snapshot) {
     super.writeSnapshot(snapshot);
     floor.writeSnapshot(snapshot);
+    if (versionPositions != null) {
+      versionPositions.writeSnapshot(snapshot, outputTime);
+    }
     snapshot.putSection(SECTION, State.class, new State(outputTime));
   }
 
@@ -97,7 +111,13 @@ public final class ProcessOperator extends TimerOperator {
             Math.max(timestamp, floor.minTimestamp()),
             Times.subtractMillis(Math.min(outputTime, Times.END - 1), latenessMillis));
     current.setDerived(resultTimestamp, Times.addMillis(resultTimestamp, latenessMillis));
+    if (sorted) {
+      outputTime = Math.max(outputTime, Math.min(current.logTime, inputTime - 1));
+    }
     functionContext.setKey(key);
+    if (versionPositions != null) {
+      versionPositions.startCall(key);
+    }
     function.handleTimer(timestamp, functionContext);
   }
 

@@ -46,7 +46,11 @@ public abstract class TimerOperator implements Operator, TimerQueue.Handler {
 
   @Override
   public boolean acceptsInput(int port) {
-    return !timers.hasDueTimers();
+    return !mustFireTimers();
+  }
+
+  protected boolean mustFireTimers() {
+    return timers.hasDueTimers();
   }
 
   @Override
@@ -68,7 +72,7 @@ public abstract class TimerOperator implements Operator, TimerQueue.Handler {
 
   @Override
   public final boolean runPendingWork() {
-    if (!timers.hasDueTimers()) {
+    if (!mustFireTimers()) {
       return false;
     }
     timers.fireTimers(this);

@@ -40,13 +40,15 @@ public final class TimerQueue {
   private final DerivedKey derivedKey = new DerivedKey();
   private final StateKey firedKey = new StateKey();
   private final long[] keyHashes = new long[STEPS_PER_CALL];
+  private final long restoredWatermark;
   private long watermark;
 
   public TimerQueue(OperatorContext context, KeyedStore store, TimeResets resets) {
     List<RestoredState.Section<State>> sections =
         context.restored().readSections(SECTION, State.class);
     signals = context.signals();
-    watermark = resets.limitWatermark(findMinimum(sections, State::watermark));
+    restoredWatermark = findMinimum(sections, State::watermark);
+    watermark = resets.limitWatermark(restoredWatermark);
     wheel = new TimerWheel(store, resets.limitWatermark(findMinimum(sections, State::wheelTime)));
     nearTimers =
         new NearTimers(
@@ -59,6 +61,11 @@ public final class TimerQueue {
 
   public long getWatermark() {
     return watermark;
+  }
+
+  /** Returns the stored watermark, which a reset has not lowered. */
+  public long getRestoredWatermark() {
+    return restoredWatermark;
   }
 
   public void advanceWatermark(long time) {

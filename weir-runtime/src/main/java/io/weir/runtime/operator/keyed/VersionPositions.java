@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
+import io.weir.runtime.plan.VersionOrder;
 import io.weir.runtime.record.CurrentRecord;
+import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Times;
+import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
@@ -14,12 +17,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Positions the results that a stateful function sends to a temporal join as versions. A result
- * depends on all records that its key has received, which arrive out of log time order if they come
- * from several partitions. So it takes the latest of their positions, and replaces the key's
- * earlier results from there on.
+ * Positions the results that a stateful function sends to a temporal join as versions. A record's
+ * result has the record's position. That of a timer takes effect at the timer's timestamp, so the
+ * versions' time follows the watermark if there are timers. No result precedes an earlier one of
+ * its key.
  */
 public final class VersionPositions {
+  private static final String SECTION = "version-time";
+
+  /** The stored form. No later version has a lower log time. */
+  record State(long time) {}
+
   private record Position(long logTime, int origin, long offset) {
     static final Comparator<Position> ORDER =
         Comparator.comparingLong(Position::logTime)
@@ -32,8 +40,11 @@ public final class VersionPositions {
   private final ByteReader reader = new ByteReader();
   private @Nullable StateTable table;
 
-  /** Null unless a record is in process whose key has received a later one. */
-  private @Nullable Position laterPosition;
+  /** That of the current call's results. */
+  private Position position = new Position(Times.UNKNOWN, Origins.NONE, -1);
+
+  private long lagMillis;
+  private long minTime = Times.UNKNOWN;
 
   public VersionPositions(CurrentRecord current) {
     this.current = current;
@@ -42,12 +53,8 @@ public final class VersionPositions {
   /** Returns the input of {@code edge}, which leads to the versions of a temporal join. */
   public Consumer<Object> wrapEdge(Consumer<Object> edge) {
     return value -> {
-      if (laterPosition == null) {
-        edge.accept(value);
-        return;
-      }
       Position own = getPosition();
-      setPosition(laterPosition);
+      setPosition(position);
       try {
         edge.accept(value);
       } finally {
@@ -56,44 +63,60 @@ public final class VersionPositions {
     };
   }
 
-  void openTable(KeyedSetup setup) {
+  /** Returns a lower bound on the log times of the versions of a function at {@code outputTime}. */
+  public long getTime(long outputTime) {
+    return Math.max(minTime, Times.subtractMillis(outputTime, lagMillis));
+  }
+
+  void writeSnapshot(SnapshotWriter snapshot, long outputTime) {
+    snapshot.putSection(SECTION, State.class, new State(getTime(outputTime)));
+  }
+
+  /** {@code lowered} is true if a reset has lowered {@code outputTime}. */
+  void restoreState(KeyedSetup setup, long outputTime, boolean lowered) {
+    lagMillis = VersionOrder.dependsOnTimers(setup.node()) ? setup.latenessMillis().getFirst() : 0;
+    minTime =
+        setup.context().restored().readSections(SECTION, State.class).stream()
+            .mapToLong(section -> section.value().time())
+            .reduce(outputTime, Math::min);
     table = setup.store().getTable("version-positions", KeyedStore.NO_LIST);
     table.enableExpiry();
-    if (!setup.findTimeResets().getRepairs().isEmpty()) {
+    if (lowered) {
       table.removeNamespacesBelow(1);
     }
   }
 
   /** An entry starts with its expiry time, which is one millisecond after its log time. */
-  void startRecord(StateKey key) {
+  void startCall(StateKey key) {
+    long logTime =
+        current.origin == Origins.NONE && lagMillis > 0
+            ? Math.min(current.logTime, Math.max(current.timestamp, minTime))
+            : current.logTime;
+    position = new Position(logTime, current.origin, current.offset);
     StateTable positions = requireNonNull(table);
     buffer.setPosition(0);
     if (positions.getValue(0, key, buffer)) {
       reader.wrapRange(buffer.getArray(), 0, buffer.getPosition());
       var stored = new Position(reader.readLong() - 1, reader.readInt(), reader.readLong());
-      if (Position.ORDER.compare(stored, getPosition()) > 0) {
-        laterPosition = stored;
+      if (Position.ORDER.compare(stored, position) > 0) {
+        position = stored;
         return;
       }
     }
     buffer.setPosition(0);
-    buffer.writeLong(Times.addMillis(current.logTime, 1));
+    buffer.writeLong(Times.addMillis(logTime, 1));
     buffer.writeInt(current.origin);
     buffer.writeLong(current.offset);
     positions.putValue(0, key, buffer.getArray(), 0, buffer.getPosition());
-  }
-
-  void finishRecord() {
-    laterPosition = null;
   }
 
   private Position getPosition() {
     return new Position(current.logTime, current.origin, current.offset);
   }
 
-  private void setPosition(Position position) {
-    current.logTime = position.logTime();
-    current.origin = position.origin();
-    current.offset = position.offset();
+  private void setPosition(Position next) {
+    current.logTime = next.logTime();
+    current.origin = next.origin();
+    current.offset = next.offset();
   }
 }

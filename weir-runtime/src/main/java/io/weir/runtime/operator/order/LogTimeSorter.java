@@ -1,9 +1,12 @@
 package io.weir.runtime.operator.order;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.protocol.job.CheckpointIds;
+import io.weir.runtime.operator.ChunkHeaders;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.TimeResets;
+import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Stamp;
@@ -14,29 +17,62 @@ import java.util.ArrayList;
 import java.util.stream.Stream;
 
 /**
- * Passes records to a stateful function in the order of their log times and partitions, so that
- * each version that it sends to a temporal join reflects exactly the records up to its own. The
- * sort key is a {@link Stamp}, which such a function neither receives nor emits otherwise.
+ * Passes records on in the order of their log times, partitions and offsets, so that each version
+ * that a stateful function sends to a temporal join reflects exactly the records up to its own.
+ * Records without a partition come last, and ties keep their order of arrival. The sort key
+ * replaces a record's {@link Stamp}.
  */
 public final class LogTimeSorter implements Operator {
   private static final String SECTION = "log-time-order";
+  private static final String START_SECTION = "log-time-order-start";
+  private static final int MAX_GROUP_LENGTH = 64;
 
   /** Each checkpoint copies the records in memory, and refers to the spilled ones. */
   private static final long MAX_HEAP_BYTES = 512 * 1024;
 
+  /** Precedes all other keys. */
+  private static final Stamp UNSORTED = new Stamp(Times.UNKNOWN, 0);
+
+  /**
+   * What a sorter's input and its consumer need.
+   *
+   * @param receivesUpdates true if the input has results of stateful functions
+   * @param hasTimers true if the consumer's time must advance between two log times
+   * @param forwardsBareRecords true if a record without a stamp has no header
+   */
+  public record Options(boolean receivesUpdates, boolean hasTimers, boolean forwardsBareRecords) {}
+
+  /**
+   * The stored form. Updates with the stamp of an earlier round were emitted before their function
+   * had a sorter, and so keep their order.
+   */
+  record Start(long firstRound) {}
+
   private final OperatorContext context;
+  private final Options options;
+  private final Start start;
+  private final RecordCursor group;
+  private long delegateTime = Times.UNKNOWN;
   private final Operator delegate;
   private final MergeBuffer held;
   private final RecordCursor released;
   private long inputTime = Times.UNKNOWN;
 
-  public LogTimeSorter(OperatorContext context, Operator delegate, TimeResets resets) {
+  public LogTimeSorter(
+      OperatorContext context, Operator delegate, TimeResets resets, Options options) {
     this.context = context;
+    this.options = options;
+    start =
+        new Start(
+            context.restored().readSections(START_SECTION, Start.class).stream()
+                .mapToLong(section -> section.value().firstRound())
+                .reduce(CheckpointIds.getFirstId(context.deployment().attempt()), Math::min));
+    group = new RecordCursor(context.record());
     this.delegate = delegate;
     held =
         new MergeBuffer(context.storage(), () -> Math.min(MAX_HEAP_BYTES, context.memoryBytes()));
     released = new RecordCursor(context.record());
-    readHeldRecords(context).forEach(records -> restoreRecords(records, resets));
+    streamRecords(context).map(resets::limitLogTimes).forEach(this::restoreRecords);
   }
 
   static boolean hasHeldRecords(OperatorContext context) {
@@ -45,7 +81,12 @@ public final class LogTimeSorter implements Operator {
 
   /** Returns the restored records without their sort keys. */
   static Stream<byte[]> readHeldRecords(OperatorContext context) {
-    return streamBlobs(context).map(blob -> Records.removeStamps(blob.readBytes()));
+    return streamRecords(context).map(Records::removeStamps);
+  }
+
+  private static Stream<byte[]> streamRecords(OperatorContext context) {
+    var headers = new ChunkHeaders(context);
+    return streamBlobs(context).map(blob -> headers.markRecords(blob.readBytes()));
   }
 
   @Override
@@ -55,9 +96,16 @@ public final class LogTimeSorter implements Operator {
 
   @Override
   public void processRecords(int port, RecordCursor cursor) {
+    if (options.forwardsBareRecords()
+        && !Records.hasStamp(cursor.getArray(), cursor.getPosition())) {
+      delegate.processRecords(port, cursor);
+      return;
+    }
     var buffer = new ByteWriter();
-    for (int start = cursor.getPosition(); cursor.advance(); start = cursor.getPosition()) {
-      addRecord(cursor.getArray(), start, buffer);
+    for (int position = cursor.getPosition(); cursor.advance(); position = cursor.getPosition()) {
+      boolean unsorted =
+          options.receivesUpdates() && context.record().getStamp().getRound() < start.firstRound();
+      addRecord(cursor.getArray(), position, unsorted, buffer);
     }
     held.finishRun();
   }
@@ -78,9 +126,14 @@ public final class LogTimeSorter implements Operator {
       var output = new ByteWriter();
       held.releaseRecords(getReleaseLimit(), output);
       released.wrapRange(output.getArray(), 0, output.getPosition());
+      updateDelegateTime();
     }
-    delegate.processRecords(0, released);
-    updateDelegateTime();
+    if (delegate.acceptsInput(0)) {
+      group.wrapRange(released.getArray(), released.getPosition(), findGroupEnd());
+      delegate.processRecords(0, group);
+      released.wrapRange(released.getArray(), group.getPosition(), released.getEnd());
+      updateDelegateTime();
+    }
     return true;
   }
 
@@ -109,6 +162,7 @@ public final class LogTimeSorter implements Operator {
     held.writeRecords(snapshot, blobIndexes);
     snapshot.putSection(
         SECTION, OrderedOperator.State.class, new OrderedOperator.State(blobIndexes));
+    snapshot.putSection(START_SECTION, Start.class, start);
     delegate.writeSnapshot(snapshot);
   }
 
@@ -141,32 +195,65 @@ public final class LogTimeSorter implements Operator {
     return new Stamp(inputTime, Long.MIN_VALUE);
   }
 
-  private void updateDelegateTime() {
-    if (released.hasNext()) {
-      delegate.advanceTime(0, Records.getLogTime(released.getArray(), released.getPosition()));
-    } else if (!hasReleasableRecords()) {
-      delegate.advanceTime(0, inputTime);
+  /** Returns the end of the released records that no timer can come between. */
+  private int findGroupEnd() {
+    if (!options.hasTimers()) {
+      return released.getEnd();
     }
+    byte[] array = released.getArray();
+    int end = released.getPosition();
+    long logTime = Records.getLogTime(array, end);
+    for (int count = 0;
+        count < MAX_GROUP_LENGTH
+            && end < released.getEnd()
+            && Records.getLogTime(array, end) == logTime;
+        count++) {
+      end += Records.getLength(array, end);
+    }
+    return end;
   }
 
-  private void restoreRecords(byte[] records, TimeResets resets) {
+  private void updateDelegateTime() {
+    if (released.hasNext()) {
+      delegateTime =
+          Math.max(
+              delegateTime,
+              Records.getStamp(released.getArray(), released.getPosition()).getRound());
+    } else if (!hasReleasableRecords()) {
+      delegateTime = inputTime;
+    }
+    delegate.advanceTime(0, delegateTime);
+  }
+
+  private void restoreRecords(byte[] records) {
     var buffer = new ByteWriter();
-    for (int start = 0; start < records.length; start += Records.getLength(records, start)) {
-      if (context.getKeyGroups().containsHash(Records.computeKeyHash(records, start))) {
-        long logTime =
-            resets.limitLogTime(
-                Records.getOrigin(records, start), Records.getLogTime(records, start));
-        Records.setLogTime(records, start, logTime);
-        addRecord(records, start, buffer);
+    for (int position = 0;
+        position < records.length;
+        position += Records.getLength(records, position)) {
+      if (!context.restored().isRescaled()
+          || context.getKeyGroups().containsHash(Records.computeKeyHash(records, position))) {
+
+        addRecord(
+            records,
+            position,
+            Records.getStamp(records, position).compareTo(UNSORTED) == 0,
+            buffer);
       }
     }
     held.finishRun();
   }
 
-  private void addRecord(byte[] array, int start, ByteWriter buffer) {
-    var sortKey = new Stamp(Records.getLogTime(array, start), Records.getOrigin(array, start));
+  private void addRecord(byte[] array, int position, boolean unsorted, ByteWriter buffer) {
+    int origin = Records.getOrigin(array, position);
+    Stamp sortKey =
+        unsorted
+            ? UNSORTED
+            : Stamp.createSortKey(
+                Records.getLogTime(array, position),
+                origin == Origins.NONE ? Long.MAX_VALUE : origin,
+                Records.getOffset(array, position));
     buffer.setPosition(0);
-    Records.copyWithoutStamp(array, start, buffer);
+    Records.copyWithoutStamp(array, position, buffer);
     Records.finishStampedRecord(buffer, 0, sortKey);
     held.addRecord(buffer.getArray(), 0, sortKey);
   }

@@ -7,6 +7,7 @@ import io.weir.runtime.operator.ChunkHeaders;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.RestoredStamps;
+import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Records;
@@ -39,7 +40,17 @@ public final class OrderedOperator implements Operator {
   /** The stored form: blobs of records. */
   record State(List<Integer> recordBlobs) {}
 
+  /**
+   * What the buffer's position in the graph implies.
+   *
+   * @param pausesInput false if only the disk may limit the buffer
+   */
+  public record Rules(TimeResets resets, boolean pausesInput) {
+    public static final Rules DEFAULT = new Rules(TimeResets.NONE, true);
+  }
+
   private final OperatorContext context;
+  private final long maxSpilledBytes;
   private final Operator delegate;
   private final IntToLongFunction inputFrontier;
   private final @Nullable Supplier<Stamp> inputStamp;
@@ -61,8 +72,8 @@ public final class OrderedOperator implements Operator {
    * deliver.
    */
   public OrderedOperator(
-      OperatorContext context, Operator delegate, IntToLongFunction inputFrontier) {
-    this(context, delegate, inputFrontier, null, false);
+      OperatorContext context, Operator delegate, IntToLongFunction inputFrontier, Rules rules) {
+    this(context, delegate, inputFrontier, null, false, rules);
   }
 
   private OrderedOperator(
@@ -70,7 +81,9 @@ public final class OrderedOperator implements Operator {
       Operator delegate,
       @Nullable IntToLongFunction inputFrontier,
       @Nullable Supplier<Stamp> inputStamp,
-      boolean forwardsBareRecords) {
+      boolean forwardsBareRecords,
+      Rules rules) {
+    this.maxSpilledBytes = rules.pausesInput() ? MAX_SPILLED_BYTES : Long.MAX_VALUE;
     this.inputStamp = inputStamp;
     this.forwardsBareRecords = forwardsBareRecords;
     this.stamped = new MergeBuffer(context.storage(), context.memoryLimit());
@@ -84,13 +97,18 @@ public final class OrderedOperator implements Operator {
     this.spilled = new SpilledRecords(context.storage(), getChunkBytes());
     this.released = new RecordCursor(context.record());
     if (inheritsSortedRecords(context, delegate)) {
-      LogTimeSorter.readHeldRecords(context).forEach(this::restoreRecords);
+      LogTimeSorter.readHeldRecords(context)
+          .map(rules.resets()::limitLogTimes)
+          .forEach(this::restoreRecords);
     }
     var headers = new ChunkHeaders(context);
     for (RestoredState.Section<State> section :
         context.restored().readSections(SECTION, State.class)) {
       for (int index : section.value().recordBlobs()) {
-        byte[] records = headers.markRecords(section.blobs().get(index).readBytes());
+        byte[] records =
+            rules
+                .resets()
+                .limitLogTimes(headers.markRecords(section.blobs().get(index).readBytes()));
         restoreRecords(RestoredStamps.replaceStamps(context.deployment(), records, false));
       }
     }
@@ -111,8 +129,10 @@ public final class OrderedOperator implements Operator {
       Operator delegate,
       Supplier<Stamp> inputStamp,
       @Nullable IntToLongFunction inputFrontier,
-      boolean forwardsBareRecords) {
-    return new OrderedOperator(context, delegate, inputFrontier, inputStamp, forwardsBareRecords);
+      boolean forwardsBareRecords,
+      Rules rules) {
+    return new OrderedOperator(
+        context, delegate, inputFrontier, inputStamp, forwardsBareRecords, rules);
   }
 
   /**
@@ -120,11 +140,12 @@ public final class OrderedOperator implements Operator {
    * update of the job.
    */
   public static Operator releaseRestoredRecords(
-      OperatorContext context, Operator delegate, boolean forwardsBareRecords) {
+      OperatorContext context, Operator delegate, boolean forwardsBareRecords, Rules rules) {
     return context.restored().readSections(SECTION, State.class).stream()
                 .anyMatch(section -> !section.value().recordBlobs().isEmpty())
             || inheritsSortedRecords(context, delegate)
-        ? new OrderedOperator(context, delegate, _ -> Long.MAX_VALUE, null, forwardsBareRecords)
+        ? new OrderedOperator(
+            context, delegate, _ -> Long.MAX_VALUE, null, forwardsBareRecords, rules)
         : delegate;
   }
 
@@ -142,10 +163,10 @@ public final class OrderedOperator implements Operator {
     if (inputStamp != null) {
       // The limit rises with each snapshot, in case the frontier waits for a refused producer.
       return stamped.getByteCount()
-              <= Math.min(MAX_SPILLED_BYTES, stampedBytesAtSnapshot + context.memoryBytes() / 2)
+              <= Math.min(maxSpilledBytes, stampedBytesAtSnapshot + context.memoryBytes() / 2)
           || !inputStamp.get().isBefore(channelFrontier.getStamp());
     }
-    return spilled.getByteCount() <= MAX_SPILLED_BYTES
+    return spilled.getByteCount() <= maxSpilledBytes
         || awaitedOrigins.anyEntryMatches(
             (origin, offset) ->
                 channelFrontier.getOffset(origin, offset == 0 ? 0 : Long.MAX_VALUE) <= offset);
@@ -191,7 +212,10 @@ public final class OrderedOperator implements Operator {
       releaseRecords();
       feedDelegate();
     }
-    return released.hasNext() || canReleaseSpilledRecords() || canReleaseStampedRecords();
+    return released.hasNext()
+        || canReleaseSpilledRecords()
+        || canReleaseStampedRecords()
+        || (delegate instanceof LogTimeSorter && delegate.prepareSnapshot());
   }
 
   /** The frontier that held records wait for may advance only with markers. */

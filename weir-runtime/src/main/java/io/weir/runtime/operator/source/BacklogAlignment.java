@@ -53,6 +53,11 @@ final class BacklogAlignment {
     caughtUpNanos = progressNanos - MIN_BACKLOG_NANOS;
   }
 
+  /** A partition that is not being read sets no limit, even while its task reads others. */
+  static boolean isProgressing(long silenceMillis) {
+    return TimeUnit.MILLISECONDS.toNanos(silenceMillis) <= PROGRESS_TIMEOUT_NANOS;
+  }
+
   /**
    * Returns the task's limit at a snapshot.
    *

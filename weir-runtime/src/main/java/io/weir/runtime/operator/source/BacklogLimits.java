@@ -7,21 +7,29 @@ import java.util.TreeMap;
 /**
  * For each group of connected sources, the log time beyond which a task pauses for another's
  * backlog. It merges up the checkpoint tree, and returns with the next trigger.
+ *
+ * @param maxTimeBySource the highest log time of each source with {@link SequentialPartitions}
  */
-public record BacklogLimits(Map<Integer, Long> limitByGroup) {
+public record BacklogLimits(Map<Integer, Long> limitByGroup, Map<String, Long> maxTimeBySource) {
   /** The identity of {@link #mergeWith}. */
   public static final BacklogLimits NONE = new BacklogLimits(Map.of());
+
+  public BacklogLimits(Map<Integer, Long> limitByGroup) {
+    this(limitByGroup, Map.of());
+  }
 
   public long getLimit(int group) {
     return limitByGroup.getOrDefault(group, Times.END);
   }
 
   public BacklogLimits mergeWith(BacklogLimits other) {
-    if (other.limitByGroup.isEmpty()) {
+    if (other.equals(NONE)) {
       return this;
     }
     var merged = new TreeMap<>(limitByGroup);
     other.limitByGroup.forEach((group, limit) -> merged.merge(group, limit, Math::min));
-    return new BacklogLimits(merged);
+    var maxTimes = new TreeMap<>(maxTimeBySource);
+    other.maxTimeBySource.forEach((id, time) -> maxTimes.merge(id, time, Math::max));
+    return new BacklogLimits(merged, maxTimes);
   }
 }

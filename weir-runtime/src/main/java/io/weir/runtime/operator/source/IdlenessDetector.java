@@ -2,11 +2,13 @@ package io.weir.runtime.operator.source;
 
 import io.weir.api.connector.SourceReader;
 import io.weir.protocol.concurrent.Scheduler;
+import io.weir.runtime.record.Times;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Advances the log time of idle partitions. A partition is idle at a wall-clock time only if an end
@@ -15,24 +17,43 @@ import java.util.concurrent.TimeUnit;
 final class IdlenessDetector {
   private static final long MIN_OUTAGE_MILLIS = 1000;
 
+  private static final long BUSY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private record Observation(long endOffset, long requestEpochMillis, long durationMillis) {}
 
   private final SourceReader<?> reader;
   private final Scheduler scheduler;
   private final Runnable wakeUp;
   private final long timeoutMillis;
+  private final @Nullable SequentialPartitions sequential;
   private final Map<Integer, CompletableFuture<Observation>> requestByPartition = new HashMap<>();
 
+  private long checkNanos;
+
   IdlenessDetector(
-      SourceReader<?> reader, Scheduler scheduler, Runnable wakeUp, long timeoutMillis) {
+      SourceReader<?> reader,
+      Scheduler scheduler,
+      Runnable wakeUp,
+      long timeoutMillis,
+      @Nullable SequentialPartitions sequential) {
+    this.sequential = sequential;
     this.reader = reader;
     this.scheduler = scheduler;
     this.wakeUp = wakeUp;
     this.timeoutMillis = timeoutMillis;
+    checkNanos = scheduler.getNanoTime();
   }
 
-  /** Call it after a poll that left the reader without records. */
-  void advanceIdlePartitions(List<SourcePartition> partitions) {
+  /** Call it after each poll. {@code hasMore} is true if that left records of some partition. */
+  void advanceIdlePartitions(List<SourcePartition> partitions, boolean hasMore) {
+    long nowNanos = scheduler.getNanoTime();
+    if (hasMore && nowNanos - checkNanos < BUSY_INTERVAL_NANOS) {
+      return;
+    }
+    checkNanos = nowNanos;
+    if (sequential != null) {
+      sequential.observePartitions(partitions, hasMore);
+    }
     for (SourcePartition partition : partitions) {
       if (!partition.finished) {
         CompletableFuture<Observation> previous = requestByPartition.remove(partition.index);
@@ -58,7 +79,12 @@ final class IdlenessDetector {
     }
     if (partition.measureSilenceMillis(nowNanos) >= timeoutMillis
         && observation.endOffset() <= Math.max(0, partition.nextOffset)) {
-      partition.jumps.advanceTrustedTime(observation.requestEpochMillis() - timeoutMillis);
+      long clockTime = observation.requestEpochMillis() - timeoutMillis;
+      partition.jumps.confirmRunThrough(clockTime);
+      long time = sequential == null ? clockTime : sequential.findIdleTime(partition, clockTime);
+      if (time != Times.UNKNOWN) {
+        partition.jumps.advanceIdleTime(time);
+      }
     }
     return true;
   }

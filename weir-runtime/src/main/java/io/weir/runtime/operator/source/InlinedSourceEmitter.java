@@ -59,6 +59,7 @@ final class InlinedSourceEmitter extends SourceEmitter {
     current.origin = partition.origin;
     current.offset = partition.offsetBase + record.offset;
     if (record.valueLength > 0 || hasEmptyData(record)) {
+      partition.activeOffset = record.nextOffset;
       try {
         // A value escapes in the filter, which a partition's first records pass. A second call site
         // of the decoder lets the JIT compiler still remove the allocations of the other values.
@@ -112,12 +113,19 @@ final class InlinedSourceEmitter extends SourceEmitter {
                 : Math.max(logTime, Math.min(time, SourcePartition.MAX_LOG_TIME));
     if (timestamp < logTime
         ? timestamp < Math.max(minTimestamp, Times.subtractMillis(logTime, latenessMillis))
-        : timestampFunction != null && timestamp - Math.max(0, logTime) > maxSkewMillis) {
+        : timestampFunction != null
+            && timestamp - Math.max(0, logTime) > maxSkewMillis
+            && isAheadOfOwnTime(timestamp, time)) {
       rejectTimestamp(record, timestamp, logTime);
     } else {
       current.timestamp = timestamp;
       current.logTime = logTime;
       next.accept(value);
     }
+  }
+
+  /** A refuted record's own contribution to the log time, {@code time}, exceeds that. */
+  private boolean isAheadOfOwnTime(long timestamp, long time) {
+    return timestamp - Math.clamp(time, 0, SourcePartition.MAX_LOG_TIME) > maxSkewMillis;
   }
 }

@@ -116,7 +116,10 @@ abstract class SourceEmitter {
     heartbeatCount += error == null ? 1 : 0;
     if (setup.read().eventTime().logTimeFromValues()) {
       filterRecord(partition, record, TimeJumpFilter.NO_TIME, null, error);
-    } else if (record.timestamp < partition.minFilteredTime) {
+      return;
+    }
+    partition.activeOffset = record.nextOffset;
+    if (record.timestamp < partition.minFilteredTime) {
       partition.advanceLogTime(record.timestamp);
       emitWithoutValue(record, error, partition.logTime);
     } else {

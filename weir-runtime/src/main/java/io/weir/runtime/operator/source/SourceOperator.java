@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final SourceEmitter emitter;
   private final SourceReader<Object> reader;
   private final @Nullable SharedSource shared;
+  private final @Nullable SequentialPartitions sequential;
   private final IdlenessDetector idleness;
   private final ProvisionalJumps provisionalJumps;
   private final PartitionDiscovery discovery;
@@ -73,9 +75,19 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     this.shared =
         context.isSharedSource() ? new SharedSource(context, readerFactory, partitions) : null;
     this.reader = shared == null ? readerFactory.get() : shared.reader;
+    this.sequential =
+        eventTime.idleTimeoutMillis() > 0
+                && eventTime.logTimeFromValues()
+                && read.source().hasSequentialPartitions()
+            ? new SequentialPartitions(context, eventTime.latenessMillis())
+            : null;
     this.idleness =
         new IdlenessDetector(
-            reader, context.scheduler(), context.wakeUp(), eventTime.idleTimeoutMillis());
+            reader,
+            context.scheduler(),
+            context.wakeUp(),
+            eventTime.idleTimeoutMillis(),
+            sequential);
     this.provisionalJumps = new ProvisionalJumps(context, reader);
     this.discovery = new PartitionDiscovery(reader, context.wakeUp(), this::updatePartitionCount);
     this.positions = new SourcePositions(context, reader, shared, jumpSettings, partitions);
@@ -116,8 +128,8 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     if (!hasMore && shared == null) {
       provisionalJumps.confirmJumps(partitions);
     }
-    if (!hasMore && eventTime.idleTimeoutMillis() > 0) {
-      idleness.advanceIdlePartitions(partitions);
+    if (eventTime.idleTimeoutMillis() > 0) {
+      idleness.advanceIdlePartitions(partitions, hasMore);
     }
     deferral.finishPoll(hasMore);
     updateTime();
@@ -184,7 +196,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   /** Checkpoints deliver the limits that end a pause. */
   @Override
   public boolean needsSnapshot() {
-    return (shared != null && shared.needsSnapshot()) || alignment.mustPause(time);
+    return (shared != null && shared.needsSnapshot())
+        || (sequential != null && sequential.needsSnapshot())
+        || alignment.mustPause(time);
   }
 
   @Override
@@ -207,6 +221,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     deferral.handleSnapshot();
     storedJumps.writeRuns(partitions, snapshot);
     floor.writeSnapshot(snapshot);
+    if (sequential != null) {
+      sequential.writeSnapshot(snapshot);
+    }
     if (shared != null) {
       shared.writeSnapshot(snapshot);
     }
@@ -231,19 +248,30 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   /** Call it once for each checkpoint. */
   public BacklogLimits reportBacklogLimit() {
     long backlogTime = Times.END;
+    long nowNanos = context.scheduler().getNanoTime();
+    boolean paused = alignment.mustPause(time);
     for (SourcePartition partition : partitions) {
       if (!partition.finished
           && partition.logTime != Times.UNKNOWN
           && partition.logTime < backlogTime
-          && reader.hasUnreadRecords(partition.index)) {
+          && reader.hasUnreadRecords(partition.index)
+          && (paused || BacklogAlignment.isProgressing(partition.measureSilenceMillis(nowNanos)))) {
         backlogTime = partition.logTime;
       }
     }
-    return alignment.reportLimit(backlogTime, time, getRecordCount());
+    BacklogLimits limits = alignment.reportLimit(backlogTime, time, getRecordCount());
+    return sequential == null
+        ? limits
+        : new BacklogLimits(
+            limits.limitByGroup(), Map.of(context.vertex().id(), sequential.getOwnTime()));
   }
 
   public void applyBacklogLimits(BacklogLimits limits) {
     alignment.applyLimits(limits);
+    if (sequential != null) {
+      sequential.setSharedTime(
+          limits.maxTimeBySource().getOrDefault(context.vertex().id(), Times.UNKNOWN));
+    }
   }
 
   public void setFetchInterval(Duration interval) {

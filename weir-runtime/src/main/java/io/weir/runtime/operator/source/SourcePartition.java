@@ -23,6 +23,10 @@ final class SourcePartition {
   final long offsetBase;
 
   long nextOffset;
+
+  /** The offset after the last record that could advance the log time. */
+  long activeOffset;
+
   long logTime;
   boolean finished;
   final TimeJumpFilter jumps;
@@ -46,6 +50,7 @@ final class SourcePartition {
     nextOffset = position.nextOffset();
     logTime = position.logTime();
     finished = position.finished();
+    activeOffset = nextOffset;
     observedOffset = nextOffset;
     lastAdvanceNanos = nowNanos;
   }
@@ -103,10 +108,10 @@ final class SourcePartition {
     lastAdvanceNanos = nowNanos;
   }
 
-  /** Returns the time since a call of this method first saw the current offset. */
+  /** Returns the time since a call of this method first saw the current {@link #activeOffset}. */
   long measureSilenceMillis(long nowNanos) {
-    if (nextOffset != observedOffset) {
-      observedOffset = nextOffset;
+    if (activeOffset != observedOffset) {
+      observedOffset = activeOffset;
       lastAdvanceNanos = nowNanos;
     }
     return finished ? 0 : TimeUnit.NANOSECONDS.toMillis(nowNanos - lastAdvanceNanos);

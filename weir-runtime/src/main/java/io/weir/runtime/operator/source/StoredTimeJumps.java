@@ -82,7 +82,7 @@ final class StoredTimeJumps {
   /** Passes the restored entries to their filters, which emit them if the settings have changed. */
   void replayRuns(IntFunction<SourcePartition> getPartition) {
     for (Run run : restoredRuns) {
-      run.entries().forEach(getPartition.apply(run.partition()).jumps::addEntry);
+      getPartition.apply(run.partition()).jumps.restoreRun(run.entries());
     }
     restoredRuns.clear();
   }

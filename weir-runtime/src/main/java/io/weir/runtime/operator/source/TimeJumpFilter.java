@@ -2,6 +2,7 @@ package io.weir.runtime.operator.source;
 
 import io.weir.runtime.record.Times;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,9 @@ final class TimeJumpFilter {
 
   /** The highest jump of the run that needs no successor, or {@link #NO_TIME}. */
   private long provisionalTime = NO_TIME;
+
+  /** The indexes of the run's jumps. */
+  private BitSet jumpIndexes = new BitSet();
 
   private int jumpCount;
   private long minJumpTime = Times.END;
@@ -138,13 +142,47 @@ final class TimeJumpFilter {
     }
   }
 
-  /** Adds a record for the first time, or again. */
-  void addEntry(Entry entry) {
+  /**
+   * Adds a stored run. Its first entry stays a jump, although an idle timeout may have approached
+   * it.
+   */
+  void restoreRun(List<Entry> entries) {
+    replayEntries(entries, settings.confirmsJumps());
+  }
+
+  /** A confirmed pause raises the jump limit, which must not admit a contradicted entry. */
+  private void replayEntries(List<Entry> entries, boolean keepsFirstJump) {
+    long[] minLaterTimes = new long[entries.size()];
+    long minTime = Times.END;
+    for (int index = entries.size() - 1; index >= 0; index--) {
+      minLaterTimes[index] = minTime;
+      long time = entries.get(index).time();
+      minTime = isFarBehind(time, partition.logTime) ? minTime : Math.min(minTime, time);
+    }
+    for (int index = 0; index < entries.size(); index++) {
+      long time = entries.get(index).time();
+      boolean questioned =
+          (index == 0 && keepsFirstJump)
+              || minLaterTimes[index] < Times.subtractMillis(time, settings.disorderMillis());
+      addEntry(
+          entries.get(index),
+          questioned
+              && partition.logTime != Times.UNKNOWN
+              && time > Times.addMillis(partition.logTime, settings.minJumpMillis()));
+    }
+  }
+
+  private void addEntry(Entry entry) {
+    addEntry(entry, false);
+  }
+
+  private void addEntry(Entry entry, boolean staysJump) {
     long time = entry.time() == NO_TIME ? NO_TIME : partition.clampTime(entry.time());
     if (refutesFirstTime(time)) {
       refuteRun(time);
     }
-    if (isJump(time)) {
+    if (isJump(time) || (staysJump && settings.confirmsJumps())) {
+      jumpIndexes.set(run.size());
       jumpCount++;
       minJumpTime = Math.min(minJumpTime, time);
       maxJumpTime = Math.max(maxJumpTime, time);
@@ -192,6 +230,14 @@ final class TimeJumpFilter {
   /** Advances the log time to a {@code time} that needs no confirmation. */
   void advanceTrustedTime(long time) {
     confirmRunThrough(Times.addMillis(time, findMaxStep()));
+    advanceLogTime(time);
+  }
+
+  /**
+   * Advances the log time of an idle partition, which confirms only the jumps up to {@code time}.
+   */
+  void advanceIdleTime(long time) {
+    confirmRunThrough(time);
     advanceLogTime(time);
   }
 
@@ -294,52 +340,72 @@ final class TimeJumpFilter {
   private void extendRun(Entry entry) {
     run.add(entry);
     heldBytes += entry.record() == null ? 0 : entry.record().getSizeBytes();
-    boolean full =
-        run.size() >= MAX_RUN_LENGTH
-            || (heldBytes > MAX_HELD_BYTES && run.size() >= MIN_CONFIRMATION_COUNT);
+    boolean full = run.size() >= MAX_RUN_LENGTH;
+    boolean large = heldBytes > MAX_HELD_BYTES && run.size() >= MIN_CONFIRMATION_COUNT;
     boolean first = partition.logTime == Times.UNKNOWN;
     if ((jumpCount >= MIN_CONFIRMATION_COUNT
             && (full || first || maxJumpTime - minJumpTime >= MIN_CONFIRMATION_SPAN_MILLIS))
         || (first && (jumpCount > 1 || full) && isPlausible(minJumpTime))
         || (full && supported)) {
       confirmRun();
-    } else if (full) {
+    } else if (full || (large && jumpCount < MIN_CONFIRMATION_COUNT && !supported)) {
       refuteRun(partition.logTime);
+    } else if (large) {
+      // The size of records is no evidence. They leave with their own times, and the run stays
+      // undecided.
+      emitRun(partition.logTime, Times.END);
+      run.replaceAll(held -> new Entry(held.time(), null));
+      heldBytes = 0;
     }
   }
 
   /** Confirms the run's lowest time. The entries that are far ahead of it form the next run. */
   private void confirmRun() {
     advanceLogTime(minJumpTime);
-    takeRun().forEach(this::addEntry);
+    replayEntries(takeRun(), false);
   }
 
   /**
-   * Emits the run's jumps at {@code logTime}. One that the reporting interval explains keeps its
-   * own time, since the refuting record may be the one that is delayed.
+   * Emits the run's jumps at {@code logTime}, except those that a pause or the reporting interval
+   * explains: the refuting record may be the one that is delayed.
    */
   private void refuteRun(long logTime) {
     provisionalTime = NO_TIME;
-    long maxOwnTime =
-        settings.rules().keepsLogTimeOrder() ? NO_TIME : Times.addMillis(logTime, findMaxLead());
-    long ownTime = logTime;
-    for (Entry entry : takeRun()) {
-      if (entry.time() != NO_TIME && !isJump(entry.time()) && !isFarBehind(entry.time(), logTime)) {
-        advanceLogTime(entry.time());
+    long maxPauseMillis =
+        jumpCount < MIN_CONFIRMATION_COUNT ? findMaxStep() : settings.getMaxJumpMillis();
+    emitRun(logTime, Times.addMillis(logTime, Math.max(maxPauseMillis, findMaxLead())));
+    BitSet jumps = jumpIndexes;
+    List<Entry> entries = takeRun();
+    for (int index = jumps.nextClearBit(0);
+        index < entries.size();
+        index = jumps.nextClearBit(index + 1)) {
+      if (entries.get(index).time() != NO_TIME) {
+        advanceLogTime(entries.get(index).time());
       }
-      long currentTime = Math.max(logTime, partition.logTime);
-      boolean plausible = entry.time() > currentTime && entry.time() <= maxOwnTime;
-      // A later jump has the log time that it would have without confirmation, unless that is late.
-      ownTime =
-          plausible
-              ? Math.clamp(
-                  ownTime, entry.time(), Times.addMillis(entry.time(), settings.latenessMillis()))
-              : ownTime;
-      emitEntry(entry, plausible ? partition.clampTime(ownTime) : currentTime);
+    }
+  }
+
+  /**
+   * Emits the held records. Those up to {@code maxOwnTime} get the log time that they would have
+   * without confirmation, as far as that makes none late, and the others {@code logTime}.
+   */
+  private void emitRun(long logTime, long maxOwnTime) {
+    long ownTime = logTime;
+    for (Entry entry : run) {
+      long time = entry.time() == NO_TIME ? NO_TIME : partition.clampTime(entry.time());
+      if (time == NO_TIME || time > maxOwnTime || settings.rules().keepsLogTimeOrder()) {
+        emitEntry(entry, logTime);
+      } else {
+        ownTime = Math.max(ownTime, time);
+        emitEntry(
+            entry,
+            Math.max(logTime, Math.min(ownTime, Times.addMillis(time, settings.latenessMillis()))));
+      }
     }
   }
 
   private List<Entry> takeRun() {
+    jumpIndexes = new BitSet();
     List<Entry> entries = run;
     run = new ArrayList<>();
     jumpCount = 0;

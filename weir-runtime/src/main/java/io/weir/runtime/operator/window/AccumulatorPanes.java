@@ -84,7 +84,7 @@ final class AccumulatorPanes implements Panes {
   }
 
   @Override
-  public long finishKey() {
+  public long finishKey(StateKey key) {
     return 1;
   }
 

@@ -101,7 +101,7 @@ final class MergingFiring implements WindowFiring {
       return false;
     }
     functionContext.setKey(key);
-    callCount = panes.finishKey();
+    callCount = panes.finishKey(key);
     callIndex = 0;
     for (int index = 0; index < inherited.size(); index++) {
       callIndex = Math.max(callIndex, inherited.get(index).countCalls(window.start(), key));
@@ -114,7 +114,7 @@ final class MergingFiring implements WindowFiring {
     panes.startKey();
     unfiredStart = Times.addMillis(window.start(), slideMillis);
     inherited.removeIf(position -> position.windowStart() < unfiredStart);
-    panes.getTables().forEach(table -> table.unpacked.removeNamespacesBelow(unfiredStart));
+    panes.removePanesBelow(unfiredStart);
   }
 
   /**

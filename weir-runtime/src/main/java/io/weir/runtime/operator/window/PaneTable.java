@@ -8,10 +8,14 @@ import io.weir.runtime.operator.keyed.DerivedKey;
 import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.state.KeyHash;
 import io.weir.state.StateKey;
+import io.weir.state.file.StoredKey;
 import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
+import io.weir.state.memory.Entry;
+import io.weir.state.memory.EntryCursor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Entries by pane and key, in a bounded number of namespaces, since each of those takes heap.
@@ -26,6 +30,7 @@ public final class PaneTable {
   private static final int MAX_NAMESPACES_PER_LEVEL = 1024;
   private static final int NAMESPACE_HEAP_BYTES = 1024;
   private static final int SPAN_RATIO = 64;
+  private static final int REMOVAL_BATCH_SIZE = 4096;
 
   /** Receives an entry that has left its namespace, and must write it to this table again. */
   interface EntryHandler {
@@ -128,6 +133,38 @@ public final class PaneTable {
       }
       findFirstPacked();
     }
+  }
+
+  /** Removes the entries that {@code filter} accepts from the namespaces below {@code limit}. */
+  void removeEntries(long limit, Predicate<ByteReader> filter) {
+    for (Level level : levels) {
+      StateTable table = level.table();
+      for (long namespace = table.findNamespace(Long.MIN_VALUE);
+          namespace < limit;
+          namespace = table.findNamespace(namespace + 1)) {
+        removeEntries(table, namespace, filter);
+      }
+    }
+  }
+
+  /** Works in batches, since a write ends a cursor. */
+  private static void removeEntries(
+      StateTable table, long namespace, Predicate<ByteReader> filter) {
+    var value = new ByteReader();
+    var keys = new ArrayList<StateKey>();
+    do {
+      EntryCursor cursor = table.openCursor(namespace, keys.isEmpty() ? null : keys.getLast());
+      keys.clear();
+      for (Entry entry = cursor.readEntry();
+          entry != null;
+          entry = keys.size() < REMOVAL_BATCH_SIZE ? cursor.readEntry() : null) {
+        if (filter.test(
+            value.wrapRange(entry.key.array, entry.getValueOffset(), entry.valueLength))) {
+          keys.add(StoredKey.copyKey(entry.key).toStateKey());
+        }
+      }
+      keys.forEach(key -> table.removeEntry(namespace, key));
+    } while (keys.size() == REMOVAL_BATCH_SIZE);
   }
 
   /** Returns a lower bound on the packed panes, or {@link StateTable#NO_NAMESPACE}. */

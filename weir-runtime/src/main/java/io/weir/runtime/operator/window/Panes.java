@@ -22,6 +22,11 @@ interface Panes {
     return OptionalLong.empty();
   }
 
+  /** Removes the panes below {@code limit}, all of whose windows have fired. */
+  default void removePanesBelow(long limit) {
+    getTables().forEach(table -> table.unpacked.removeNamespacesBelow(limit));
+  }
+
   /** Forgets the loaded entries. */
   void startKey();
 
@@ -29,7 +34,7 @@ interface Panes {
   void loadEntry(int port, ByteReader value);
 
   /** Returns the number of function calls that the loaded entries need. */
-  long finishKey();
+  long finishKey(StateKey key);
 
   /** Makes one of those calls. An index means the same call after a restore. */
   void callFunction(Window window, long callIndex, KeyedContext<Object, Object> context);

@@ -5,6 +5,7 @@ import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
 import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.state.StateKey;
+import io.weir.state.keyed.StateTable;
 import java.util.function.Function;
 
 /** The records of one port in keyed state, as lists whose elements are a timestamp and a value. */
@@ -27,10 +28,21 @@ public final class RecordLists {
 
   /** Appends the remaining bytes of {@code value}, without consuming them. */
   public void appendRecord(long namespace, StateKey key, long timestamp, ByteReader value) {
+    encodeElement(timestamp, value);
+    table.appendElement(namespace, key, element.getArray(), 0, element.getPosition());
+  }
+
+  /** Like the other {@code appendRecord}, for a list in {@code target}. */
+  void appendRecord(
+      StateTable target, long namespace, StateKey key, long timestamp, ByteReader value) {
+    encodeElement(timestamp, value);
+    target.appendElement(namespace, key, element.getArray(), 0, element.getPosition());
+  }
+
+  private void encodeElement(long timestamp, ByteReader value) {
     element.setPosition(0);
     element.writeLong(timestamp);
     element.writeBytes(value.getArray(), value.getPosition(), value.getRemaining());
-    table.appendElement(namespace, key, element.getArray(), 0, element.getPosition());
   }
 
   /** Passes each element of {@code list}, a value of the table, to {@code visitor}. */

@@ -1,5 +1,7 @@
 package io.weir.runtime.operator.window;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.Window;
 import io.weir.api.Windows;
 import io.weir.api.function.CoGroupFunction;
@@ -13,7 +15,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Panes with the records of one or two ports. */
 abstract sealed class RecordPanes implements Panes {
@@ -27,46 +32,120 @@ abstract sealed class RecordPanes implements Panes {
     }
 
     @Override
-    public long finishKey() {
+    public long finishKey(StateKey key) {
       return 1;
     }
 
     @Override
     public void callFunction(Window window, long callIndex, KeyedContext<Object, Object> context) {
-      function.processWindow(window, decodeRecords(0), decodeRecords(1), context);
+      function.processWindow(
+          window, decodeRecords(0, loaded.get(0)), decodeRecords(1, loaded.get(1)), context);
     }
   }
 
   /** One call for each pair, so that a key with many pairs spans slices and checkpoints. */
   static final class Joined extends RecordPanes {
     private final JoinFunction<Object, Object, Object> function;
-    private List<Object> left = List.of();
-    private List<Object> right = List.of();
+    private final List<RecordSegments> segments;
+    private @Nullable Side left;
+    private @Nullable Side right;
+
+    /** One key's records on one port: those of its own lists, and then those of each segment. */
+    private final class Side {
+      final int port;
+      final StateKey key;
+      final List<Element> references;
+      final List<Object> ownRecords;
+
+      /** The index of each segment's first record. */
+      final long[] starts;
+
+      long recordCount;
+      int blockIndex = -1;
+      List<Object> block = List.of();
+
+      Side(int port, StateKey key, List<Element> elements) {
+        this.port = port;
+        this.key = key;
+        Map<Boolean, List<Element>> groups =
+            elements.stream()
+                .collect(
+                    Collectors.partitioningBy(
+                        element -> element.timestamp() == RecordSegments.REFERENCE));
+        references = requireNonNull(groups.get(true)).stream().sorted(ORDER).toList();
+        ownRecords = decodeRecords(port, new ArrayList<>(requireNonNull(groups.get(false))));
+        starts = new long[references.size()];
+        recordCount = ownRecords.size();
+        for (int index = 0; index < starts.length; index++) {
+          starts[index] = recordCount;
+          recordCount += readSegment(index).size();
+        }
+      }
+
+      Object getRecord(long recordIndex) {
+        if (recordIndex < ownRecords.size()) {
+          return ownRecords.get((int) recordIndex);
+        }
+        if (blockIndex < 0
+            || recordIndex < starts[blockIndex]
+            || recordIndex >= starts[blockIndex] + block.size()) {
+          int found = Arrays.binarySearch(starts, recordIndex);
+          blockIndex = found >= 0 ? found : -found - 2;
+          block = decodeRecords(port, readSegment(blockIndex));
+        }
+        return block.get((int) (recordIndex - starts[blockIndex]));
+      }
+
+      private List<Element> readSegment(int index) {
+        var elements = new ArrayList<Element>();
+        readElements(
+            port, segments.get(port).readSegment(key, references.get(index).value()), elements);
+        return elements;
+      }
+    }
 
     Joined(KeyedSetup setup, Operation.JoinWindows<Object, Object, Object> operation) {
       super(setup, operation.windows());
       function = operation.function();
+      segments =
+          List.of(
+              new RecordSegments(setup, 0, ports.get(0)),
+              new RecordSegments(setup, 1, ports.get(1)));
     }
 
     @Override
-    public long finishKey() {
-      boolean matches = hasRecords(0) && hasRecords(1);
-      left = matches ? decodeRecords(0) : List.of();
-      right = matches ? decodeRecords(1) : List.of();
-      return (long) left.size() * right.size();
+    public void storeRecord(int port, long pane, StateKey key, long timestamp, ByteReader value) {
+      segments.get(port).appendRecord(pane, key, timestamp, value);
+    }
+
+    @Override
+    public void removePanesBelow(long limit) {
+      super.removePanesBelow(limit);
+      segments.forEach(port -> port.removePanesBelow(limit));
+    }
+
+    @Override
+    public long finishKey(StateKey key) {
+      if (loaded.get(0).isEmpty() || loaded.get(1).isEmpty()) {
+        return 0;
+      }
+      left = new Side(0, key, loaded.get(0));
+      right = new Side(1, key, loaded.get(1));
+      return Math.multiplyExact(left.recordCount, right.recordCount);
     }
 
     @Override
     public void callFunction(Window window, long callIndex, KeyedContext<Object, Object> context) {
+      long rightCount = requireNonNull(right).recordCount;
       function.joinRecords(
-          left.get((int) (callIndex / right.size())),
-          right.get((int) (callIndex % right.size())),
+          requireNonNull(left).getRecord(callIndex / rightCount),
+          right.getRecord(callIndex % rightCount),
           context);
     }
   }
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Element(long timestamp, byte[] value) {}
+  record Element(long timestamp, byte[] value) {}
 
   /** Independent of the order of arrival. */
   private static final Comparator<Element> ORDER =
@@ -75,8 +154,8 @@ abstract sealed class RecordPanes implements Panes {
               ? Long.compare(left.timestamp(), right.timestamp())
               : Arrays.compare(left.value(), right.value());
 
-  private final List<RecordLists> ports;
-  private final List<List<Element>> loaded = List.of(new ArrayList<>(), new ArrayList<>());
+  final List<RecordLists> ports;
+  final List<List<Element>> loaded = List.of(new ArrayList<>(), new ArrayList<>());
 
   RecordPanes(KeyedSetup setup, Windows.Aligned windows) {
     ports =
@@ -96,8 +175,7 @@ abstract sealed class RecordPanes implements Panes {
   }
 
   @Override
-  public final void storeRecord(
-      int port, long pane, StateKey key, long timestamp, ByteReader value) {
+  public void storeRecord(int port, long pane, StateKey key, long timestamp, ByteReader value) {
     ports.get(port).appendRecord(pane, key, timestamp, value);
   }
 
@@ -114,7 +192,10 @@ abstract sealed class RecordPanes implements Panes {
 
   @Override
   public final void loadEntry(int port, ByteReader list) {
-    List<Element> elements = loaded.get(port);
+    readElements(port, list, loaded.get(port));
+  }
+
+  final void readElements(int port, ByteReader list, List<Element> elements) {
     ports
         .get(port)
         .visitRecords(
@@ -123,12 +204,7 @@ abstract sealed class RecordPanes implements Panes {
                 elements.add(new Element(timestamp, value.readBytes(value.getRemaining()))));
   }
 
-  final boolean hasRecords(int port) {
-    return !loaded.get(port).isEmpty();
-  }
-
-  final List<Object> decodeRecords(int port) {
-    List<Element> elements = loaded.get(port);
+  final List<Object> decodeRecords(int port, List<Element> elements) {
     elements.sort(ORDER);
     var records = new ArrayList<>(elements.size());
     for (Element element : elements) {

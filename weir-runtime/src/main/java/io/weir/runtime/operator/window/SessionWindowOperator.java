@@ -8,6 +8,7 @@ import io.weir.api.function.WindowFunction;
 import io.weir.api.graph.Operation;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
+import io.weir.api.io.Bytes;
 import io.weir.api.io.Codec;
 import io.weir.runtime.operator.keyed.KeyedEmitter;
 import io.weir.runtime.operator.keyed.KeyedSetup;
@@ -49,6 +50,15 @@ final class SessionWindowOperator extends TimerOperator {
     codec = setup.createValueCodec(0);
     table = PaneTable.openPanes(setup, "sessions", KeyedStore.NO_LIST, gapMillis);
     functionContext = setup.createEmitter(operation.states());
+    long firedTime = timers.getRestoredWatermark();
+    if (timers.getWatermark() < firedTime) {
+      // After a reset, records can reach the entries that were emitted or merged and have no timer.
+      table.removeEntries(
+          firedTime,
+          value ->
+              Bytes.getLong(value.getArray(), value.getPosition() + Long.BYTES) + gapMillis
+                  <= firedTime);
+    }
   }
 
   @Override

@@ -48,7 +48,11 @@ final class OrderedOperatorTest {
           TestTasks.createStub(Scheduler.class, Map.of()),
           2 * CHUNK_BYTES);
   private OrderedOperator operator =
-      new OrderedOperator(context, new RecordingOperator(), origin -> frontier[origin]);
+      new OrderedOperator(
+          context,
+          new RecordingOperator(),
+          origin -> frontier[origin],
+          OrderedOperator.Rules.DEFAULT);
 
   private final class RecordingOperator implements Operator {
     @Override
@@ -117,7 +121,8 @@ final class OrderedOperatorTest {
             new RecordingOperator(),
             () -> new Stamp(2, 0),
             origin -> frontier[origin],
-            false);
+            false,
+            OrderedOperator.Rules.DEFAULT);
     int recordCount = 12;
     for (int path = 0; path < 2; path++) {
       var frame = new ByteWriter();

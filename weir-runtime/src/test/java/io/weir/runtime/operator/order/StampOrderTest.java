@@ -81,7 +81,9 @@ final class StampOrderTest {
 
   @Test
   void releasesUnstampedRecordsFirstInOffsetOrder() {
-    operator = new OrderedOperator(context, new RecordingOperator(output, false), _ -> 0);
+    operator =
+        new OrderedOperator(
+            context, new RecordingOperator(output, false), _ -> 0, OrderedOperator.Rules.DEFAULT);
     processRecord(2, null);
     restoreContext();
     operator = createOperator(false);
@@ -113,7 +115,8 @@ final class StampOrderTest {
     processRecord(1, new Stamp(1, 0));
     restoreContext();
     operator =
-        OrderedOperator.releaseRestoredRecords(context, new RecordingOperator(output, true), true);
+        OrderedOperator.releaseRestoredRecords(
+            context, new RecordingOperator(output, true), true, OrderedOperator.Rules.DEFAULT);
     finishRound();
     assertThat(output).containsExactly(0, 1);
   }
@@ -131,7 +134,12 @@ final class StampOrderTest {
 
   private Operator createOperator(boolean bare) {
     return OrderedOperator.orderByStamp(
-        context, new RecordingOperator(output, bare), () -> frontier, null, bare);
+        context,
+        new RecordingOperator(output, bare),
+        () -> frontier,
+        null,
+        bare,
+        OrderedOperator.Rules.DEFAULT);
   }
 
   private void restoreContext() {

@@ -1,0 +1,259 @@
+package io.weir.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.Aggregation;
+import io.weir.api.EventTime;
+import io.weir.api.Graph;
+import io.weir.api.Parameters;
+import io.weir.api.Windows;
+import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.Source;
+import io.weir.api.connector.SourceOutput;
+import io.weir.api.connector.SourceReader;
+import io.weir.api.connector.SourceRecord;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A partition without timestamps stops holding the watermark, and makes no correct record late. */
+final class IdlePartitionTest {
+  private static final long HOUR = 3_600_000;
+  private static final long HEARTBEAT = Long.MIN_VALUE;
+  private static final long MARKER = Long.MIN_VALUE + 1;
+  private static final long UNREADABLE = Long.MIN_VALUE + 2;
+
+  @TempDir private Path directory;
+  private final EventQueue queue = new EventQueue(1);
+  private final List<List<Long>> partitions = new ArrayList<>();
+  private final TreeSet<Long> closedStarts = new TreeSet<>();
+  private final Map<Integer, Integer> readOffsets = new TreeMap<>();
+  private boolean sequential;
+  private boolean busy;
+  private Duration idleTimeout = Duration.ofSeconds(2);
+
+  @ParameterizedTest
+  @ValueSource(longs = {HEARTBEAT, MARKER})
+  void ignoresEntriesWithoutATime(long entry) {
+    startJob(2, 1);
+    for (int round = 0; round < 60; round++) {
+      partitions.get(0).add(queue.getMillis());
+      partitions.get(1).add(entry);
+      runFor(100);
+    }
+    assertThat(closedStarts).isNotEmpty();
+  }
+
+  @Test
+  void detectsIdlenessWhileAnotherPartitionHasABacklog() {
+    busy = true;
+    startJob(2, 1);
+    for (int round = 0; round < 40; round++) {
+      partitions.get(0).add(queue.getMillis());
+      runFor(100);
+    }
+    assertThat(closedStarts).isNotEmpty();
+  }
+
+  @Test
+  void confirmsNoJumpAheadOfTheIdleTime() {
+    startJob(1, 1);
+    // The pause raises the jump limit to 5 minutes.
+    LongStream.range(0, 40)
+        .forEach(index -> partitions.get(0).add(index < 20 ? index - HOUR : 1000 * (index - 40)));
+    partitions.get(0).add(305_000L);
+    runFor(15_000);
+    long time = queue.getMillis();
+    partitions.get(0).add(time);
+    runFor(5_000);
+    assertThat(closedStarts).contains(time / 1000 * 1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void followsLaterSequentialPartitionsAndNotTheClock(int parallelism) {
+    sequential = true;
+    startJob(2, parallelism);
+    for (int day = 0; day < 4; day++) {
+      if (day == partitions.size()) {
+        partitions.add(new ArrayList<>());
+      }
+      for (int hour = 0; hour < 24; hour++) {
+        partitions.get(day).add((24 * (day - 10) + hour) * HOUR);
+      }
+      runFor(5_000);
+    }
+    assertThat(closedStarts).hasSize(4 * 24 - 1);
+  }
+
+  @Test
+  void followsTheClockOnceASequentialPartitionIsLive() {
+    sequential = true;
+    startJob(2, 2);
+    long time = 0;
+    for (int round = 0; round < 3; round++) {
+      time = queue.getMillis();
+      partitions.get(1).add(time);
+      runFor(500);
+    }
+    runFor(8_000);
+    assertThat(closedStarts).contains(time / 1000 * 1000);
+  }
+
+  @Test
+  void pausesNoTaskForABacklogThatIsNotRead() {
+    idleTimeout = Duration.ZERO;
+    startJob(3, 2);
+    partitions.get(2).addAll(List.of(-HOUR, 1 - HOUR, UNREADABLE));
+    for (int round = 0; round < 100; round++) {
+      partitions.get(0).add(queue.getMillis());
+      partitions.get(1).add(queue.getMillis());
+      runFor(100);
+    }
+    assertThat(readOffsets).containsEntry(1, 100);
+  }
+
+  private void runFor(long millis) {
+    long endMillis = queue.getMillis() + millis;
+    queue.scheduleAfterMillis(millis, () -> {});
+    queue.runUntil(60_000, () -> queue.getMillis() >= endMillis);
+  }
+
+  /** Nothing consumes the rejects, so a late record fails the job and the test. */
+  private void startJob(int partitionCount, int parallelism) {
+    LongStream.range(0, partitionCount).forEach(_ -> partitions.add(new ArrayList<>()));
+    var cluster =
+        new SimulatedCluster(
+            queue,
+            directory,
+            (_, commits, _) ->
+                new CheckedJob() {
+                  final SimulatedSink sink =
+                      new SimulatedSink(
+                          queue, commits, new ExpectedOutput(queue, "sink"), () -> {});
+
+                  @Override
+                  public void buildGraph(Graph graph, Parameters parameters) {
+                    graph
+                        .readFrom(
+                            "input",
+                            new Log(),
+                            EventTime.<Long>withBoundedDisorder(time -> time, Duration.ZERO)
+                                .withIdleTimeout(idleTimeout))
+                        .windowAll(Windows.tumbling(Duration.ofSeconds(1)))
+                        .aggregate(Aggregation.count())
+                        .<String>process(
+                            "count",
+                            String.class,
+                            (window, _, _) -> closedStarts.add(window.start()))
+                        .writeTo("sink", sink);
+                  }
+                });
+    runFor(600);
+    var submission =
+        cluster.callLeader(leader -> leader.submitJob(RescueScenario.createSpec(parallelism)));
+    assertThat(queue.runUntil(60_000, submission::isDone)).isTrue();
+    runFor(500);
+  }
+
+  private final class Log implements Source<Long> {
+    @Override
+    public Class<Long> getRecordType() {
+      return Long.class;
+    }
+
+    @Override
+    public boolean hasSequentialPartitions() {
+      return sequential;
+    }
+
+    @Override
+    public int fetchPartitionCount() {
+      return partitions.size();
+    }
+
+    @Override
+    public SourceReader<Long> createReader(ConnectorContext context, Runnable wakeUp) {
+      return new Reader(wakeUp);
+    }
+  }
+
+  private final class Reader implements SourceReader<Long> {
+    private final Runnable wakeUp;
+    private final List<Integer> ownPartitions = new ArrayList<>();
+
+    Reader(Runnable wakeUp) {
+      this.wakeUp = wakeUp;
+      scheduleWakeUp();
+    }
+
+    @Override
+    public void addPartition(int partition, long startOffset) {
+      ownPartitions.add(partition);
+      readOffsets.put(partition, (int) Math.max(0, startOffset));
+    }
+
+    @Override
+    public CompletableFuture<Long> fetchEndOffset(int partition) {
+      return CompletableFuture.completedFuture((long) partitions.get(partition).size());
+    }
+
+    @Override
+    public CompletableFuture<Integer> fetchPartitionCount() {
+      return CompletableFuture.completedFuture(partitions.size());
+    }
+
+    @Override
+    public boolean hasUnreadRecords(int partition) {
+      return readOffsets.get(partition) < partitions.get(partition).size();
+    }
+
+    @Override
+    public boolean pollRecords(SourceOutput<Long> output) {
+      output.updatePartitionCount(partitions.size());
+      for (int partition : ownPartitions) {
+        while (hasUnreadRecords(partition)
+            && partitions.get(partition).get(readOffsets.get(partition)) != UNREADABLE) {
+          var record = new SourceRecord();
+          record.partition = partition;
+          record.nextOffset = readOffsets.merge(partition, 1, Integer::sum);
+          record.offset = record.nextOffset - 1;
+          long entry = partitions.get(partition).get((int) record.offset);
+          record.array = new byte[1];
+          record.valueLength = entry == HEARTBEAT ? -1 : 1;
+          if (entry == MARKER) {
+            output.advanceOffset(partition, record.nextOffset);
+          } else if (!output.emitRecord(record, (_, _, _) -> entry)) {
+            return true;
+          }
+        }
+      }
+      return busy;
+    }
+
+    @Override
+    public void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {}
+
+    @Override
+    public void close() {}
+
+    private void scheduleWakeUp() {
+      queue.scheduleAfterMillis(
+          20,
+          () -> {
+            wakeUp.run();
+            scheduleWakeUp();
+          });
+    }
+  }
+}

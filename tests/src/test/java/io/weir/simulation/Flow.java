@@ -21,6 +21,18 @@ record Flow(
     List<Row> rows,
     boolean fused,
     boolean singlePath) {
+  /** The result of a timer has the log time at which the watermark reaches its timestamp. */
+  Flow addToLogTimes(long millis) {
+    return new Flow(
+        description,
+        declaration,
+        rows.stream()
+            .map(row -> new Row(row.event(), row.partition(), row.offset(), row.logTime() + millis))
+            .toList(),
+        fused,
+        singlePath);
+  }
+
   /**
    * The record type of every stream. {@code origin} is the source, window or timer that made it.
    */

@@ -91,8 +91,6 @@ final class Operators {
 
   /** Shuffles by group, unless it broadcasts, so that the records of one key take several paths. */
   static Flow addJoin(int id, Flow input, SimulatedSource<Version> versions, boolean broadcast) {
-    TemporalJoinFunction<Event, Version, Event> scale =
-        (event, version, output) -> output.emit(scaleEvent(event, version));
     var versionsByGroup = new HashMap<Integer, TreeMap<Long, Version>>();
     versions
         .listEntries()
@@ -101,6 +99,35 @@ final class Operators {
                 versionsByGroup
                     .computeIfAbsent(entry.value().group(), _ -> new TreeMap<>())
                     .put(entry.logTime(), entry.value()));
+    return addJoin(
+        id,
+        input,
+        versionsByGroup,
+        builder -> builder.graph().readFrom("versions" + id, versions),
+        "",
+        broadcast);
+  }
+
+  /** Joins with the results of a stateful function. */
+  static Flow addJoin(int id, Flow input, DerivedVersions versions) {
+    return addJoin(
+        id,
+        input,
+        versions.computeVersions(),
+        versions::getStream,
+        ", " + versions.getPassedEvents().description(),
+        false);
+  }
+
+  private static Flow addJoin(
+      int id,
+      Flow input,
+      Map<Integer, TreeMap<Long, Version>> versionsByGroup,
+      Function<Flow.Builder, DataStream<Version>> declareVersions,
+      String versionsDescription,
+      boolean broadcast) {
+    TemporalJoinFunction<Event, Version, Event> scale =
+        (event, version, output) -> output.emit(scaleEvent(event, version));
     Function<Row, Row> join =
         row -> {
           Map.Entry<Long, Version> version =
@@ -111,15 +138,17 @@ final class Operators {
               scaleEvent(row.event(), version == null ? null : version.getValue()));
         };
     return new Flow(
-        (broadcast ? "broadcastJoin" : "join") + id + "(" + input.description() + ")",
+        (broadcast ? "broadcastJoin" : "join")
+            + id
+            + "("
+            + input.description()
+            + versionsDescription
+            + ")",
         builder -> {
           KeyedStream<Integer, Event> events =
               builder.getStream(input).keyBy(Integer.class, Event::group);
           KeyedStream<Integer, Version> table =
-              builder
-                  .graph()
-                  .readFrom("versions" + id, versions)
-                  .keyBy(Integer.class, Version::group);
+              declareVersions.apply(builder).keyBy(Integer.class, Version::group);
           return broadcast
               ? events.joinBroadcast("join" + id, table, Event.class, scale)
               : events.joinTemporal("join" + id, table, Event.class, scale);

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -38,23 +39,47 @@ final class RandomJob extends CheckedJob {
   private final List<Consumer<Flow.Builder>> sinkDeclarations = new ArrayList<>();
   private final List<String> sinkDescriptions = new ArrayList<>();
   private final int intervalMillis;
+  private final boolean derivesVersions;
+  private final Map<Flow, Long> latenessByFlow = new IdentityHashMap<>();
   private boolean hasBroadcastJoin;
 
   RandomJob(EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector sinkFaults) {
+    this(queue, commits, sinkFaults, false);
+  }
+
+  private RandomJob(
+      EventQueue queue,
+      CommitHistory commits,
+      MemoryStore.FaultInjector sinkFaults,
+      boolean derivesVersions) {
+    this.derivesVersions = derivesVersions;
     this.queue = queue;
     this.random = queue.random;
     this.commits = commits;
     this.sinkFaults = sinkFaults;
     intervalMillis = 20 + random.nextInt(300);
     for (int count = 1 + random.nextInt(3) / 2; count > 0; count--) {
-      flows.add(createSource(flows.size()));
+      addFlow(createSource(flows.size()), LATENESS_MILLIS);
     }
     for (int count = random.nextInt(7); count > 0; count--) {
-      flows.add(createOperator(flows.size()));
+      addOperator(flows.size());
+    }
+    if (derivesVersions) {
+      addDerivedJoin(flows.size(), consumeFlow());
     }
     flows.stream()
         .filter(flow -> !consumedFlows.contains(flow) || random.nextInt(4) == 0)
         .forEach(this::addSink);
+  }
+
+  /** Returns a job whose joins take their versions from stateful functions of any flow. */
+  static RandomJob createWithDerivedVersions(
+      EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector sinkFaults) {
+    return new RandomJob(queue, commits, sinkFaults, true);
+  }
+
+  boolean derivesVersions() {
+    return derivesVersions;
   }
 
   @Override
@@ -76,16 +101,42 @@ final class RandomJob extends CheckedJob {
     return sinkDescriptions.toString();
   }
 
-  private Flow createOperator(int id) {
+  private void addFlow(Flow flow, long latenessMillis) {
+    flows.add(flow);
+    latenessByFlow.put(flow, latenessMillis);
+  }
+
+  private void addOperator(int id) {
     Flow input = consumeFlow();
-    return switch (random.nextInt(8)) {
-      case 0 -> Operators.addFlatMap(input);
-      case 1 -> Operators.addUnion(input, consumeFlow());
-      case 2, 3 -> createJoin(id, input);
-      case 4, 5 -> Operators.addWindow(id, input, 200 + random.nextInt(1500));
-      case 6 -> Operators.addTimers(id, input);
-      default -> Operators.addOrderedProcess(id, input);
-    };
+    long latenessMillis = latenessByFlow.get(input);
+    switch (random.nextInt(8)) {
+      case 0 -> addFlow(Operators.addFlatMap(input), latenessMillis);
+      case 1 -> {
+        Flow other = consumeFlow();
+        addFlow(
+            Operators.addUnion(input, other), Math.max(latenessMillis, latenessByFlow.get(other)));
+      }
+      case 2, 3 -> {
+        if (derivesVersions && random.nextBoolean()) {
+          addDerivedJoin(id, input);
+        } else {
+          addFlow(createJoin(id, input), latenessMillis);
+        }
+      }
+      case 4, 5 -> addFlow(Operators.addWindow(id, input, 200 + random.nextInt(1500)), 0);
+      case 6 ->
+          addFlow(Operators.addTimers(id, input).addToLogTimes(latenessMillis), latenessMillis);
+      default -> addFlow(Operators.addOrderedProcess(id, input), latenessMillis);
+    }
+  }
+
+  private void addDerivedJoin(int id, Flow input) {
+    Flow changes = consumeFlow();
+    var versions =
+        new DerivedVersions(id, changes, latenessByFlow.get(changes), random.nextBoolean());
+    addFlow(versions.getPassedEvents(), latenessByFlow.get(changes));
+    consumedFlows.add(versions.getPassedEvents());
+    addFlow(Operators.addJoin(id, input, versions), latenessByFlow.get(input));
   }
 
   private Flow consumeFlow() {
@@ -132,7 +183,9 @@ final class RandomJob extends CheckedJob {
     return new Flow(
         "source" + id,
         builder -> {
-          boolean raisesLateness = builder.change() == JobChange.LATENESS && !publishesRejects;
+          // The lateness decides which records precede a timer.
+          boolean raisesLateness =
+              builder.change() == JobChange.LATENESS && !publishesRejects && !derivesVersions;
           SourceStream<Event> stream =
               builder
                   .graph()

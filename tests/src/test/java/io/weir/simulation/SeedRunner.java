@@ -20,9 +20,15 @@ final class SeedRunner {
     List<CheckedJob.Factory> jobs =
         switch (selection) {
           case "checkpoint-log" -> List.of();
-          case "random" -> List.of(RandomJob::new);
+          case "random" -> List.of(RandomJob::new, RandomJob::createWithDerivedVersions);
+          case "versions" -> List.of(RandomJob::createWithDerivedVersions);
           case "regions" -> List.of(RegionJob::new, RegionJob::createWithDelayedCounts);
-          default -> List.of(RandomJob::new, RegionJob::new, RegionJob::createWithDelayedCounts);
+          default ->
+              List.of(
+                  RandomJob::new,
+                  RandomJob::createWithDerivedVersions,
+                  RegionJob::new,
+                  RegionJob::createWithDelayedCounts);
         };
     var nextSeed = new AtomicLong(firstSeed);
     var passCount = new AtomicLong();

@@ -45,7 +45,11 @@ final class Simulation {
   long runSimulation() {
     try {
       submitJob();
-      switch (queue.random.nextInt(cluster.job instanceof RegionJob ? 32 : 20)) {
+      switch (queue.random.nextInt(
+          cluster.job instanceof RegionJob
+                  || (cluster.job instanceof RandomJob job && job.derivesVersions())
+              ? 32
+              : 20)) {
         case 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31 -> interruptOperations();
         case 0 -> runWithoutMajority();
         case 1 -> runWithCoordinatorFaults();

@@ -16,6 +16,11 @@ final class SimulationTest {
     new Simulation(seed, directory).runSimulation();
   }
 
+  @SeededTest(seedCount = 40)
+  void joinsVersionsFromAnyFlowUnderFaults(long seed) {
+    new Simulation(seed, directory, RandomJob::createWithDerivedVersions).runSimulation();
+  }
+
   @SeededTest(seedCount = 20)
   void keepsPromisesWithStripedCheckpoints(long seed) {
     new Simulation(seed, directory).runWithStripes();

@@ -11,6 +11,7 @@ import io.weir.runtime.record.Times;
  * @param disorderMillis how far a record can be behind a jump without contradicting it
  * @param minLogTime lower timestamps are clamped to it
  * @param confirmsFirstTime true if each partition's first record is a jump
+ * @param shared true if other regions read the source, so that no decision may depend on timing
  * @param submissionMillis replaces the log time in the jump limit of a partition that has none
  */
 record JumpSettings(
@@ -20,6 +21,7 @@ record JumpSettings(
     long disorderMillis,
     long minLogTime,
     boolean confirmsFirstTime,
+    boolean shared,
     long submissionMillis,
     Output output) {
   /** Shorter pauses are common in any producer. */
@@ -45,6 +47,7 @@ record JumpSettings(
         // A log reports a missing timestamp as a negative one.
         eventTime.logTimeFromValues() ? -SourcePartition.MAX_LOG_TIME + 1 : 0,
         adaptive,
+        setup.context().isSharedSource(),
         setup.context().deployment().job().sequence(),
         output);
   }

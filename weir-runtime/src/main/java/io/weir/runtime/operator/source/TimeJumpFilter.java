@@ -102,6 +102,14 @@ final class TimeJumpFilter {
 
   /** Returns true if the next record, at {@code time}, must be added with its contents. */
   boolean mustHoldRecord(long time) {
+    if (settings.shared()
+        && partition.logTime == Times.UNKNOWN
+        && run.isEmpty()
+        && isPlausible(time)
+        && !settings.rules().keepsLogTimeOrder()) {
+      // Nothing would release the only record of a partition.
+      return false;
+    }
     return heldBytes > 0
         || (settings.rules().holdsJumpRecords() && (!run.isEmpty() || isJump(time)));
   }
@@ -138,7 +146,13 @@ final class TimeJumpFilter {
   void addRecord(Entry entry, boolean heartbeat) {
     addEntry(entry);
     if (isJump(entry.time()) && !run.isEmpty() && needsNoSuccessor(entry.time(), heartbeat)) {
-      provisionalTime = Math.max(provisionalTime, partition.clampTime(entry.time()));
+      long time = partition.clampTime(entry.time());
+      if (!settings.shared()) {
+        provisionalTime = Math.max(provisionalTime, time);
+      } else if (history.stepCount() < MIN_CONFIRMATION_COUNT
+          && (heartbeat || partition.logTime != Times.UNKNOWN)) {
+        confirmRunThrough(time);
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import io.weir.api.Region;
 import io.weir.api.SourceStream;
 import io.weir.api.connector.Source;
 import io.weir.api.graph.Operation;
+import io.weir.api.state.ValueSpec;
 import io.weir.protocol.job.JobSpec;
 import io.weir.simulation.Flow.Event;
 import io.weir.store.MemoryStore;
@@ -30,6 +31,7 @@ import java.util.function.IntUnaryOperator;
 final class RegionJob extends CheckedJob {
   private static final List<String> SINK_IDS = List.of("joined", "windows", "even", "odd", "late");
   private static final List<String> REGION_NAMES = List.of("first", "second");
+  private static final ValueSpec<Long> COUNT = new ValueSpec<>("count", Long.class);
   private static final int LATENESS_MILLIS = 300;
 
   /** {@code regionIndexes} are by sink, with -1 for the main region. */
@@ -40,6 +42,7 @@ final class RegionJob extends CheckedJob {
   private final SimulatedSource<Event> dividedSource;
   private final List<Release> releases = new ArrayList<>();
   private final Map<String, SimulatedSink> sinks = new HashMap<>();
+  private final List<String> sinkIds = new ArrayList<>(SINK_IDS);
   int maxRegionParallelism = 2;
 
   /** The lateness of the divided source, by release index. */
@@ -108,6 +111,24 @@ final class RegionJob extends CheckedJob {
     return job;
   }
 
+  /** Returns a job with two stateful functions behind the join, whose sinks move independently. */
+  static RegionJob createWithCounters(
+      EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector sinkFaults) {
+    var job = new RegionJob(queue, commits, sinkFaults);
+    for (String id : List.of("counted1", "counted2")) {
+      job.outputs.add(createExpectation(queue, id, job.releases.getFirst().joined()));
+      job.sinks.put(id, new SimulatedSink(queue, commits, job.outputs.getLast(), sinkFaults));
+      job.sinkIds.add(id);
+      job.releases.replaceAll(
+          release -> {
+            var indexes = new ArrayList<>(release.regionIndexes());
+            indexes.add(queue.random.nextInt(-1, REGION_NAMES.size()));
+            return new Release(indexes, release.joined(), release.windows());
+          });
+    }
+    return job;
+  }
+
   /** Returns a job whose releases change a lateness, and whose late records a single task finds. */
   static RegionJob createWithChangingLateness(
       EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector sinkFaults) {
@@ -127,6 +148,9 @@ final class RegionJob extends CheckedJob {
     var builder = new Flow.Builder(graph, releaseIndex, JobChange.NONE, new IdentityHashMap<>());
     writeEvents(builder.getStream(release.joined()), "joined");
     writeEvents(builder.getStream(release.windows()), "windows");
+    sinkIds
+        .subList(SINK_IDS.size(), sinkIds.size())
+        .forEach(id -> writeCounted(builder.getStream(release.joined()), id));
     SourceStream<Event> divided =
         readEvents(graph, "divided", dividedSource, dividedLatenessMillis.applyAsInt(releaseIndex));
     writeShare(divided, "even", releaseIndex % 2);
@@ -136,15 +160,15 @@ final class RegionJob extends CheckedJob {
         .map(String.class, reject -> reject.partition() + "/" + reject.offset())
         .writeTo("late", sinks.get("late"));
     for (String name : REGION_NAMES) {
-      String[] sinkIds =
-          SINK_IDS.stream()
+      String[] regionSinkIds =
+          sinkIds.stream()
               .filter(
                   id ->
-                      release.regionIndexes().get(SINK_IDS.indexOf(id))
+                      release.regionIndexes().get(sinkIds.indexOf(id))
                           == REGION_NAMES.indexOf(name))
               .toArray(String[]::new);
-      if (sinkIds.length > 0) {
-        Region region = graph.addRegion(name, sinkIds);
+      if (regionSinkIds.length > 0) {
+        Region region = graph.addRegion(name, regionSinkIds);
         region.setMaxParallelism(maxRegionParallelism);
         region.setCheckpointInterval(Duration.ofMillis(20 + intervalMillis / 3));
       }
@@ -226,6 +250,23 @@ final class RegionJob extends CheckedJob {
             String.class,
             (event, output) ->
                 output.emit(RandomJob.formatLine(event, output.getPartition(), output.getOffset())))
+        .writeTo(sinkId, sinks.get(sinkId));
+  }
+
+  private void writeCounted(DataStream<Event> events, String sinkId) {
+    events
+        .keyBy(String.class, Event::key)
+        .<String>process(
+            sinkId + "-count",
+            String.class,
+            (event, context) -> {
+              long count = context.getState(COUNT).getOrDefault(0L) + 1;
+              context.getState(COUNT).set(count);
+              context.emit(
+                  RandomJob.formatLine(event, context.getPartition(), context.getOffset())
+                      + ExpectedOutput.formatPosition("count", count));
+            },
+            COUNT)
         .writeTo(sinkId, sinks.get(sinkId));
   }
 

@@ -33,6 +33,16 @@ final class RegionSimulationTest {
     runUpdates(seed, RegionJob::createWithChangingLateness);
   }
 
+  @SeededTest(seedCount = 20)
+  void movesStatefulFunctionsWhileRecordsWaitInTheirJoin(long seed) {
+    runUpdates(seed, RegionJob::createWithCounters);
+  }
+
+  @SeededTest(seedCount = 15)
+  void keepsTheOrderBehindAJoinUnderFaults(long seed) {
+    new Simulation(seed, directory, RegionJob::createWithCounters).runSimulation();
+  }
+
   private void runUpdates(long seed, CheckedJob.Factory jobFactory) {
     var queue = new EventQueue(seed);
     var cluster = new SimulatedCluster(queue, directory, jobFactory);

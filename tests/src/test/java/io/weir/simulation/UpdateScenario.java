@@ -203,13 +203,20 @@ final class UpdateScenario {
   void checkReadings(String sinkId) {
     int count = idsByPartition.values().stream().mapToInt(List::size).sum();
     waitUntil(() -> readRows(sinkId).size() >= count);
+    assertThat(readRows(sinkId)).hasSize(count);
+    checkOrder(sinkId);
+  }
+
+  /** Checks that the sink has no reading twice, and each partition's in order. */
+  void checkOrder(String sinkId) {
     List<Integer> ids = readColumn(sinkId, "id");
-    assertThat(ids).hasSize(count);
-    idsByPartition
-        .values()
-        .forEach(
-            expected ->
-                assertThat(ids.stream().filter(expected::contains)).as(sinkId).isEqualTo(expected));
+    assertThat(ids)
+        .as(sinkId)
+        .doesNotHaveDuplicates()
+        .allMatch(id -> idsByPartition.values().stream().anyMatch(known -> known.contains(id)));
+    for (List<Integer> partitionIds : idsByPartition.values()) {
+      assertThat(ids.stream().filter(partitionIds::contains).toList()).as(sinkId).isSorted();
+    }
   }
 
   List<Integer> readColumn(String sinkId, String name) {

@@ -27,6 +27,9 @@ final class ReleaseFixtureWriter {
   /** The input of a fixture ends before this event time. */
   static final long INPUT_END_TIME = 20_000;
 
+  /** In a fixture whose name ends with this, the savepoint has regions. */
+  static final String REGIONS_SUFFIX = "-regions";
+
   private static final long STOP_TIME = 10_000;
   private static final long RECORD_DELAY_MILLIS = 100;
 
@@ -68,7 +71,7 @@ final class ReleaseFixtureWriter {
     runRelease(
         "cluster start --workers 2 --threads 1 --worker-memory 256m --base-port "
             + TestPorts.reservePorts());
-    Path jar = compileJob();
+    Path jar = compileJob(ReleaseJob.class, "job.jar");
     for (String name : ReleaseWorkload.JOB_NAMES) {
       new TopicDump(name, 2, Map.of(), List.of()).createTopic(bootstrapServers);
       Files.createDirectories(directory.resolve("output").resolve(name));
@@ -76,20 +79,24 @@ final class ReleaseFixtureWriter {
           .postgres()
           .executeSql(
               "CREATE TABLE " + name + " (id bigserial, series text, time bigint, amount bigint)");
-      runRelease("job submit %s --name %s --param destination=%2$s".formatted(jar, name));
+      String jarArguments =
+          name.equals("saved") && System.getProperty("weir.fixture").endsWith(REGIONS_SUFFIX)
+              ? "%s --param costs-directory=%s/costs"
+                  .formatted(compileJob(RegionalReleaseJob.class, "regions.jar"), directory)
+              : jar.toString();
+      runRelease("job submit %s --name %s --param destination=%2$s".formatted(jarArguments, name));
       workload.waitForOutput(name, 2 * ReleaseJob.WINDOW_MILLIS);
     }
   }
 
-  private Path compileJob() throws IOException {
+  private Path compileJob(Class<?> job, String fileName) throws IOException {
     Path classes = directory.resolve("classes");
-    Path jar = directory.resolve("job.jar");
+    Path jar = directory.resolve(fileName);
     Path manifest =
-        Files.writeString(
-            directory.resolve("manifest"), "Weir-Job: " + ReleaseJob.class.getName() + "\n");
+        Files.writeString(directory.resolve("manifest"), "Weir-Job: " + job.getName() + "\n");
     runJdkProgram(
-        "javac -proc:none -cp %s/lib/* -d %s src/test/java/%s.java"
-            .formatted(target, classes, ReleaseJob.class.getName().replace('.', '/')));
+        "javac -proc:none -sourcepath src/test/java -cp %s/lib/* -d %s src/test/java/%s.java"
+            .formatted(target, classes, job.getName().replace('.', '/')));
     runJdkProgram("jar --create --file %s --manifest %s -C %s .".formatted(jar, manifest, classes));
     return jar;
   }

@@ -32,7 +32,7 @@ final class ReleaseUpgradeTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"0.1.0, false", "0.1.0, true"})
+  @CsvSource({"0.1.0, false", "0.1.0, true", "0.2.0, false", "0.2.0-regions, true"})
   void continuesExactly(String release, boolean usesRegions) throws Exception {
     extractArchive(ReleaseWorkload.FIXTURE_DIRECTORY.resolve(release + ".zip"));
     try (var cluster = new TestCluster(directory);
@@ -51,12 +51,22 @@ final class ReleaseUpgradeTest {
       cluster.runWeir("cluster start --base-port " + TestPorts.reservePorts()).requireSuccess();
       assertThat(cluster.runWeir("job resume stopped --param destination=saved").output())
           .contains("destination changed");
+      // The topics are copies, and positions after 0.1.0 name the original's topic id.
+      boolean needsRepair = !release.equals("0.1.0");
+      if (needsRepair) {
+        acceptCopiedTopic(cluster, "running");
+        acceptCopiedTopic(cluster, "stopped");
+      }
       cluster.runWeir("job resume stopped").requireSuccess();
-      cluster
-          .runWeir(
+      TestCluster.Result submission =
+          cluster.runWeir(
               "job submit %s --name saved --savepoint %s/savepoint --parallelism 3 --param destination=saved --param costs-directory=%2$s/costs/saved"
-                  .formatted(usesRegions ? regionalJar : directory.resolve("job.jar"), directory))
-          .requireSuccess();
+                  .formatted(usesRegions ? regionalJar : directory.resolve("job.jar"), directory));
+      if (needsRepair) {
+        acceptCopiedTopic(cluster, "saved");
+      } else {
+        submission.requireSuccess();
+      }
 
       if (usesRegions) {
         updateJobs(cluster, "--jar " + regionalJar);
@@ -72,15 +82,23 @@ final class ReleaseUpgradeTest {
 
       for (String name : ReleaseWorkload.JOB_NAMES) {
         assertThat(cluster.getJobStatus(name).path("errors").findValuesAsText("message"))
-            .allMatch(message -> message.matches(".*worker-[12].*"), "names a lost worker");
+            .allMatch(
+                message ->
+                    message.matches(".*worker-[12].*")
+                        || (needsRepair && message.contains("belongs to topicId")),
+                "names a lost worker or a copied topic");
         workload.waitForOutput(name, VERIFIED_END_TIME);
         cluster.runWeir("job stop " + name).requireSuccess();
         workload.verifyOutput(name, VERIFIED_END_TIME);
       }
       var _ =
           cluster.runWeir(
-              "job submit %s/job.jar --name second --savepoint %1$s/savepoint --param destination=saved"
-                  .formatted(directory));
+              "job submit %1$s/job.jar --name second --savepoint %1$s/savepoint --param destination=saved%2$s"
+                  .formatted(
+                      directory,
+                      release.endsWith(ReleaseFixtureWriter.REGIONS_SUFFIX)
+                          ? " --allow-dropped-state"
+                          : ""));
       Polling.waitUntil(
           TestCluster.TIMEOUT,
           "the second job of the savepoint is not refused",
@@ -89,6 +107,10 @@ final class ReleaseUpgradeTest {
     }
     assertPrivateFiles(directory.resolve("cluster/store"));
     assertPrivateFiles(directory.resolve("cluster/nodes/coordinator-1"));
+  }
+
+  private static void acceptCopiedTopic(TestCluster cluster, String jobName) throws IOException {
+    cluster.runWeir("job repair accept-log " + jobName + " --operator prices").requireSuccess();
   }
 
   private void updateJobs(TestCluster cluster, String arguments) throws IOException {

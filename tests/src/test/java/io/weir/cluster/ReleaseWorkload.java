@@ -34,12 +34,14 @@ record ReleaseWorkload(TestCluster cluster, PostgresServer postgres) {
   private static final long READING_INTERVAL_MILLIS = 20;
   private static final long PRICE_INTERVAL_MILLIS = 1000;
 
+  /** A plan stores its sinks' directories, so they get a path that is equal in all test runs. */
   void writeSettings(long delayMillis) throws IOException {
+    Path nodeDirectory = Files.createDirectories(cluster.directory.resolve("cluster"));
+    Files.createSymbolicLink(nodeDirectory.resolve("parent"), Path.of(".."));
     Files.write(
-        Files.createDirectories(cluster.directory.resolve("cluster"))
-            .resolve(ReleaseJob.SETTINGS_FILE),
+        nodeDirectory.resolve(ReleaseJob.SETTINGS_FILE),
         List.of(
-            "directory=" + cluster.directory,
+            "directory=/proc/self/cwd/parent",
             "bootstrap-servers=" + cluster.bootstrapServers,
             "url=" + postgres.getUrl(),
             "delay-millis=" + delayMillis));

@@ -3,12 +3,15 @@ package io.weir.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,6 +112,35 @@ final class FaultDetectionTest {
         .forEach(id -> cluster.nodes.get(id).pausedUntilNanos = END_NANOS);
     assertThat(cluster.queue.runUntil(30_000, () -> !leaderId.equals(cluster.raft.getLeaderId())))
         .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void plansOnAnotherWorkerIfTheFirstIsSilentOrLacksTheStore(boolean silent) {
+    var cluster = new ScriptedCluster(3);
+    cluster.nodes.get("worker-0").pausedUntilNanos = silent ? END_NANOS : 0;
+    cluster.workers.getFirst().reachesStore = false;
+    cluster.submitJob("job");
+    assertThat(listMemberIds(cluster)).containsExactly("worker-1", "worker-2");
+  }
+
+  @Test
+  void queuesFewLargeHeartbeatsForASilentCoordinator() {
+    var cluster = new ScriptedCluster(1);
+    cluster.callLeader(
+        leader ->
+            leader.submitJob(ScriptedCluster.createSpec("job", Map.of()).withParallelism(100)));
+    cluster.advanceClock(2000);
+    SimulatedNode follower = cluster.nodes.get("coordinator-3");
+    var heartbeatCount = new AtomicInteger();
+    follower.messageListener =
+        message -> heartbeatCount.addAndGet(message[0] == Network.COORDINATOR_PROTOCOL ? 1 : 0);
+    follower.pausedUntilNanos = cluster.queue.getNanos() + TimeUnit.SECONDS.toNanos(100);
+    cluster.advanceClock(100_300);
+    int queuedCount = heartbeatCount.get();
+    assertThat(queuedCount).isLessThan(5);
+    cluster.advanceClock(3000);
+    assertThat(heartbeatCount).hasValueGreaterThan(queuedCount);
   }
 
   @Test

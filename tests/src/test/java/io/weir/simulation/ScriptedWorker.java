@@ -118,6 +118,9 @@ final class ScriptedWorker implements JobHost {
   @Override
   public CompletableFuture<PlannedJob> planJob(JobSpec job, int threadCount, JobPlan previous) {
     previousPlan = previous;
+    if (!reachesStore) {
+      return new CompletableFuture<>();
+    }
     String regionParallelism = job.parameters().get(REGION_PARAMETER);
     return CompletableFuture.completedFuture(
         new PlannedJob(

@@ -61,6 +61,7 @@ final class Simulation {
           rescueJobThroughSavepoint();
           runWithAllFaults();
         }
+        case 6, 7, 8 -> runWithPermanentFault();
         default -> runWithAllFaults();
       }
       return queue.getEventCount();
@@ -121,6 +122,12 @@ final class Simulation {
     }
     faults.scheduleFaults(
         List.of(FaultSchedule.Kind.values()), List.copyOf(cluster.nodes.keySet()));
+    finishJob();
+  }
+
+  private void runWithPermanentFault() {
+    queue.runUntil(queue.random.nextInt(RandomJob.DURATION_MILLIS), () -> false);
+    faults.injectPermanentFault();
     finishJob();
   }
 
@@ -231,6 +238,7 @@ final class Simulation {
   }
 
   private void finishJob() {
+    new StallMonitor(queue, cluster).startSampling();
     resumeIfStopped();
     requireEvent(
         "liveness: the job does not finish after the faults",

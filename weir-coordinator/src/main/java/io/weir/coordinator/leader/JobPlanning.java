@@ -9,6 +9,7 @@ import io.weir.protocol.job.Retention;
 import io.weir.protocol.net.NodeAddress;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,8 +26,25 @@ final class JobPlanning {
   private static final long PLAN_TIMEOUT_SECONDS = 60;
   private static final long WARM_UP_TIMEOUT_SECONDS = 10;
 
+  private static final long SLOW_PLAN_MILLIS = 2000;
+
+  /** A request that silences its workers must not pass through all of them. */
+  private static final int MAX_WORKER_COUNT = 3;
+
+  /** {@code movable} is true if another worker may answer instead. */
+  private record Request(
+      NodeAddress worker,
+      boolean movable,
+      long startMillis,
+      CompletableFuture<PlannedJob> result) {}
+
+  /** The worker of a request has become unavailable. */
+  private static final class WorkerLostException extends Exception {
+    private static final long serialVersionUID = 1;
+  }
+
   private final LeaderContext context;
-  private final Map<Long, CompletableFuture<PlannedJob>> requests = new HashMap<>();
+  private final Map<Long, Request> requests = new LinkedHashMap<>();
 
   /** By JAR, for the workers that have been asked to load it. */
   private final Map<String, Map<NodeAddress, CompletableFuture<?>>> warmUps = new HashMap<>();
@@ -52,23 +70,18 @@ final class JobPlanning {
     if (Retention.hasEntries(plan) || !plan.equals(origin.plan()) || workers.isEmpty()) {
       return CompletableFuture.completedFuture(plan);
     }
-    return callWorker(
-            workers.getFirst(),
+    return callAnyWorker(
             requestId -> new ControlMessage.DescribeRequest(requestId, origin.job(), plan),
-            PLAN_TIMEOUT_SECONDS)
+            MAX_WORKER_COUNT)
         .thenApply(PlannedJob::plan);
   }
 
   CompletableFuture<PlannedJob> planJob(JobSpec spec, @Nullable JobPlan previousPlan) {
     List<NodeAddress> workers = context.listAvailableWorkers();
-    if (workers.isEmpty()) {
-      return CompletableFuture.failedFuture(new RefusalException("no worker is available"));
-    }
-    return callWorker(
-            workers.getFirst(),
+    return callAnyWorker(
             requestId ->
                 new ControlMessage.PlanRequest(requestId, spec, countThreads(), previousPlan),
-            PLAN_TIMEOUT_SECONDS)
+            MAX_WORKER_COUNT)
         .thenApply(
             planned -> {
               Placer.checkTransports(planned.plan(), context.listAvailableWorkers());
@@ -99,12 +112,44 @@ final class JobPlanning {
   }
 
   void handleResponse(ControlMessage.PlanResponse response) {
-    CompletableFuture<PlannedJob> request = requests.remove(response.requestId());
+    Request request = requests.remove(response.requestId());
     if (request != null) {
       var _ =
           response.job() == null
-              ? request.completeExceptionally(new RefusalException(response.error()))
-              : request.complete(response.job());
+              ? request.result().completeExceptionally(new RefusalException(response.error()))
+              : request.result().complete(response.job());
+    }
+  }
+
+  /** Returns true if a worker may be waiting for the store. */
+  boolean hasSlowRequest() {
+    return requests.values().stream()
+        .anyMatch(
+            request ->
+                request.movable()
+                    && context.workers.getMillis() - request.startMillis() > SLOW_PLAN_MILLIS);
+  }
+
+  /** Moves the requests of unavailable workers, and refuses those that may have ended a process. */
+  void reconcileRequests() {
+    for (long requestId : List.copyOf(requests.keySet())) {
+      Request request = requests.get(requestId);
+      if (request == null || !request.movable()) {
+        continue;
+      }
+      if (context.workers.hasEnded(request.worker())) {
+        handleResponse(
+            new ControlMessage.PlanResponse(
+                requestId,
+                null,
+                "the process of " + request.worker().id() + " ended while it planned the job"));
+      } else {
+        List<NodeAddress> available = context.listAvailableWorkers();
+        if (!available.isEmpty() && !available.contains(request.worker())) {
+          requests.remove(requestId);
+          request.result().completeExceptionally(new WorkerLostException());
+        }
+      }
     }
   }
 
@@ -121,15 +166,33 @@ final class JobPlanning {
     return callWorker(
             worker,
             requestId -> new ControlMessage.WarmUpRequest(requestId, deployment),
-            WARM_UP_TIMEOUT_SECONDS)
+            WARM_UP_TIMEOUT_SECONDS,
+            false)
         .handle((_, _) -> worker);
   }
 
+  private CompletableFuture<PlannedJob> callAnyWorker(
+      LongFunction<ControlMessage> createRequest, int remainingCount) {
+    List<NodeAddress> workers = context.listAvailableWorkers();
+    if (workers.isEmpty()) {
+      return CompletableFuture.failedFuture(new RefusalException("no worker is available"));
+    }
+    return callWorker(workers.getFirst(), createRequest, PLAN_TIMEOUT_SECONDS, remainingCount > 1)
+        .exceptionallyCompose(
+            failure ->
+                failure instanceof WorkerLostException
+                    ? callAnyWorker(createRequest, remainingCount - 1)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
   private CompletableFuture<PlannedJob> callWorker(
-      NodeAddress worker, LongFunction<ControlMessage> createRequest, long timeoutSeconds) {
+      NodeAddress worker,
+      LongFunction<ControlMessage> createRequest,
+      long timeoutSeconds,
+      boolean movable) {
     long requestId = ++lastRequestId;
     var result = new CompletableFuture<PlannedJob>();
-    requests.put(requestId, result);
+    requests.put(requestId, new Request(worker, movable, context.workers.getMillis(), result));
     context.sendMessage(worker, createRequest.apply(requestId).encodeMessage());
     var timeout =
         new ControlMessage.PlanResponse(

@@ -150,10 +150,12 @@ public final class Leader {
   }
 
   void reconcileJobs() {
+    planning.reconcileRequests();
     prober.advanceRound(
-        jobs.listJobs().stream()
-            .flatMap(job -> job.listRegions().stream())
-            .anyMatch(JobSupervisor::isStalled));
+        planning.hasSlowRequest()
+            || jobs.listJobs().stream()
+                .flatMap(job -> job.listRegions().stream())
+                .anyMatch(JobSupervisor::isStalled));
     jobs.listJobs().forEach(RegionGroup::reconcileRegions);
     jobs.listJobs().forEach(routingUpgrade::checkJob);
   }

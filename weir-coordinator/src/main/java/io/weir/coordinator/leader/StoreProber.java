@@ -8,7 +8,7 @@ import java.util.Set;
 
 /**
  * Finds workers that cannot write to the store while the others can. It probes only while a job
- * does not commit, and until such workers have recovered.
+ * does not commit or a plan is overdue, and until such workers have recovered.
  */
 final class StoreProber {
   private static final long ROUND_MILLIS = 1000;

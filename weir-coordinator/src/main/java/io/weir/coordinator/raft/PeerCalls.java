@@ -10,6 +10,7 @@ import io.weir.protocol.concurrent.Mailbox;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
+import io.weir.protocol.net.SilentPeers;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
@@ -26,6 +27,7 @@ import java.util.stream.Collectors;
 /** Requests and replies between replicas, over the node's authenticated links. */
 final class PeerCalls {
   static final long TIMEOUT_MILLIS = 1000;
+
   private static final Codec<Envelope> CODEC = Codecs.forType(Envelope.class);
 
   enum Kind {
@@ -52,6 +54,7 @@ final class PeerCalls {
   private final Network network;
   private final Map<String, NodeAddress> peers;
   private final Mailbox requests;
+  private final SilentPeers silentPeers;
   private final AtomicLong callCount = new AtomicLong(System.nanoTime());
   private final Map<Long, CompletableFuture<Envelope>> calls = new ConcurrentHashMap<>();
 
@@ -60,6 +63,8 @@ final class PeerCalls {
     this.network = network;
     this.peers = replicas.stream().collect(Collectors.toMap(NodeAddress::id, replica -> replica));
     this.requests = new Mailbox(scheduler::executeBlocking);
+    silentPeers = new SilentPeers(scheduler::getNanoTime);
+    network.addPeerListener(silentPeers);
   }
 
   String getLocalId() {
@@ -111,7 +116,9 @@ final class PeerCalls {
     long callId = callCount.incrementAndGet();
     var result = new CompletableFuture<Envelope>();
     calls.put(callId, result);
-    sendEnvelope(peerId, new Envelope(kind, callId, body));
+    if (silentPeers.allowsRepetition(peerId, body.length)) {
+      sendEnvelope(peerId, new Envelope(kind, callId, body));
+    }
     return result
         .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS)
         .whenComplete((_, _) -> calls.remove(callId))

@@ -21,6 +21,7 @@ import io.weir.protocol.net.Link;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.protocol.net.PeerListener;
+import io.weir.protocol.net.SilentPeers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -69,6 +70,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
   private final AtomicBoolean probing = new AtomicBoolean();
   private final Mailbox mailbox;
   private final StallMeter stallMeter;
+  private final SilentPeers silentCoordinators;
 
   /** The priority scheduler once this worker has run a declared region, whose commits pass here. */
   private volatile Scheduler mailboxScheduler;
@@ -101,6 +103,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
     this.mailboxScheduler = scheduler;
     this.mailbox = new Mailbox(action -> mailboxScheduler.executeAction(action));
     this.stallMeter = new StallMeter(scheduler);
+    this.silentCoordinators = new SilentPeers(scheduler::getNanoTime);
   }
 
   public void startSession(JobHost jobHost) {
@@ -109,6 +112,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
         Network.COORDINATOR_PROTOCOL,
         (sender, message) -> mailbox.execute(() -> handleMessage(jobHost, sender, message)));
     network.addPeerListener(this);
+    network.addPeerListener(silentCoordinators);
     stallMeter.scheduleSample();
     mailbox.execute(this::sendPeriodicHeartbeat);
   }
@@ -393,7 +397,11 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
                 listSuspicions(),
                 reports)
             .encodeMessage();
-    targets.forEach(
-        coordinator -> network.getLink(coordinator, Network.AUTO_TRANSPORT).sendMessage(message));
+    targets.stream()
+        .filter(
+            coordinator -> silentCoordinators.allowsRepetition(coordinator.id(), message.length))
+        .forEach(
+            coordinator ->
+                network.getLink(coordinator, Network.AUTO_TRANSPORT).sendMessage(message));
   }
 }

@@ -125,6 +125,15 @@ final class FaultDetectionTest {
   }
 
   @Test
+  void movesAJobToTheMinorityOfWorkersThatReachesTheStore() {
+    var cluster = new ScriptedCluster(3);
+    cluster.submitJob("job");
+    cluster.workers.subList(0, 2).forEach(worker -> worker.reachesStore = false);
+    cluster.advanceClock(45_000);
+    assertThat(listMemberIds(cluster)).containsExactly("worker-2");
+  }
+
+  @Test
   void queuesFewLargeHeartbeatsForASilentCoordinator() {
     var cluster = new ScriptedCluster(1);
     cluster.callLeader(

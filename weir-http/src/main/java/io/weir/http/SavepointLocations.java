@@ -7,6 +7,7 @@ import io.weir.coordinator.leader.RefusalException;
 import io.weir.coordinator.membership.ClusterIdentity;
 import io.weir.store.ObjectStores;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,8 +35,8 @@ public final class SavepointLocations {
    * {@link RefusalException} if it is outside.
    */
   static String getPrefix(String storeLocation, String location) {
-    String storePath = normalizePath(storeLocation);
-    String path = normalizePath(location);
+    String storePath = decodePath(storeLocation);
+    String path = decodePath(location);
     if (!path.startsWith(storePath) || !getQuery(location).equals(getQuery(storeLocation))) {
       throw new RefusalException(
           "a linked or pinned savepoint requires a location below the cluster's store "
@@ -115,6 +116,20 @@ public final class SavepointLocations {
         .map(directory -> directory.toAbsolutePath().normalize().toString())
         .orElseGet(() -> location.replaceFirst("\\?.*", ""))
         .replaceFirst("/*$", "/");
+  }
+
+  /** Like {@link #normalizePath}, with the characters that a URI's object names have. */
+  private static String decodePath(String location) {
+    try {
+      String path = normalizePath(location);
+      if (ObjectStores.findDirectory(location).isPresent()) {
+        return path;
+      }
+      URI uri = URI.create(path);
+      return uri.getScheme() + "://" + uri.getAuthority() + uri.getPath();
+    } catch (IllegalArgumentException exception) {
+      throw createOpenRefusal(exception);
+    }
   }
 
   private static String getQuery(String location) {

@@ -31,6 +31,7 @@ final class SavepointLocationsTest {
     "/data/store/, /data/store/a/../savepoints/x",
     "file:/data/store, /data/store/savepoints/x/",
     "s3://bucket, s3://bucket/savepoints/x",
+    "s3://bucket/a%20b, s3://bucket/a%20b/savepoints/%78",
     "s3://bucket/weir/?region=a, s3://bucket/weir/savepoints/x?region=a"
   })
   void findsPrefixWithinStore(String storeLocation, String location) {

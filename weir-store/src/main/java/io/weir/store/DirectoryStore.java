@@ -223,10 +223,11 @@ public final class DirectoryStore implements ScanningStore {
   }
 
   private static void deleteIfAbandoned(Path temporary) throws IOException {
-    if (Files.getLastModifiedTime(temporary)
-        .toInstant()
-        .plus(ABANDONED_FILE_AGE)
-        .isBefore(Instant.now())) {
+    // This node's clock may be ahead of the file system's, which has dated the directory.
+    Instant expiry = Files.getLastModifiedTime(temporary).toInstant().plus(ABANDONED_FILE_AGE);
+    if (expiry.isBefore(Instant.now())
+        && expiry.isBefore(
+            Files.getLastModifiedTime(requireNonNull(temporary.getParent())).toInstant())) {
       deleteTemporaryFile(temporary);
     }
   }

@@ -16,10 +16,14 @@ final class StoreProber {
   /** Limits a large cluster to 200 probes per second. */
   private static final long ROUND_MILLIS_PER_WORKER = 5;
 
+  /** Gives the other workers longer while the store recovers from an outage. */
+  private static final int MINORITY_ROUND_INTERVAL = 4;
+
   private final LeaderContext context;
   private final Set<NodeAddress> repliedWorkers = new HashSet<>();
   private List<WorkerTable.Worker> probedWorkers = List.of();
   private long roundStartMillis;
+  private long roundCount;
 
   StoreProber(LeaderContext context) {
     this.context = context;
@@ -35,8 +39,8 @@ final class StoreProber {
   }
 
   /**
-   * A round counts against a worker only if half of all have replied, so that an outage of the
-   * store blames none.
+   * A round counts against a worker only if some have replied, so that an outage of the store
+   * blames none.
    */
   void advanceRound(boolean jobStalled) {
     if (context.workers.getMillis() - roundStartMillis
@@ -44,7 +48,9 @@ final class StoreProber {
       return;
     }
     roundStartMillis = context.workers.getMillis();
-    if (2 * repliedWorkers.size() >= probedWorkers.size()) {
+    boolean minorityReplied =
+        !repliedWorkers.isEmpty() && ++roundCount % MINORITY_ROUND_INTERVAL == 0;
+    if (minorityReplied || 2 * repliedWorkers.size() >= probedWorkers.size()) {
       probedWorkers.stream()
           .filter(worker -> !repliedWorkers.contains(worker.address))
           .forEach(worker -> worker.missedProbeCount++);

@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -29,6 +31,16 @@ class DirectoryStoreTest extends ObjectStoreContract {
   @Override
   protected ObjectStore openStore() throws IOException {
     return ObjectStores.openStore(root.toUri().toString());
+  }
+
+  @Test
+  void keepsATemporaryFileOfAFileSystemWhoseClockIsBehind() throws IOException {
+    Path temporary = Files.createFile(root.resolve(".writing-recent"));
+    var fileSystemTime = FileTime.from(Instant.now().minus(Duration.ofHours(1)));
+    Files.setLastModifiedTime(temporary, fileSystemTime);
+    Files.setLastModifiedTime(root, fileSystemTime);
+    assertThat(getStore().listObjects("", "")).isEmpty();
+    assertThat(temporary).exists();
   }
 
   @Test

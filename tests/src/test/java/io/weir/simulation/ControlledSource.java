@@ -72,7 +72,10 @@ record ControlledSource<T>(Source<T> source, UpdateScenario scenario, String reg
       }
 
       @Override
-      public void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {}
+      public void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {
+        scenario.acknowledgedOffset =
+            nextOffsets.values().stream().reduce(scenario.acknowledgedOffset, Math::max);
+      }
 
       @Override
       public void close() {

@@ -1,13 +1,23 @@
 package io.weir.simulation;
 
 import io.weir.protocol.job.JobHost;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.Retention;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Delays the plans of all workers, as a slow connector does. */
 final class DelayedPlanning {
   int delayMillis;
+
+  /** The worker with this id never answers a request for a plan. */
+  String silentWorkerId = "";
+
+  /** True for plans as format version 1 had them. */
+  boolean omitsDescriptions;
 
   JobHost wrapHost(JobHost host, SimulatedNode node) {
     return (JobHost)
@@ -16,13 +26,40 @@ final class DelayedPlanning {
             new Class<?>[] {JobHost.class},
             (_, method, arguments) -> {
               Object result = method.invoke(host, arguments);
-              if (delayMillis == 0 || !method.getName().equals("planJob")) {
+              if (!method.getName().equals("planJob")) {
                 return result;
               }
+              if (node.getLocalAddress().id().equals(silentWorkerId)) {
+                return new CompletableFuture<>();
+              }
               var delay = new CompletableFuture<Object>();
-              node.scheduleAction(
-                  TimeUnit.MILLISECONDS.toNanos(delayMillis), () -> delay.complete(null));
-              return delay.thenCompose(_ -> (CompletableFuture<?>) result);
+              if (delayMillis == 0) {
+                delay.complete(null);
+              } else {
+                node.scheduleAction(
+                    TimeUnit.MILLISECONDS.toNanos(delayMillis), () -> delay.complete(null));
+              }
+              boolean omitting = omitsDescriptions;
+              return delay
+                  .thenCompose(_ -> (CompletableFuture<?>) result)
+                  .thenApply(
+                      planned -> omitting ? removeDescriptions((PlannedJob) planned) : planned);
             });
+  }
+
+  private static PlannedJob removeDescriptions(PlannedJob planned) {
+    List<JobPlan.Vertex> vertices =
+        planned.plan().vertices().stream()
+            .map(
+                vertex ->
+                    vertex.withStates(
+                        vertex.states().stream()
+                            .filter(state -> !Retention.isEntry(state))
+                            .toList()))
+            .toList();
+    return new PlannedJob(
+        planned.jobId(),
+        planned.plan().withVertices(vertices).withOperators(List.of()),
+        planned.readParameterNames());
   }
 }

@@ -25,7 +25,7 @@ final class RegionUpdateTest {
 
   @SeededTest(seedCount = 3)
   void startsARegionWithoutACheckpointAtTheStartOfItsSource(long seed) {
-    UpdateScenario scenario = startWithFailingRegion(seed);
+    UpdateScenario scenario = startWithFailingRegion(seed, "counted,windows");
 
     assertThat(scenario.updateJob(CORRECTION)).isCompleted();
     scenario.failingRegionName = "";
@@ -37,7 +37,7 @@ final class RegionUpdateTest {
 
   @SeededTest(seedCount = 3)
   void refusesToMoveTheSinksOfARegionWithoutACheckpoint(long seed) {
-    UpdateScenario scenario = startWithFailingRegion(seed);
+    UpdateScenario scenario = startWithFailingRegion(seed, "counted,windows");
 
     assertThat(
             scenario
@@ -48,16 +48,18 @@ final class RegionUpdateTest {
 
   @SeededTest(seedCount = 3)
   void keepsTheStateThatARegionGainsWhileAnUpdateIsPlanned(long seed) {
-    UpdateScenario scenario = startWithFailingRegion(seed);
+    UpdateScenario scenario = startWithFailingRegion(seed, "counted");
+    Map<String, String> parameters = Map.of(REGION_PARAMETER, "counted", "fix", "1");
     scenario.cluster.planning.delayMillis = 15_000;
     CompletableFuture<?> update =
         scenario.cluster.callLeader(
-            leader -> leader.updateJob("job", spec -> spec.withParameters(CORRECTION)));
+            leader -> leader.updateJob("job", spec -> spec.withParameters(parameters)));
     scenario.advanceClock(100);
     scenario.failingRegionName = "";
     scenario.checkReadings("counted");
     assertThat(update).isNotDone();
     scenario.waitUntil(update::isDone);
+    assertThat(update).isCompleted();
 
     scenario.appendReading(0);
     scenario.checkReadings("counted");
@@ -130,10 +132,10 @@ final class RegionUpdateTest {
     assertThat(scenario.readColumn("counted", "count")).containsExactly(1, 2, 3);
   }
 
-  private UpdateScenario startWithFailingRegion(long seed) {
+  private UpdateScenario startWithFailingRegion(long seed, String sinkIds) {
     UpdateScenario scenario = createScenario(seed);
     scenario.failingRegionName = REGION_NAME;
-    scenario.submitJob(Map.of(REGION_PARAMETER, "counted,windows"));
+    scenario.submitJob(Map.of(REGION_PARAMETER, sinkIds));
     scenario.appendReading(0);
     scenario.appendReading(1);
     scenario.checkReadings("plain");

@@ -105,7 +105,11 @@ final class UpdateScenario {
     }
 
     <T extends Record> void writeRows(DataStream<T> rows, String sinkId, Class<T> type) {
-      rows.writeTo(sinkId, FileSink.of(outputDirectory.resolve(sinkId), FileFormat.ofCsv(type)));
+      rows.writeTo(
+          sinkId,
+          new ControlledSink<>(
+              FileSink.of(outputDirectory.resolve(sinkId), FileFormat.ofCsv(type)),
+              UpdateScenario.this));
     }
   }
 
@@ -124,6 +128,11 @@ final class UpdateScenario {
   boolean countsInPolls;
 
   boolean bounded;
+  boolean sinksAnswerPlanning = true;
+  boolean hashConsistent = true;
+
+  /** The highest offset that a reader has acknowledged in any partition. */
+  long acknowledgedOffset;
 
   /** True if a reader finishes its partitions once it has read all their records. */
   boolean inputEnded;

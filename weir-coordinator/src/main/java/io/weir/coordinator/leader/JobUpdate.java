@@ -48,15 +48,25 @@ final class JobUpdate {
 
   /** The result completes in the mailbox. */
   CompletableFuture<PlannedJob> runUpdate() {
+    return runUpdate(true);
+  }
+
+  /** Like {@link #runUpdate}, but is refused if the job has been stopped in the meantime. */
+  CompletableFuture<PlannedJob> updateRunningJob() {
+    return runUpdate(false);
+  }
+
+  private CompletableFuture<PlannedJob> runUpdate(boolean resumes) {
     CompletableFuture<PlannedJob> result =
         describeStatePlans()
             .thenCompose(
                 previous ->
-                    PlannedRegions.planRegions(planning, spec, previous, this::getRegionId)
+                    PlannedRegions.planRegions(
+                            planning, createPlanningSpec(), previous, this::getRegionId)
                         .thenCompose(
                             planned ->
                                 warmUpWorkers(planned)
-                                    .thenCompose(_ -> replaceRegions(previous, planned))
+                                    .thenCompose(_ -> replaceRegions(previous, planned, resumes))
                                     .thenApply(_ -> planned.describeJob())));
     job.listRegions().forEach(region -> region.trackUpdate(result));
     return result;
@@ -92,11 +102,13 @@ final class JobUpdate {
         main.spec(), main.plan(), job.getMainRegion().getRecord().deployment());
   }
 
-  private CompletableFuture<?> replaceRegions(RegionPlans previous, PlannedRegions planned) {
+  private CompletableFuture<?> replaceRegions(
+      RegionPlans previous, PlannedRegions planned, boolean resumes) {
     for (JobSupervisor region : job.listRegions()) {
       Deployment current = region.getRecord().deployment();
       Deployment expected = deployments.get(region.getRole().name());
       if (expected == null
+          || (!resumes && region.getRecord().state() != JobRecord.State.RUNNING)
           || !current.plan().equals(expected.plan())
           || !current.job().equals(expected.job())) {
         throw new RefusalException("job " + spec.name() + " was changed by another request");
@@ -113,6 +125,24 @@ final class JobUpdate {
                         spec, RegionPlans.EMPTY_PLAN, previous.findPlan(region.getRole().name())))),
         changesResults() ? selectCut(spec) : JointRequest.Cut.UNUSED,
         (outcomes, attempt) -> createRecords(previous, planned, outcomes, attempt));
+  }
+
+  private JobSpec createPlanningSpec() {
+    var parameters = new TreeMap<>(spec.parameters());
+    if (keepsCheckedSinks()) {
+      parameters.put(RuntimeParameters.UNCHANGED_SINKS, "true");
+    }
+    return spec.withParameters(parameters);
+  }
+
+  /** Returns true if the sinks are those that this format's planning has checked before. */
+  private boolean keepsCheckedSinks() {
+    return !changesResults()
+        // The digest omits credentials.
+        && spec.parameters().entrySet().stream()
+            .filter(parameter -> !parameter.getKey().startsWith("weir."))
+            .allMatch(job.getSpec().parameters().entrySet()::contains)
+        && deployments.values().stream().allMatch(deployment -> deployment.plan().isDescribed());
   }
 
   private boolean changesResults() {

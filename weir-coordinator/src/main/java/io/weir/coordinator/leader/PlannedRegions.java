@@ -4,6 +4,7 @@ import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RegionRole;
+import io.weir.protocol.job.RuntimeParameters;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -72,6 +73,8 @@ record PlannedRegions(List<JobChange> regions, List<String> readParameterNames) 
   private static PlannedRegions combinePlans(
       JobSpec spec, Map<String, CompletableFuture<PlannedJob>> plans, RegionPlans previous) {
     List<PlannedJob> all = plans.values().stream().map(CompletableFuture::join).toList();
+    var parameters = new LinkedHashMap<>(spec.parameters());
+    parameters.remove(RuntimeParameters.UNCHANGED_SINKS);
     var regions = new ArrayList<JobChange>();
     plans.forEach(
         (name, result) -> {
@@ -84,7 +87,8 @@ record PlannedRegions(List<JobChange> regions, List<String> readParameterNames) 
                   .toList();
           regions.add(
               new JobChange(
-                  spec.withRegion(planned.jobId(), new RegionRole(name, sharedIds)),
+                  spec.withParameters(parameters)
+                      .withRegion(planned.jobId(), new RegionRole(name, sharedIds)),
                   planned.plan(),
                   previous.findPlan(name)));
         });

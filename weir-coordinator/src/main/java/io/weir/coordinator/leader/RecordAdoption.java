@@ -142,6 +142,7 @@ final class RecordAdoption {
     return record.state() == JobRecord.State.RUNNING
             && base != null
             && !base.savepoint()
+            && !deployment.plan().isDescribed()
             && deployment.keepsChannelsOfBase()
         ? deployment.withBase(base.withUnaligned(true).withUnpublished(true))
         : deployment;

@@ -45,7 +45,7 @@ final class RoutingUpgrade {
                     usesFirstShard(planned)
                         ? new JobUpdate(
                                 context, planning, job, planning.resolveParallelism(job.getSpec()))
-                            .runUpdate()
+                            .updateRunningJob()
                             .thenApply(_ -> true)
                         : CompletableFuture.completedFuture(false))
             .whenComplete(

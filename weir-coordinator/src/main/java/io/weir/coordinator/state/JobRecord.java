@@ -47,9 +47,19 @@ public record JobRecord(
 
   /** A requested repair. {@code reason} is that of a refusal, or empty. */
   public record RepairEntry(Repair repair, long epochMillis, RepairState state, String reason) {
-    /** Combines the entries of two regions: refused if both refuse, and pending if one is. */
+    /**
+     * Combines the entries of two regions: refused if both refuse, and pending if one is. It keeps
+     * the reason of a single refusal.
+     */
     public RepairEntry mergeWith(RepairEntry other) {
-      return state == RepairState.REFUSED || other.state == RepairState.PENDING ? other : this;
+      RepairEntry merged =
+          state == RepairState.REFUSED || other.state == RepairState.PENDING ? other : this;
+      RepairEntry omitted = merged.equals(this) ? other : this;
+      if (!merged.reason.isEmpty() || omitted.reason.isEmpty()) {
+        return merged;
+      }
+      String prefix = omitted.state == RepairState.REFUSED ? "except in one region: " : "";
+      return new RepairEntry(repair, epochMillis, merged.state, prefix + omitted.reason);
     }
   }
 

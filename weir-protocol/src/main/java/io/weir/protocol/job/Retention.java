@@ -17,6 +17,9 @@ public final class Retention {
   /** The headers that a sink's chunks have had, oldest first, in Base64. */
   public static final String CHUNK_HEADERS = "chunk-headers";
 
+  /** Marks a vertex that holds its input to sort it by log time. */
+  public static final String SORTED_INPUT = "sorted-input";
+
   /** Marks a vertex that receives stamps, and may have the value {@link #MERGED_PATHS}. */
   public static final String STAMPS = "stamps";
 

@@ -63,6 +63,12 @@ public final class RuntimeParameters {
   /** The number of workers from which they form write groups. */
   public static final String WRITE_GROUP_MIN_WORKERS = "weir.write-group-min-workers";
 
+  /**
+   * Only the leader sets it, to plan an update that keeps the JAR and the job's own parameters. A
+   * sink whose destination does not answer then keeps its plan.
+   */
+  public static final String UNCHANGED_SINKS = "weir.unchanged-sinks";
+
   private static final List<String> NAMES =
       List.of(
           ALLOW_DROPPED_OUTPUT,

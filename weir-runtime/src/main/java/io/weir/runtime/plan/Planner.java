@@ -18,8 +18,10 @@ import io.weir.runtime.upgrade.StateRules;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,7 @@ public final class Planner {
   private final @Nullable JobPlan previousPlan;
   private final StateRules stateRules;
   private final BoundedPartitions boundedPartitions;
+  private final Set<String> unavailableSinkIds = new HashSet<>();
 
   public Planner(PhysicalGraph graph, JobSpec job, @Nullable JobPlan previousPlan) {
     this.graph = graph;
@@ -177,11 +180,22 @@ public final class Planner {
 
   /** Consumers see no order between a key's records in its former partition and in its new one. */
   private int planSinkPartitions(String id, Sink<?> sink) throws IOException {
-    int currentCount = sink.fetchPartitionCount();
     boolean repartitions =
         new Parameters(job.parameters())
             .getChoice(RuntimeParameters.REPARTITION_SINKS, "false", "true")
             .equals("true");
+    int currentCount;
+    try {
+      currentCount = sink.fetchPartitionCount();
+    } catch (IOException exception) {
+      JobPlan.Vertex kept =
+          findPreviousVertex(id)
+              .filter(_ -> job.parameters().containsKey(RuntimeParameters.UNCHANGED_SINKS))
+              .filter(_ -> !repartitions)
+              .orElseThrow(() -> exception);
+      unavailableSinkIds.add(id);
+      return kept.partitionCount();
+    }
     if (repartitions
         || (previousPlan != null
             && previousPlan.findOperator(id) instanceof OperatorDescription.Sink previous
@@ -227,7 +241,15 @@ public final class Planner {
     return graph.getVertices().get(index).head().operation() instanceof Operation.Write;
   }
 
-  private static JobPlan.Routing planRouting(PhysicalGraph.Edge edge) throws IOException {
+  private JobPlan.Routing planRouting(PhysicalGraph.Edge edge) throws IOException {
+    if (previousPlan != null && unavailableSinkIds.contains(edge.consumer().name())) {
+      int sinkIndex = previousPlan.findVertex(edge.consumer().name());
+      for (JobPlan.Edge previous : previousPlan.edges()) {
+        if (previous.targetVertex() == sinkIndex) {
+          return previous.routing();
+        }
+      }
+    }
     if (edge.consumer().operation() instanceof Operation.Write<?> write) {
       return write.sink().fetchHashConsistency()
           ? JobPlan.Routing.SHARDED

@@ -22,6 +22,7 @@ public final class RetentionCatalog {
   private final @Nullable JobPlan previous;
   private final RetentionRules rules;
   private final List<String> stampValues;
+  private final Set<String> sortedIds;
 
   private RetentionCatalog(
       PhysicalGraph graph, JobPlan plan, @Nullable JobPlan previous, RetentionRules rules) {
@@ -29,6 +30,7 @@ public final class RetentionCatalog {
     this.plan = plan;
     this.previous = previous;
     this.rules = rules;
+    sortedIds = VersionOrder.findSortedOperators(graph);
     stampValues = hasMergedPaths() ? List.of(Retention.MERGED_PATHS) : List.of();
   }
 
@@ -71,6 +73,9 @@ public final class RetentionCatalog {
               planned.id(), write.sink().createChunkBuilder(planned.partitionCount()).getHeader()));
       states.addAll(
           SinkRules.createEntries(planned, write.sink(), holdsJoinedRecords(head), previous));
+    }
+    if (sortedIds.contains(planned.id())) {
+      states.add(Retention.createEntry(Retention.SORTED_INPUT, List.of()));
     }
     if (vertex.nodes().stream().anyMatch(graph::receivesStamps)) {
       states.add(Retention.createEntry(Retention.STAMPS, stampValues));

@@ -162,6 +162,7 @@ public final class StateRules {
   boolean hasStoredValues(String vertexId, StateDeclaration declaration) {
     return declaration.retained()
         || followsKeyedOperator(vertexId)
+        || findSchema(listSchemas(previousVertices, vertexId), Retention.SORTED_INPUT) != null
         || producesVersions(vertexId)
         || findSchema(listSchemas(previousVertices, vertexId), StateDeclaration.REORDER_BUFFER)
             != null;
@@ -177,7 +178,7 @@ public final class StateRules {
                         == JobPlan.VertexKind.KEYED);
   }
 
-  /** Such an operator may hold its input to sort it by log time. */
+  /** In a plan of an earlier release, only this shows that an operator may sort its input. */
   private boolean producesVersions(String vertexId) {
     return previousOperators.stream()
         .anyMatch(

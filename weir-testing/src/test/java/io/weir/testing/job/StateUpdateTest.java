@@ -8,6 +8,7 @@ import static io.weir.testing.job.OperatorUpdateTest.readSources;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.weir.api.DataStream;
 import io.weir.api.Job;
 import io.weir.api.Windows;
 import io.weir.api.state.ValueSpec;
@@ -192,6 +193,42 @@ final class StateUpdateTest {
               () -> driver.updateJob(deriveVersions(Renamed.class, new Renamed(1, 1)), Map.of()))
           .withMessageContaining("[totalWh] of last/input-0");
     }
+  }
+
+  @Test
+  void refusesARenamedComponentOfRecordsThatAreSortedForAnotherFunction() {
+    try (var driver =
+        new JobTestDriver(mergeWithVersions(Total.class, new Total(1, 1)), Map.of())) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(
+              () -> driver.updateJob(mergeWithVersions(Renamed.class, new Renamed(1, 1)), Map.of()))
+          .withMessageContaining("[totalWh] of other/input-0");
+    }
+  }
+
+  /** The sink orders the results of both functions, of which only one sends versions. */
+  private static <T> Job mergeWithVersions(Class<T> type, T value) {
+    return createJob(
+        graph -> {
+          DataStream<String> versions =
+              keyByValue(readSources(graph, "versions")).reduce("last", (_, next) -> next);
+          return keyByValue(readSources(graph, "input"))
+              .<String, String>joinTemporal(
+                  "join",
+                  keyByValue(versions),
+                  String.class,
+                  (text, _, output) -> output.emit(text))
+              .union(versions)
+              .union(
+                  readSources(graph, "others")
+                      .map(type, _ -> value)
+                      .keyBy(String.class, _ -> "key")
+                      .process(
+                          "other",
+                          String.class,
+                          (input, context) -> context.emit(input.toString()),
+                          new ValueSpec<>("value", String.class)));
+        });
   }
 
   private static <T> Job deriveVersions(Class<T> type, T value) {

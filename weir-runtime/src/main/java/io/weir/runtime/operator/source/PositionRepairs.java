@@ -91,6 +91,10 @@ final class PositionRepairs {
       return skipRecord(repair, start);
     }
     long offset = resolveOffset(repair, position);
+    if (repair.action() == Repair.Action.ACCEPT_LOG) {
+      // The log has the same records at the same offsets, so the skipped ones stay skipped.
+      return new PartitionStart(position, "", start.adjustment());
+    }
     return skipsRemovedRecords(repair) && offset == position.nextOffset()
         ? start
         : movePosition(repair, start, offset);

@@ -95,7 +95,10 @@ final class SourcePositions {
     if (shared != null) {
       shared.restoreStarts(positions.keySet());
     }
-    acknowledgePositions(getPositions());
+    // No checkpoint covers a repaired position yet, and another task may still refuse the repair.
+    if (context.listRepairs().isEmpty()) {
+      acknowledgePositions(getPositions());
+    }
   }
 
   /**

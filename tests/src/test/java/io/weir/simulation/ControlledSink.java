@@ -1,0 +1,57 @@
+package io.weir.simulation;
+
+import io.weir.api.connector.ChunkBuilder;
+import io.weir.api.connector.ClaimableSink;
+import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.ShardClaim;
+import io.weir.api.connector.SinkEncoder;
+import io.weir.api.connector.SinkWriter;
+import java.io.IOException;
+
+/** A sink that answers the planner as the fields of the scenario say. */
+record ControlledSink<T>(ClaimableSink<T> sink, UpdateScenario scenario)
+    implements ClaimableSink<T> {
+  @Override
+  public int getShardCount() {
+    return sink.getShardCount();
+  }
+
+  @Override
+  public String getDestination() {
+    return sink.getDestination();
+  }
+
+  @Override
+  public SinkEncoder<T> createEncoder() {
+    return sink.createEncoder();
+  }
+
+  @Override
+  public int fetchPartitionCount() throws IOException {
+    checkAvailable();
+    return sink.fetchPartitionCount();
+  }
+
+  @Override
+  public boolean fetchHashConsistency() throws IOException {
+    checkAvailable();
+    return scenario.hashConsistent;
+  }
+
+  @Override
+  public ChunkBuilder createChunkBuilder(int partitionCount) {
+    return sink.createChunkBuilder(partitionCount);
+  }
+
+  @Override
+  public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim)
+      throws IOException {
+    return sink.claimShard(context, shard, claim);
+  }
+
+  private void checkAvailable() throws IOException {
+    if (!scenario.sinksAnswerPlanning) {
+      throw new IOException("injected outage");
+    }
+  }
+}

@@ -18,6 +18,9 @@ final class ReadLimiter {
   /** Leaves room in each second for a burst and for requests that start late. */
   private static final double UTILIZATION = 0.9;
 
+  /** A second can hold one read more than it has paid for, so a read takes at most this long. */
+  private static final double MAX_READ_SECONDS = 0.04;
+
   private ReadLimit limit = ReadLimit.NONE;
 
   /** The time at which all admitted reads have been paid for. */
@@ -25,6 +28,12 @@ final class ReadLimiter {
 
   synchronized void setLimit(ReadLimit limit) {
     this.limit = limit;
+  }
+
+  /** Returns the size of the largest read. Smaller ones must not exhaust the request limit. */
+  synchronized int getMaxReadBytes() {
+    double seconds = Math.max(MAX_READ_SECONDS, 2 / limit.requestsPerSecond());
+    return Math.max(1, (int) (seconds * limit.bytesPerSecond()));
   }
 
   /** Blocks until a read may start. A background read may turn into a demand read meanwhile. */

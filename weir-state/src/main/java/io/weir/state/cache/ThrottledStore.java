@@ -43,6 +43,16 @@ public final class ThrottledStore implements ObjectStore {
   /** Yields to other reads while {@code demanded} returns false. */
   public void readRange(String name, long offset, ByteBuffer target, BooleanSupplier demanded)
       throws IOException {
+    int start = target.position();
+    do {
+      int length = Math.min(target.remaining(), limiter.getMaxReadBytes());
+      readPart(name, offset + target.position() - start, target.slice().limit(length), demanded);
+      target.position(target.position() + length);
+    } while (target.hasRemaining());
+  }
+
+  private void readPart(String name, long offset, ByteBuffer target, BooleanSupplier demanded)
+      throws IOException {
     limiter.admitRead(target.remaining(), demanded);
     readBytes.add(target.remaining());
     if (LOGGER.isDebugEnabled()) {

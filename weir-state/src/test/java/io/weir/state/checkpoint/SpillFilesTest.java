@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.state.cache.DiskCache;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Map;
@@ -14,8 +15,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class SpillFilesTest {
   @Test
-  void limitsRefusedBytesOfAllJobsAndPausesOnlyTheirOwners(@TempDir Path directory) {
-    var cache = new DiskCache(directory.resolve("absent"), 0);
+  void limitsRefusedBytesOfAllJobsAndPausesOnlyTheirOwners(@TempDir Path directory)
+      throws IOException {
+    var cache = new DiskCache(Files.createFile(directory.resolve("file")).resolve("cache"), 0);
     var reserve = new SpillReserve(8000);
     var first = new SpillFiles(cache, reserve);
     var second = new SpillFiles(cache, reserve);

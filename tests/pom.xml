@@ -63,8 +63,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- One test class at a time for every six cores. -->
-          <forkCount>0.17C</forkCount>
+          <!-- One test class at a time for every four cores. -->
+          <forkCount>0.25C</forkCount>
         </configuration>
       </plugin>
     </plugins>

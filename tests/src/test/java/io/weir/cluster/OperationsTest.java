@@ -48,11 +48,10 @@ final class OperationsTest {
     cluster.waitForCommit("counter");
     Path evolvedJar = CounterJob.writeJar(CounterJob.Evolved.class, directory);
     refuseIncompatibleUpgrades(evolvedJar);
+    Optional<Path> firstSavepoint = createPortableSavepoint();
     Path earlySavepoint =
-        Polling.waitUntilPresent(
-            TestCluster.TIMEOUT,
-            "every savepoint has unpublished output",
-            this::createPortableSavepoint);
+        (firstSavepoint.isPresent() ? firstSavepoint : createPortableSavepoint())
+            .orElseThrow(() -> new AssertionError("two savepoints have unpublished output"));
     runWeir("node replace --id " + cluster.findLeader().path("id").asText());
     cluster.waitForCommit("counter");
     assertThat(getAttempt())

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchIOException;
 
+import io.weir.api.io.ByteReader;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.protocol.job.StoreLayout;
@@ -63,6 +64,9 @@ final class CheckpointWriteTest {
     CheckpointPart later =
         second.createPart(2, 0, createSnapshots(1, shared, createBlob(second, "new")));
     assertThat(later.toBytes()).asString().contains("new").doesNotContain("shared");
+    assertThat(readIndexOffset(later) - readIndexOffset(second.createPart(2, 0, List.of())))
+        .as("the bytes of the part's blobs")
+        .isEqualTo("new".length());
     first.writeParts(
         2,
         0,
@@ -154,6 +158,13 @@ final class CheckpointWriteTest {
     } catch (InvocationTargetException exception) {
       throw exception.getCause();
     }
+  }
+
+  /** The offset follows the format version in the header, and the index follows the blobs. */
+  private static long readIndexOffset(CheckpointPart part) throws IOException {
+    var header = new ByteReader(part.toBytes());
+    var _ = header.readInt();
+    return header.readLong();
   }
 
   private JobStorage openStorage() throws IOException {

@@ -89,6 +89,28 @@ final class EdgeRuleTest {
     assertThat(requestTimes).containsExactly(59_000L, 63_500L, 64_700L);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "10000, 60000, 58999, false",
+    "10000, 60000, 59000, true",
+    "10000, 59999, 59000, false",
+    "59000, 15000, 63499, false",
+    "59000, 15000, 63500, true",
+    "59000, 14999, 63500, false",
+    "63500, 3000, 64699, false",
+    "63500, 3000, 64700, true",
+    "63500, 2999, 64700, false",
+    "64700, 1000000, 64999, false"
+  })
+  void requestsACheckpointFromALeadTimeAndItsRecordCount(
+      long markerTime, long recordCount, long time, boolean expected) {
+    EdgeRule rule = createRule(false, 32, 25);
+    rule.recordProgress(0, markerTime);
+    rule.recordMarker(1, 0);
+    rule.recordProgress(recordCount, time);
+    assertThat(rule.needsCheckpointBeforeClose(MILLISECONDS.toNanos(5000))).isEqualTo(expected);
+  }
+
   @Test
   void acceptsAMarkerShortlyBeforeALeadTime() {
     EdgeRule rule = createRule(false, 32, 25);

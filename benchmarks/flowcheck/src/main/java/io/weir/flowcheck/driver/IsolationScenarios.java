@@ -14,6 +14,11 @@ import java.util.function.Predicate;
 final class IsolationScenarios {
   private static final double MIN_THROUGHPUT_RATIO = 0.9;
 
+  /** Required on any machine, unlike {@link #MIN_THROUGHPUT_RATIO}. */
+  private static final double REQUIRED_THROUGHPUT_RATIO = 0.5;
+
+  private static final long MAX_COMMIT_INTERVAL_MILLIS = 5000;
+
   /** Waits until a fault has taken effect. */
   private interface FaultCheck {
     void waitForEffect() throws IOException;
@@ -97,7 +102,12 @@ final class IsolationScenarios {
     report.addFigure("fault_records_per_second", faultRates);
     report.addFigure("throughput_percent", Math.round(100 * ratio));
     report.addFigure("longest_commit_interval_ms", longestCommitIntervalMillis);
-    report.checkCondition(ratio > 0, "the healthy edge carries nothing during the fault");
+    report.checkCondition(
+        ratio >= REQUIRED_THROUGHPUT_RATIO,
+        "the throughput ratio is below " + REQUIRED_THROUGHPUT_RATIO);
+    report.checkCondition(
+        longestCommitIntervalMillis <= MAX_COMMIT_INTERVAL_MILLIS,
+        "commits are more than " + MAX_COMMIT_INTERVAL_MILLIS + " ms apart during the fault");
     report.checkTarget(
         ratio >= MIN_THROUGHPUT_RATIO, "the throughput ratio is below " + MIN_THROUGHPUT_RATIO);
   }

@@ -71,6 +71,9 @@ public final class ApiClient {
     this.secret = secret;
     this.socketFactory = tlsContext == null ? null : tlsContext.getSocketFactory();
     this.token = secret.createProof(ApiServer.TOKEN_PURPOSE);
+    if (tlsContext == null) {
+      unverifiedUrls.addAll(urls);
+    }
   }
 
   /**
@@ -86,9 +89,7 @@ public final class ApiClient {
           secret,
           tlsContext);
     }
-    var client = new ApiClient(urls, secret);
-    client.unverifiedUrls.addAll(urls);
-    return client;
+    return new ApiClient(urls, secret);
   }
 
   /** Returns the plaintext URLs of the coordinators with these {@code HOST:PORT} addresses. */

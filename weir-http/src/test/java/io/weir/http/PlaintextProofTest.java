@@ -40,6 +40,8 @@ class PlaintextProofTest {
     try {
       assertThatThrownBy(createClient(server.getAddress().getPort())::findLeaderUrl)
           .hasMessageContaining(message);
+      List<String> urls = List.of("http://127.0.0.1:" + server.getAddress().getPort());
+      assertThatThrownBy(new ApiClient(urls, secret)::findLeaderUrl).hasMessageContaining(message);
       assertThat(headerNames).isNotEmpty().doesNotContain("Authorization");
     } finally {
       server.stop(0);

@@ -175,6 +175,9 @@ public final class Leader {
 
   private void startLeading(StoredJobs stored, List<RecordAdoption.Adopted> adopted) {
     stored.abortedIds().forEach(launcher::discardSubmission);
+    for (String jobId : stored.reservedIds()) {
+      var _ = context.runInStore(() -> context.services.store().deleteReservation(jobId));
+    }
     stored.errorsById().forEach(jobs::addUnusableJob);
     adopted.forEach(job -> jobs.addJob(job.record(), job.durableCheckpointId()));
     adopted.stream()

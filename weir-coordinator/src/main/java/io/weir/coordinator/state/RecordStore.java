@@ -66,7 +66,7 @@ final class RecordStore {
             .collect(Collectors.toMap(RecordStore::getRecordName, regions -> regions));
     Set<String> knownIds =
         knownByName.keySet().stream().map(RecordStore::parseJobId).collect(Collectors.toSet());
-    abortSubmissions(knownIds);
+    List<String> reservedIds = abortSubmissions(knownIds);
     var latestNames = new TreeMap<String, String>();
     listVersions("").forEach(name -> latestNames.put(parseJobId(name), name));
     for (String name : knownByName.keySet()) {
@@ -76,7 +76,7 @@ final class RecordStore {
             .forEach(version -> latestNames.put(parseJobId(version), version));
       }
     }
-    var jobs = new StoredJobs(new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
+    var jobs = new StoredJobs(new ArrayList<>(), new ArrayList<>(), reservedIds, new TreeMap<>());
     for (String name : latestNames.values()) {
       try {
         List<JobRecord> regions =
@@ -93,17 +93,22 @@ final class RecordStore {
     return jobs;
   }
 
-  /** Takes the first version of each reserved job. It has no effect if the job has any version. */
-  private void abortSubmissions(Set<String> knownIds) throws IOException {
-    for (ObjectInfo reservation : store.listObjects(RESERVATION_PREFIX, "")) {
-      String jobId = reservation.name().substring(RESERVATION_PREFIX.length());
-      if (jobId.matches(JOB_ID_REGEX)) {
-        if (!knownIds.contains(jobId)) {
-          var _ = store.putIfAbsent(getRecordName(jobId, 1), encodeRegions(List.of()));
-        }
-        deleteReservation(jobId);
+  /**
+   * Takes the first version of each reserved job, and returns their ids. It has no effect on a job
+   * that has any version.
+   */
+  private List<String> abortSubmissions(Set<String> knownIds) throws IOException {
+    List<String> reservedIds =
+        store.listObjects(RESERVATION_PREFIX, "").stream()
+            .map(reservation -> reservation.name().substring(RESERVATION_PREFIX.length()))
+            .filter(jobId -> jobId.matches(JOB_ID_REGEX))
+            .toList();
+    for (String jobId : reservedIds) {
+      if (!knownIds.contains(jobId)) {
+        var _ = store.putIfAbsent(getRecordName(jobId, 1), encodeRegions(List.of()));
       }
     }
+    return reservedIds;
   }
 
   /** Ignores other objects, such as those of a savepoint. */

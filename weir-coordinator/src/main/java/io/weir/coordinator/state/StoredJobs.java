@@ -8,7 +8,11 @@ import java.util.Map;
  *
  * @param records the latest version of each region
  * @param abortedIds the submissions that can no longer start
+ * @param reservedIds the adopted and aborted submissions whose reservations remain
  * @param errorsById why the records of the other jobs are unusable
  */
 public record StoredJobs(
-    List<JobRecord> records, List<String> abortedIds, Map<String, String> errorsById) {}
+    List<JobRecord> records,
+    List<String> abortedIds,
+    List<String> reservedIds,
+    Map<String, String> errorsById) {}

@@ -32,6 +32,7 @@ class FailedCleanupTest {
   void adoptsJobs(boolean deletionsBlock) throws Exception {
     var store = new MemoryStore(this::failDeletion);
     var jobStore = new JobStore(store);
+    jobStore.putReservation(Fixtures.JOB_ID);
     jobStore.putRecord(Fixtures.createRecord(1, 1));
     if (!deletionsBlock) {
       deletionEnd.complete(true);

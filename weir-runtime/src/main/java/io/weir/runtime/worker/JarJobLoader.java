@@ -15,6 +15,7 @@ import java.security.MessageDigest;
 import java.util.LinkedHashMap;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads job JARs from the store. The last few stay loaded, so that their compiled code serves later
@@ -25,9 +26,26 @@ public final class JarJobLoader implements JobLoader {
   private static final int MAX_LOADED_JARS = 8;
   private static final String UPLOAD_ADVICE = ". Upload the JAR again with job update --jar";
 
+  /** Has its own lock, since a download or a job's static initializer can block indefinitely. */
+  private final class LoadedJar {
+    private final String jarObject;
+    private @Nullable Class<? extends Job> jobClass;
+
+    LoadedJar(String jarObject) {
+      this.jarObject = jarObject;
+    }
+
+    synchronized Class<? extends Job> getJobClass() throws IOException {
+      if (jobClass == null) {
+        jobClass = loadJobClass(jarObject);
+      }
+      return jobClass;
+    }
+  }
+
   private final ObjectStore store;
   private final Path directory;
-  private final LinkedHashMap<String, Class<? extends Job>> classesByJar = new LinkedHashMap<>();
+  private final LinkedHashMap<String, LoadedJar> jarsByName = new LinkedHashMap<>();
 
   public JarJobLoader(ObjectStore store, Path directory) {
     this.store = store;
@@ -36,7 +54,7 @@ public final class JarJobLoader implements JobLoader {
 
   @Override
   public Job loadJob(JobSpec job) throws IOException {
-    return createJob(getJobClass(job.jarObject()));
+    return createJob(getJar(job.jarObject()).getJobClass());
   }
 
   /** Returns an instance of the job in a local JAR. */
@@ -54,16 +72,13 @@ public final class JarJobLoader implements JobLoader {
     }
   }
 
-  private synchronized Class<? extends Job> getJobClass(String jarObject) throws IOException {
-    Class<? extends Job> jobClass = classesByJar.get(jarObject);
-    if (jobClass == null) {
-      jobClass = loadJobClass(jarObject);
+  private synchronized LoadedJar getJar(String jarObject) {
+    LoadedJar jar = jarsByName.computeIfAbsent(jarObject, LoadedJar::new);
+    jarsByName.putLast(jarObject, jar);
+    if (jarsByName.size() > MAX_LOADED_JARS) {
+      jarsByName.pollFirstEntry();
     }
-    classesByJar.putLast(jarObject, jobClass);
-    if (classesByJar.size() > MAX_LOADED_JARS) {
-      classesByJar.pollFirstEntry();
-    }
-    return jobClass;
+    return jar;
   }
 
   /**

@@ -59,22 +59,23 @@ final class WatchCommand implements Callable<Integer> {
       System.out.printf(
           "%6s %11s %7s %7s %7s  %s%n",
           "second", "readings/s", "alerts", "p50 ms", "p99 ms", "latest alert");
-      long previousCount = 0;
+      var inputRate =
+          new InputRate(
+              () -> Arrays.stream(cluster.fetchEndOffsets(Topic.READINGS)).sum(), PERIOD_SECONDS);
       for (int second = PERIOD_SECONDS; second <= durationSeconds; second += PERIOD_SECONDS) {
         TimeUnit.SECONDS.sleep(PERIOD_SECONDS);
         alerts.rethrowFailure();
         windows.rethrowFailure();
-        long count = Arrays.stream(cluster.fetchEndOffsets(Topic.READINGS)).sum();
+        String rate = inputRate.sampleRate();
         Histogram period = delays.getIntervalHistogram();
         System.out.printf(
-            "%6d %11d %7d %7d %7d  %s%n",
+            "%6d %11s %7d %7d %7d  %s%n",
             second,
-            (count - previousCount) / PERIOD_SECONDS,
+            rate,
             period.getTotalCount(),
             period.getValueAtPercentile(50),
             period.getValueAtPercentile(99),
             lastAlert);
-        previousCount = count;
       }
     }
     return 0;

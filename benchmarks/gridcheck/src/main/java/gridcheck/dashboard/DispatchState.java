@@ -29,6 +29,8 @@ public final class DispatchState {
    * One refresh of the page.
    *
    * @param alerts newest first
+   * @param newestReadingMillis the latest time of an alert's reading, which is at most that of the
+   *     alert's arrival
    * @param windowStart that of the newest window with a score, or -1
    * @param feeders by descending mean score in that window
    */
@@ -36,16 +38,21 @@ public final class DispatchState {
       long nowMillis,
       long alertCount,
       List<JsonNode> alerts,
+      long newestReadingMillis,
       long windowStart,
       List<Feeder> feeders) {}
 
   private final ArrayDeque<JsonNode> alerts = new ArrayDeque<>();
   private final Map<String, Feeder> feeders = new HashMap<>();
   private long alertCount;
+  private long newestReadingMillis;
   private long windowStart = -1;
 
   public synchronized void addAlert(JsonNode alert) {
     alertCount++;
+    newestReadingMillis =
+        Math.max(
+            newestReadingMillis, Math.min(alert.path("ts").asLong(), System.currentTimeMillis()));
     alerts.addFirst(alert);
     if (alerts.size() > ROW_COUNT) {
       alerts.removeLast();
@@ -72,6 +79,7 @@ public final class DispatchState {
         System.currentTimeMillis(),
         alertCount,
         List.copyOf(alerts),
+        newestReadingMillis,
         windowStart,
         feeders.values().stream()
             .sorted(

@@ -14,6 +14,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
@@ -125,16 +126,25 @@ public final class TopicReader implements AutoCloseable {
         records
             .partitions()
             .forEach(partition -> handleBatch(partition, records.records(partition)));
-        for (TopicPartition partition : partitions) {
-          long position = consumer.position(partition);
-          positions.set(partition.partition(), position);
-          if (position >= limitOffsets[partition.partition()]) {
-            consumer.pause(List.of(partition));
-          }
-        }
+        recordPositions(consumer, partitions);
       }
     } finally {
       consumer.close(CloseOptions.timeout(Duration.ofSeconds(5)));
+    }
+  }
+
+  private void recordPositions(
+      KafkaConsumer<byte[], byte[]> consumer, List<TopicPartition> partitions) {
+    try {
+      for (TopicPartition partition : partitions) {
+        long position = consumer.position(partition);
+        positions.set(partition.partition(), position);
+        if (position >= limitOffsets[partition.partition()]) {
+          consumer.pause(List.of(partition));
+        }
+      }
+    } catch (TimeoutException _) {
+      // The broker is down. A caller that waits for offsets has its own timeout.
     }
   }
 

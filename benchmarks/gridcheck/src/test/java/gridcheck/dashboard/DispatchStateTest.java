@@ -23,6 +23,14 @@ class DispatchStateTest {
             new DispatchState.Feeder("a", 2, 600, "m1", 500));
   }
 
+  @Test
+  void datesAnAlertFromTheFutureAtItsArrival() {
+    long startMillis = System.currentTimeMillis();
+    state.addAlert(JsonNodeFactory.instance.objectNode().put("ts", startMillis + 40_000));
+    DispatchState.Snapshot snapshot = state.createSnapshot();
+    assertThat(snapshot.newestReadingMillis()).isBetween(startMillis, snapshot.nowMillis());
+  }
+
   private void addWindow(long start, String feeder, String meter, Long score) {
     state.addWindow(
         JsonNodeFactory.instance

@@ -150,6 +150,11 @@ final class ScriptedWorker implements JobHost {
   }
 
   @Override
+  public CompletableFuture<?> checkRestore(Deployment next) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public CompletableFuture<?> warmUpJob(Deployment next) {
     return CompletableFuture.completedFuture(null);
   }

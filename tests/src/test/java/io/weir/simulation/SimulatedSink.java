@@ -57,6 +57,10 @@ final class SimulatedSink implements ClaimableSink<String> {
 
   boolean available = true;
   boolean hashConsistent = true;
+
+  /** Makes each upstream task fail at its start. */
+  boolean encoderFails;
+
   String destination = "log=output";
   String hashDescription = "";
   List<String> fields = List.of();
@@ -145,6 +149,9 @@ final class SimulatedSink implements ClaimableSink<String> {
 
   @Override
   public SinkEncoder<String> createEncoder() {
+    if (encoderFails) {
+      throw new IllegalStateException("injected failure");
+    }
     return (line, output) -> {
       Utf8.writeText(line + "\n", output);
       return line.substring(0, line.indexOf('/')).hashCode() & Integer.MAX_VALUE;

@@ -68,6 +68,8 @@ final class SinkProgressSimulationTest {
       lines.writeTo("sink", claimable ? sink : hideClaims(sink));
       if (parameters.getString(SECOND_SINK_PARAMETER, "").equals("true")) {
         lines.writeTo("second", claimable ? secondSink : hideClaims(secondSink));
+      } else if (parameters.getString(SECOND_SINK_PARAMETER, "").equals("quiet")) {
+        lines.filter(_ -> false).writeTo("second", secondSink);
       }
     }
 
@@ -110,6 +112,7 @@ final class SinkProgressSimulationTest {
   private SimulatedCluster cluster;
   private CopyJob job;
   private String destination = "log=output";
+  private Map<String, String> parameters = Map.of();
   private Runnable deleteProgress;
   private long savepointCheckpointId;
 
@@ -205,9 +208,7 @@ final class SinkProgressSimulationTest {
     runFor(1000);
     cancelJob("job");
 
-    restoreJob(queue.random.nextBoolean() ? "job" : "renamed", savepoint);
-
-    assertStopped("--allow-repeated-output");
+    assertRefused(savepoint, "--allow-repeated-output");
   }
 
   @SeededTest(seedCount = 6)
@@ -220,8 +221,7 @@ final class SinkProgressSimulationTest {
     cancelJob("job");
     deleteProgress.run();
 
-    restoreJob(queue.random.nextBoolean() ? "job" : "renamed", savepoint);
-    assertStopped("--allow-repeated-output", "has restored the savepoint");
+    assertRefused(savepoint, "--allow-repeated-output", "has restored the savepoint");
   }
 
   @SeededTest(seedCount = 10)
@@ -232,9 +232,7 @@ final class SinkProgressSimulationTest {
     runFor(1000);
     cancelJob("job");
 
-    restoreJob(queue.random.nextBoolean() ? "job" : "renamed", savepoint);
-
-    assertStopped("--allow-repeated-output");
+    assertRefused(savepoint, "--allow-repeated-output");
   }
 
   @SeededTest(seedCount = 6)
@@ -247,6 +245,117 @@ final class SinkProgressSimulationTest {
     deleteProgress.run();
     restoreJob("job", savepoint);
     assertStopped("progress is absent", "--allow-repeated-output");
+  }
+
+  /** The quiet sink's progress alone would admit the older savepoint. */
+  @SeededTest(seedCount = 6)
+  void restoresTheLatestSavepointAfterARefusedOne(long seed) {
+    startJob(seed, true);
+    parameters = Map.of(SECOND_SINK_PARAMETER, "quiet");
+    updateJob(parameters);
+    runFor(500);
+    MemoryStore older = stopWithSavepoint();
+    updateJob(parameters);
+    runFor(1000);
+    MemoryStore latest = stopWithSavepoint();
+    cancelJob("job");
+
+    assertRefused(older, "--allow-repeated-output");
+    restoreJob("job", latest);
+
+    assertExactOutput();
+  }
+
+  @SeededTest(seedCount = 6)
+  void repeatsNothingInARestoreAfterAPermittedOne(long seed) {
+    startJob(seed, seed % 2 == 0);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
+    restoreJob("permitted", savepoint);
+    runFor(1000);
+    cancelJob("permitted");
+    parameters = Map.of();
+
+    assertRefused(savepoint, "job permitted-", "has restored the savepoint");
+  }
+
+  @SeededTest(seedCount = 8)
+  void continuesAfterRestoredJobsThatNeverCommitted(long seed) {
+    startJob(seed, seed % 2 == 0);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    job.sink.encoderFails = true;
+    for (int count = 0; count < 2; count++) {
+      runFor(2000);
+      restoreJob("job", savepoint);
+      waitForError("injected failure");
+      runFor(2000);
+      MemoryStore successor = stopWithSavepoint();
+      assertThat(cluster.getLastRecord().deployment().startsFromSavepoint()).isTrue();
+      savepoint = seed % 4 < 2 ? successor : savepoint;
+      cancelJob("job");
+    }
+    job.sink.encoderFails = false;
+
+    restoreJob("job", savepoint);
+
+    assertExactOutput();
+  }
+
+  /** The destination is ahead, as after the store was restored from a backup. */
+  @SeededTest(seedCount = 6)
+  void skipsNoChunkThatWasStagedBeforeTheProgressCheck(long seed) throws IOException {
+    startJob(seed, true);
+    callLeader(leader -> leader.stopJob("job"));
+    job.sink.available = false;
+    updateJob(Map.of());
+    runFor(8000);
+    restartWorkers();
+    runFor(3000);
+    JobSpec spec = cluster.getLastRecord().deployment().job();
+    var otherHistory = new ConnectorContext("job", spec.id(), spec.sequence(), 1, "sink", 0);
+    job.sink.available = true;
+    for (int shard = 0; shard < job.sink.getShardCount(); shard++) {
+      job.sink.claimShard(otherHistory, shard, (current, _) -> current.sequence() + 10).close();
+    }
+
+    assertStopped("beyond the job's committedSequence", RESET_COMMAND);
+    repairSink(Repair.Action.RESET_SINK);
+    assertExactOutput();
+  }
+
+  @SeededTest(seedCount = 4)
+  void resetsTheProgressOfAnAttemptThatTheStoreLacks(long seed) throws IOException {
+    startJob(seed, true);
+    JobSpec spec = cluster.getLastRecord().deployment().job();
+    callLeader(leader -> leader.stopJob("job"));
+    var otherHistory = new ConnectorContext("job", spec.id(), spec.sequence(), 500, "sink", 0);
+    for (int shard = 0; shard < job.sink.getShardCount(); shard++) {
+      job.sink.claimShard(otherHistory, shard, (current, _) -> current.sequence() + 3).close();
+    }
+    cluster.expectedErrors.add("is from attempt=500");
+    updateJob(Map.of());
+    assertStopped("is from attempt=500", RESET_COMMAND);
+
+    repairSink(Repair.Action.RESET_SINK);
+
+    assertExactOutput();
+  }
+
+  @SeededTest(seedCount = 10)
+  void continuesAfterItsOwnOutputBeyondAStoredLimit(long seed) {
+    startJob(seed, seed % 2 == 0);
+    job.sink.available = false;
+    restartWorkers();
+    runFor(4000);
+    long lineCount = job.sink.lineCount;
+    job.sink.available = true;
+    waitUntil(() -> job.sink.lineCount > lineCount);
+
+    restartWorkers();
+
+    assertExactOutput();
   }
 
   /** The store has no record of the first restore, as in another cluster. */
@@ -458,7 +567,24 @@ final class SinkProgressSimulationTest {
   private void restoreJob(String name, MemoryStore savepoint) {
     job.source.clearAcknowledgments();
     job.commits.restartAfter(savepointCheckpointId);
-    callLeader(leader -> leader.restoreJob(createSpec(name), savepoint, null));
+    callLeader(
+        leader -> leader.restoreJob(createSpec(name).withParameters(parameters), savepoint, null));
+  }
+
+  /** Asserts that the submission fails, and that nothing is published. */
+  private void assertRefused(MemoryStore savepoint, String... expectedTexts) {
+    long lineCount = job.sink.lineCount;
+    JobSpec spec =
+        createSpec(queue.random.nextBoolean() ? "job" : "renamed").withParameters(parameters);
+    assertThatThrownBy(() -> callLeader(leader -> leader.restoreJob(spec, savepoint, null)))
+        .hasMessageContainingAll(expectedTexts);
+    runFor(5000);
+    assertThat(cluster.getLastRecord().state()).isEqualTo(JobRecord.State.CANCELLED);
+    assertThat(job.sink.lineCount).isEqualTo(lineCount);
+  }
+
+  private void restartWorkers() {
+    cluster.workerIds.forEach(id -> cluster.restartNode(id, 100));
   }
 
   private void updateJob(Map<String, String> parameters) {

@@ -29,9 +29,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The authenticated endpoints. */
 final class ApiRoutes {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ApiRoutes.class);
   private static final Pattern JOB_PATH =
       Pattern.compile("/api/jobs/([^/]+)(/[a-z]+)?(?:/([0-9]{1,9}))?");
 
@@ -58,7 +61,16 @@ final class ApiRoutes {
 
   /** Keeps rates and checkpoint histories current while no client polls. */
   void sampleJobs() {
-    monitor.addViews(listJobsIfLeader().orElse(List.of()));
+    try {
+      monitor.addViews(control.listJobs());
+      monitor.addWorkers(control.listWorkers(), control.listExclusions());
+    } catch (HttpException _) {
+      // This replica does not lead.
+      monitor.addViews(List.of());
+    } catch (RuntimeException exception) {
+      // The executor would not repeat a call that throws.
+      LOGGER.warn("cannot sample the jobs", exception);
+    }
   }
 
   Response handleRequest(String method, String path, byte[] body) throws IOException {

@@ -17,6 +17,7 @@ import java.net.HttpURLConnection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * number.
  */
 final class PrometheusMetrics {
+  private static final Pattern DURATION = Pattern.compile("\\b[0-9][0-9.]* (ms|s|min|h)\\b");
+  private static final int MAX_CAUSE_LENGTH = 300;
+
   private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
 
   void addCoordinator(boolean leader) {
@@ -40,7 +44,7 @@ final class PrometheusMetrics {
       Labels labels = Labels.of("worker", worker.id(), "host", worker.hostLabel());
       addSample(
           "worker_available",
-          "0 for a worker that has tasks but is silent or quarantined.",
+          "0 for a worker that is down, silent, quarantined or excluded.",
           labels,
           worker.available() ? 1 : 0);
       addSample("worker_tasks", "Tasks of all running jobs.", labels, worker.taskCount());
@@ -69,14 +73,13 @@ final class PrometheusMetrics {
           1);
       addSample("job_attempt", "Rises at every rollback and change.", labels, status.attempt());
       if (status.state() != JobStatus.State.STOPPED) {
-        addSample(
-            "job_commit_age_seconds",
-            "The time since the job last committed or had nothing to commit.",
-            labels,
-            toSeconds(status.commitAgeMillis()));
+        addProgress(labels, status);
         status.vertices().forEach(vertex -> addVertex(labels.add("vertex", vertex.id()), vertex));
         // Two edges may connect the same vertices, and then have the same name.
         IntStream.range(0, status.edges().size())
+            .filter(
+                index ->
+                    status.vertices().get(status.edges().get(index).sourceVertex()).reporting())
             .forEach(
                 index ->
                     addEdge(
@@ -84,7 +87,7 @@ final class PrometheusMetrics {
                             .add("edge", status.edges().get(index).name())
                             .add("edge_index", Integer.toString(index)),
                         status.edges().get(index)));
-        status.regions().forEach(region -> addRegion(labels, region, job.checkpoints()));
+        status.regions().forEach(region -> addRegion(labels, region, job));
       }
     }
   }
@@ -102,15 +105,48 @@ final class PrometheusMetrics {
         HttpURLConnection.HTTP_OK, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteArray());
   }
 
-  private void addRegion(
-      Labels jobLabels, JobStatus.Region region, List<JobSnapshot.Checkpoint> checkpoints) {
+  private void addProgress(Labels labels, JobStatus status) {
+    String cause = status.stallCause();
+    addSample(
+        "job_stalled",
+        "1 while the job, or one of its sources or sinks, makes no progress.",
+        labels,
+        cause == null ? 0 : 1);
+    if (cause != null) {
+      // A duration would start a new series at each scrape.
+      String stableCause = DURATION.matcher(cause).replaceAll("N $1");
+      addSample(
+          "job_stall_cause",
+          "1, with the start of the cause as a label.",
+          labels.add(
+              "cause", stableCause.substring(0, Math.min(stableCause.length(), MAX_CAUSE_LENGTH))),
+          1);
+    }
+    addSample(
+        "job_commit_age_seconds",
+        "The time since the job last committed or had nothing to commit.",
+        labels,
+        toCommitAgeSeconds(status.commitAgeMillis(), status));
+    addSample(
+        "job_event_time_delay_seconds",
+        "What a partition holds back, or the watermark lag while there is input.",
+        labels,
+        toSeconds(status.computeEventTimeDelayMillis()));
+  }
+
+  private void addRegion(Labels jobLabels, JobStatus.Region region, JobSnapshot job) {
     Labels labels = jobLabels.add("job_region", region.name());
     addSample(
         "region_commit_age_seconds",
         "The time since the region's last commit.",
         labels,
-        toSeconds(region.commitAgeMillis()));
-    checkpoints.reversed().stream()
+        toCommitAgeSeconds(region.commitAgeMillis(), job.status()));
+    addSample(
+        "region_recent_failures",
+        "The region's failed attempts in the last 10 minutes, up to 8.",
+        labels,
+        region.recentFailureCount());
+    job.checkpoints().reversed().stream()
         .filter(
             checkpoint ->
                 checkpoint.commitMicros() != null && checkpoint.region().equals(region.name()))
@@ -122,6 +158,14 @@ final class PrometheusMetrics {
   }
 
   private void addVertex(Labels labels, JobStatus.Vertex vertex) {
+    addSample(
+        "vertex_watermark_lag_seconds",
+        "The wall clock minus the oldest watermark.",
+        labels,
+        toSeconds(vertex.watermarkLagMillis()));
+    if (!vertex.reporting()) {
+      return;
+    }
     addSample("vertex_records_per_second", "The input rate.", labels, vertex.recordsPerSecond());
     addSample("vertex_busy_ratio", "The maximum over the tasks.", labels, vertex.busyRatio());
     addSample(
@@ -129,11 +173,6 @@ final class PrometheusMetrics {
         "The maximum over the tasks.",
         labels,
         vertex.backpressuredRatio());
-    addSample(
-        "vertex_watermark_lag_seconds",
-        "The wall clock minus the oldest watermark.",
-        labels,
-        toSeconds(vertex.watermarkLagMillis()));
     addSample("vertex_state_bytes", "Keyed state.", labels, vertex.stateBytes());
     addSample(
         "vertex_buffered_bytes",
@@ -189,6 +228,13 @@ final class PrometheusMetrics {
                   .value(value.doubleValue())
                   .build());
     }
+  }
+
+  /** The unknown age of a stalled job exceeds every threshold. */
+  private static @Nullable Double toCommitAgeSeconds(@Nullable Long millis, JobStatus status) {
+    return millis == null && status.stallCause() != null
+        ? Double.valueOf(Double.POSITIVE_INFINITY)
+        : toSeconds(millis);
   }
 
   private static @Nullable Double toSeconds(@Nullable Long millis) {

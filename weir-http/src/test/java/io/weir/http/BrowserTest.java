@@ -3,10 +3,12 @@ package io.weir.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.http.SampleJob.Load;
 import io.weir.network.ClusterSecret;
 import io.weir.protocol.job.JobError;
+import io.weir.protocol.net.NodeAddress;
 import io.weir.store.ObjectStores;
 import java.io.File;
 import java.io.IOException;
@@ -15,7 +17,9 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -142,6 +147,110 @@ class BrowserTest {
       waitForText("#panel", markup);
       assertThat(browser.findElements(By.id("injected"))).isEmpty();
       assertThat(browser.getPageSource()).doesNotContain(SampleJob.PASSWORD);
+    }
+  }
+
+  @Test
+  void showsAStallWithItsCause() throws IOException {
+    job.stallCause = "task 0 of operator alerts retries after a refused connection";
+    openJob();
+    waitForText(".title .badge", "stalled");
+    waitForText("#findings", job.stallCause);
+    browser.findElement(By.linkText("Jobs")).click();
+    waitForText("#page tbody", job.stallCause);
+    waitForText("#page .badge", "stalled");
+    assertThat(browser.findElements(By.className("running"))).isEmpty();
+  }
+
+  @Test
+  void showsNodesThatAreDown() throws IOException {
+    control.idleWorkers = List.of(new NodeAddress("spare", 1, "host", Map.of()));
+    browser.get(url + "/#token=" + token);
+    waitForText("#page", "sample");
+    browser.findElement(By.linkText("Workers")).click();
+    waitForText("#page", "spareavailable");
+
+    control.idleWorkers = List.of();
+    control.replicas =
+        List.of(
+            new ReplicaStatus("c1", true, true, true),
+            new ReplicaStatus("c2", false, false, false));
+
+    waitForText("#page", "spareunavailable");
+    waitForText("#page", "c1leaderc2unavailable");
+  }
+
+  @Test
+  void showsOldFiguresAsUnknown() throws IOException {
+    openJob();
+    browser.get(url + "/#/jobs/sample/tasks/0");
+    waitForText("#figures", "Input100.0k/sLast commit age250 msSource lag12.0k");
+    waitForText("#panel table:last-child", "0 ms");
+
+    job.silent = true;
+
+    waitForText("#figures", "Input–Last commit age–Source lag–");
+    waitForText("#panel table:last-child tbody tr", "–––");
+    waitForText(".vertex", "no report");
+  }
+
+  @Test
+  void showsNoSourceLagOfAStoppedJob() throws IOException {
+    job.state = JobRecord.State.STOPPED;
+    openJob();
+    waitForText("#figures", "Source lag–");
+  }
+
+  @Test
+  void showsNoFiguresOfAnUnknownJob() throws IOException {
+    openJob();
+    browser.get(url + "/#/jobs/nosuchjob");
+    waitForText("#notice", "there is no job nosuchjob");
+    assertThat(browser.findElement(By.id("page")).getText()).isEmpty();
+  }
+
+  @Test
+  void namesTheDirectoryInTheLoginCommand() throws IOException {
+    browser.get(url);
+    waitForText("#login code", "weir ui --token --directory D");
+  }
+
+  @Test
+  void marksThePageBeforeTheRequestToASilentCoordinatorFails() throws IOException {
+    openJob();
+    var resumption = new CompletableFuture<Void>();
+    browser.executeScript("AbortSignal.timeout = () => new AbortController().signal");
+    control.queryListener = resumption::join;
+    try {
+      waitForText("#notice", "Open another coordinator");
+      waitForText("#page.stale", "sample");
+    } finally {
+      resumption.complete(null);
+    }
+    waitForText("#page:not(.stale)", "sample");
+  }
+
+  @Test
+  void keepsEachFigureOnOneLineInANarrowWindow() throws IOException {
+    Dimension size = browser.manage().window().getSize();
+    browser.manage().window().setSize(new Dimension(640, 900));
+    try {
+      openJob();
+      browser.get(url + "/#/jobs/sample/tasks/0");
+      waitForText("#panel", "Since last record");
+      assertThat(
+              browser.executeScript(
+                  """
+                  return [...document.querySelectorAll("td")].filter((cell) => {
+                    const range = document.createRange();
+                    range.selectNodeContents(cell.lastChild);
+                    return range.getClientRects().length > 1;
+                  }).map((cell) => cell.textContent).join()
+                      + (document.documentElement.scrollWidth > innerWidth ? "overflow" : "")
+                  """))
+          .isEqualTo("");
+    } finally {
+      browser.manage().window().setSize(size);
     }
   }
 

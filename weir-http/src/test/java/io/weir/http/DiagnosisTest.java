@@ -1,6 +1,7 @@
 package io.weir.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.weir.http.SampleJob.Load;
 import io.weir.http.status.ClusterMonitor;
@@ -72,6 +73,37 @@ class DiagnosisTest {
     sampleStatus(1);
     clockMillis.addAndGet(10_000);
     assertThat(sampleStatus(1).recordsPerSecond()).isZero();
+  }
+
+  @Test
+  void reportsNoOldSourceLag() {
+    assertThat(sampleStatus(1).sourceLag()).isEqualTo(4 * SampleJob.SOURCE_LAG);
+    clockMillis.addAndGet(10_000);
+    assertThat(sampleStatus(1).reporting()).isFalse();
+    assertThat(sampleStatus(1).sourceLag()).isNull();
+  }
+
+  @Test
+  void reportsNoWatermarkLagWithoutTimesOrWithoutAWatermark() {
+    clockMillis.set(101_000);
+    job.watermark = 0;
+    assertThat(sampleStatus(1).watermarkLagMillis()).isNull();
+    assertThat(sampleStatus(1).computeEventTimeDelayMillis()).isZero();
+    job.watermark = 100_000;
+    assertThat(sampleStatus(2).watermarkLagMillis()).isEqualTo(1000);
+    job.partitions.put(3, new PartitionReport(3, 0, Long.MIN_VALUE, 6000));
+    assertThat(sampleStatus(3).watermarkLagMillis()).isNull();
+    assertThat(sampleStatus(3).computeEventTimeDelayMillis()).isEqualTo(6000);
+  }
+
+  @Test
+  void keepsSamplingAfterAnError() {
+    var control = new FakeControl(job);
+    control.queryListener =
+        () -> {
+          throw new IllegalStateException("this replica no longer leads");
+        };
+    assertThatCode(new ApiRoutes(control, null)::sampleJobs).doesNotThrowAnyException();
   }
 
   @Test

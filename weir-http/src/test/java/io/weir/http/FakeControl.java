@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * A coordinator with one running job, which refuses submissions as a job that fails to plan would.
@@ -23,6 +24,14 @@ final class FakeControl implements ClusterControl {
 
   /** Runs during each stop. */
   volatile Runnable stopListener = () -> {};
+
+  /** Responsive workers without tasks. */
+  volatile List<NodeAddress> idleWorkers = List.of();
+
+  volatile List<ReplicaStatus> replicas = List.of();
+
+  /** Runs during each query of a job. */
+  volatile Runnable queryListener = () -> {};
 
   private final SampleJob job;
   private final AtomicLong elapsedSeconds = new AtomicLong();
@@ -43,11 +52,15 @@ final class FakeControl implements ClusterControl {
 
   @Override
   public List<NodeAddress> listWorkers() {
-    return getJob("sample").record().deployment().placement().workers();
+    return Stream.concat(
+            getJob("sample").record().deployment().placement().workers().stream(),
+            idleWorkers.stream())
+        .toList();
   }
 
   @Override
   public JobView getJob(String nameOrId) {
+    queryListener.run();
     if (!leader) {
       throw HttpException.createNoLeader();
     }
@@ -82,7 +95,7 @@ final class FakeControl implements ClusterControl {
 
   @Override
   public List<ReplicaStatus> listReplicas() {
-    return List.of();
+    return replicas;
   }
 
   @Override

@@ -25,7 +25,7 @@ final class JobStateTest {
             running.record(),
             false,
             CheckpointIds.getFirstId(committedAttempt),
-            0,
+            0L,
             null,
             running.reports());
     assertThat(new ClusterMonitor(() -> 0).createSnapshot(starting).status().state())

@@ -14,6 +14,7 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.protocol.net.TransportScope;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +30,8 @@ final class SampleJob {
   static final String PASSWORD = "correct-horse";
   static final long RECORDS_PER_SECOND = 100;
 
+  static final long SOURCE_LAG = 12;
+
   record Load(double busyRatio, double backpressuredRatio, int blockingTaskIndex) {}
 
   /** By vertex index and task index. */
@@ -38,6 +41,13 @@ final class SampleJob {
   final List<JobRecord.Failure> errors = new CopyOnWriteArrayList<>();
   final Map<String, String> parameters = new ConcurrentHashMap<>(Map.of("db.password", PASSWORD));
   volatile int attempt = 1;
+  volatile String stallCause;
+  volatile JobRecord.State state = JobRecord.State.RUNNING;
+  volatile long watermark = Long.MIN_VALUE;
+
+  /** Makes the view that of a leader which has had no recent heartbeat, and seen no commit. */
+  volatile boolean silent;
+
   private final int parallelism;
 
   SampleJob(int parallelism) {
@@ -90,12 +100,12 @@ final class SampleJob {
                         false))
             .toList();
     return new JobView(
-        new JobRecord(1, JobRecord.State.RUNNING, deployment, List.copyOf(errors)),
+        new JobRecord(1, state, deployment, List.copyOf(errors)),
         true,
         checkpointId,
-        250,
-        null,
-        reports);
+        silent ? null : Long.valueOf(250),
+        stallCause,
+        silent ? Collections.nCopies(parallelism, null) : reports);
   }
 
   private TaskReport createReport(int vertexIndex, int taskIndex, long elapsedSeconds) {
@@ -109,8 +119,8 @@ final class SampleJob {
         (long) (load.busyRatio() * nanos),
         (long) (load.backpressuredRatio() * nanos),
         nanos,
-        Long.MIN_VALUE,
-        0,
+        watermark,
+        SOURCE_LAG,
         0,
         0,
         vertexIndex == 2

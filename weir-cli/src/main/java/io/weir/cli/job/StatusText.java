@@ -31,15 +31,17 @@ final class StatusText {
     if (status.stallCause() != null) {
       text.append("cause: ").append(status.stallCause()).append('\n');
     }
-    if (status.commitAgeMillis() != null) {
+    if (status.state().isDeployed()) {
       text.append(
-          "%s records/s in %d tasks on %d workers; last commit %s ago; source lag %s; watermark lag %s\n"
+          "%s records/s in %d tasks on %d workers; last commit %s; source lag %s; watermark lag %s\n"
               .formatted(
-                  Units.formatCount(status.recordsPerSecond()),
+                  formatRate(status),
                   status.taskCount(),
                   status.workerCount(),
-                  formatMillis(status.commitAgeMillis()),
-                  Units.formatCount((double) status.sourceLag()),
+                  status.commitAgeMillis() == null
+                      ? "unknown"
+                      : formatMillis(status.commitAgeMillis()) + " ago",
+                  formatCount(status.sourceLag()),
                   formatMillis(status.watermarkLagMillis())));
       if (status.bottleneck() != null) {
         text.append("bottleneck: ").append(status.bottleneck().description()).append('\n');
@@ -53,7 +55,7 @@ final class StatusText {
       text.append('\n')
           .append(formatVertices(status.vertices()))
           .append('\n')
-          .append(formatEdges(status.edges()));
+          .append(formatEdges(status));
     }
     if (!status.errors().isEmpty()) {
       text.append('\n').append(formatFailure(status.errors().getFirst())).append('\n');
@@ -82,7 +84,7 @@ final class StatusText {
                         job.name(),
                         formatState(job),
                         Integer.toString(job.attempt()),
-                        Units.formatCount(job.recordsPerSecond()),
+                        formatRate(job),
                         formatMillis(job.commitAgeMillis()),
                         job.id())));
   }
@@ -112,7 +114,11 @@ final class StatusText {
                 replica ->
                     List.of(
                         replica.id(),
-                        replica.leader() ? "LEADER" : replica.caughtUp() ? "FOLLOWER" : "BEHIND")));
+                        replica.leader()
+                            ? "LEADER"
+                            : replica.caughtUp()
+                                ? "FOLLOWER"
+                                : replica.responsive() ? "BEHIND" : "UNAVAILABLE")));
   }
 
   static String formatFailure(JobStatus.Failure failure) {
@@ -141,7 +147,7 @@ final class StatusText {
                         Integer.toString(region.attempt()),
                         Integer.toString(region.workers().size()),
                         formatMillis(region.commitAgeMillis()),
-                        Units.formatCount((double) region.sourceLag()),
+                        formatCount(region.sourceLag()),
                         String.join(",", region.vertices()))));
   }
 
@@ -161,7 +167,8 @@ final class StatusText {
         vertices.stream()
             .map(
                 vertex ->
-                    List.of(
+                    hideOldFigures(
+                        vertex.reporting(),
                         vertex.id(),
                         Integer.toString(vertex.parallelism()),
                         Long.toString(vertex.recordCount()),
@@ -169,20 +176,21 @@ final class StatusText {
                         formatRatio(vertex.busyRatio()),
                         formatRatio(vertex.backpressuredRatio()),
                         vertex.kind() == JobPlan.VertexKind.SOURCE
-                            ? Units.formatCount((double) vertex.sourceLag())
+                            ? formatCount(vertex.sourceLag())
                             : UNKNOWN,
                         formatMillis(vertex.watermarkLagMillis()),
                         formatBytes((double) vertex.stateBytes()),
                         formatBytes((double) vertex.bufferedBytes()))));
   }
 
-  private static String formatEdges(List<JobStatus.Edge> edges) {
+  private static String formatEdges(JobStatus status) {
     return formatTable(
         List.of("EDGE", "TRANSPORTS", "RECORDS/S", "BYTES/S", "CREDIT USED"),
-        edges.stream()
+        status.edges().stream()
             .map(
                 edge ->
-                    List.of(
+                    hideOldFigures(
+                        status.vertices().get(edge.sourceVertex()).reporting(),
                         edge.name(),
                         String.join(",", edge.transports()),
                         Units.formatCount(edge.recordsPerSecond()),
@@ -208,6 +216,21 @@ final class StatusText {
     return rows.stream()
         .map(row -> rowFormat.formatted(row.toArray()).stripTrailing() + "\n")
         .collect(Collectors.joining());
+  }
+
+  /** Keeps the first two cells, and replaces the others unless they are from recent reports. */
+  private static List<String> hideOldFigures(boolean reporting, String... cells) {
+    return IntStream.range(0, cells.length)
+        .mapToObj(index -> reporting || index < 2 ? cells[index] : UNKNOWN)
+        .toList();
+  }
+
+  private static String formatRate(JobStatus status) {
+    return status.reporting() ? Units.formatCount(status.recordsPerSecond()) : UNKNOWN;
+  }
+
+  private static String formatCount(@Nullable Long count) {
+    return count == null ? UNKNOWN : Units.formatCount(count.doubleValue());
   }
 
   private static String formatMillis(@Nullable Long millis) {

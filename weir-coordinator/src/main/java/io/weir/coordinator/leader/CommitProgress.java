@@ -1,5 +1,7 @@
 package io.weir.coordinator.leader;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * When a job has committed, as one leader has seen it. Times are those of {@link
  * WorkerTable#getMillis}.
@@ -12,7 +14,11 @@ final class CommitProgress {
 
   private int lostStartCount;
 
-  CommitProgress(long nowMillis) {
+  /** False while the last commit is older than this object by an unknown time. */
+  private boolean ageKnown;
+
+  CommitProgress(long nowMillis, boolean newJob) {
+    ageKnown = newJob;
     lastCommitMillis = nowMillis;
     firstCommitMillis = nowMillis;
   }
@@ -25,12 +31,13 @@ final class CommitProgress {
   }
 
   void recordCommit(long nowMillis) {
-    lastCommitMillis = nowMillis;
+    recordUpToDate(nowMillis);
     lostStartCount = 0;
   }
 
   /** A job with nothing to commit counts as having committed now. */
   void recordUpToDate(long nowMillis) {
+    ageKnown = true;
     lastCommitMillis = nowMillis;
   }
 
@@ -40,6 +47,11 @@ final class CommitProgress {
 
   long getLastCommitAgeMillis(long nowMillis) {
     return nowMillis - lastCommitMillis;
+  }
+
+  /** Returns null if {@link #getLastCommitAgeMillis} is only a lower bound. */
+  @Nullable Long findExactCommitAgeMillis(long nowMillis) {
+    return ageKnown ? getLastCommitAgeMillis(nowMillis) : null;
   }
 
   long getFirstCommitAgeMillis(long nowMillis) {

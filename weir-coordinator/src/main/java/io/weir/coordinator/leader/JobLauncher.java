@@ -121,8 +121,32 @@ final class JobLauncher {
                   .thenCompose(_ -> restore.importState(planned, linkPrefix))
                   .thenCompose(
                       bases ->
+                          built || repetitionAllowed
+                              ? CompletableFuture.completedFuture(bases)
+                              : checkSinks(planned, bases).thenApply(_ -> bases))
+                  .thenCompose(
+                      bases ->
                           runUnless(built, history::recordRestore)
                               .thenCompose(_ -> addJob(planned, bases)));
+            });
+  }
+
+  /** A refusal discards the imported state. */
+  private CompletableFuture<?> checkSinks(
+      PlannedRegions planned, Map<String, Deployment.Base> bases) {
+    return CompletableFuture.allOf(
+            planned.regions().stream()
+                .filter(region -> bases.containsKey(region.spec().region().name()))
+                .map(
+                    region ->
+                        planning.checkRestore(
+                            region, requireNonNull(bases.get(region.spec().region().name()))))
+                .toArray(CompletableFuture<?>[]::new))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                discardSubmission(planned.describeJob().jobId());
+              }
             });
   }
 

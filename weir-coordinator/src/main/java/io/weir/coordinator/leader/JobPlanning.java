@@ -1,6 +1,7 @@
 package io.weir.coordinator.leader;
 
 import io.weir.coordinator.session.ControlMessage;
+import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JobPlanning {
   private static final long PLAN_TIMEOUT_SECONDS = 60;
+  private static final long RESTORE_CHECK_TIMEOUT_SECONDS = 180;
   private static final long WARM_UP_TIMEOUT_SECONDS = 10;
 
   private static final long SLOW_PLAN_MILLIS = 2000;
@@ -72,6 +74,7 @@ final class JobPlanning {
     }
     return callAnyWorker(
             requestId -> new ControlMessage.DescribeRequest(requestId, origin.job(), plan),
+            PLAN_TIMEOUT_SECONDS,
             MAX_WORKER_COUNT)
         .thenApply(PlannedJob::plan);
   }
@@ -81,6 +84,7 @@ final class JobPlanning {
     return callAnyWorker(
             requestId ->
                 new ControlMessage.PlanRequest(requestId, spec, countThreads(), previousPlan),
+            PLAN_TIMEOUT_SECONDS,
             MAX_WORKER_COUNT)
         .thenApply(
             planned -> {
@@ -109,6 +113,25 @@ final class JobPlanning {
             .filter(worker -> !warm.contains(worker))
             .map(worker -> byWorker.computeIfAbsent(worker, _ -> warmUpWorker(worker, spec, plan)))
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Fails if a sink of {@code region} would repeat output after the savepoint {@code base}. */
+  CompletableFuture<?> checkRestore(JobChange region, Deployment.Base base) {
+    List<NodeAddress> workers = context.listAvailableWorkers();
+    if (workers.isEmpty()) {
+      return CompletableFuture.failedFuture(new RefusalException("no worker is available"));
+    }
+    var deployment =
+        new Deployment(
+            region.spec(),
+            CheckpointIds.getAttempt(base.checkpointId()) + 1,
+            region.plan(),
+            Placer.placeTasks(region.plan(), workers.subList(0, 1), null),
+            base);
+    return callAnyWorker(
+        requestId -> new ControlMessage.RestoreCheckRequest(requestId, deployment),
+        RESTORE_CHECK_TIMEOUT_SECONDS,
+        MAX_WORKER_COUNT);
   }
 
   void handleResponse(ControlMessage.PlanResponse response) {
@@ -172,16 +195,16 @@ final class JobPlanning {
   }
 
   private CompletableFuture<PlannedJob> callAnyWorker(
-      LongFunction<ControlMessage> createRequest, int remainingCount) {
+      LongFunction<ControlMessage> createRequest, long timeoutSeconds, int remainingCount) {
     List<NodeAddress> workers = context.listAvailableWorkers();
     if (workers.isEmpty()) {
       return CompletableFuture.failedFuture(new RefusalException("no worker is available"));
     }
-    return callWorker(workers.getFirst(), createRequest, PLAN_TIMEOUT_SECONDS, remainingCount > 1)
+    return callWorker(workers.getFirst(), createRequest, timeoutSeconds, remainingCount > 1)
         .exceptionallyCompose(
             failure ->
                 failure instanceof WorkerLostException
-                    ? callAnyWorker(createRequest, remainingCount - 1)
+                    ? callAnyWorker(createRequest, timeoutSeconds, remainingCount - 1)
                     : CompletableFuture.failedFuture(failure));
   }
 

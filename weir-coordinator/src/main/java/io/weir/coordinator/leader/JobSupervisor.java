@@ -72,7 +72,8 @@ final class JobSupervisor {
     this.context = context;
     this.jobId = record.getJobId();
     halts = new HaltController(context, record.deployment().job(), this::sendDirective);
-    progress = new CommitProgress(context.workers.getMillis());
+    // An adoption raises the record's version.
+    progress = new CommitProgress(context.workers.getMillis(), record.version() == 1);
     activateRecord(record, false);
     if (record.state() == JobRecord.State.RUNNING && getState().fenced()) {
       recordFailure(new JobError("a change of leader interrupted a transition", "", "", "", false));
@@ -142,7 +143,8 @@ final class JobSupervisor {
 
   JobView createView() {
     Deployment deployment = record.deployment();
-    TaskReports reports = readReports();
+    var reports =
+        new TaskReports(deployment.plan(), context.workers.listCurrentReports(deployment));
     return new JobView(
         createCurrentRecord(),
         failure == null
@@ -150,7 +152,7 @@ final class JobSupervisor {
             && deployment.mode() == Deployment.Mode.PROCESS
             && deployer.isRunningOnAllMembers(),
         readHistory().getReportedCheckpointId(),
-        progress.getLastCommitAgeMillis(context.workers.getMillis()),
+        progress.findExactCommitAgeMillis(context.workers.getMillis()),
         record.state() == JobRecord.State.RUNNING ? findStallCause(reports) : null,
         reports.reports());
   }

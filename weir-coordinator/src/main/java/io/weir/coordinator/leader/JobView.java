@@ -2,6 +2,7 @@ package io.weir.coordinator.leader;
 
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.AttemptReport;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,10 +10,10 @@ import org.jspecify.annotations.Nullable;
  * A job as the leader sees it.
  *
  * @param running true if all tasks of the current attempt run
- * @param commitAgeMillis the time since the job last committed or had nothing to commit, or since
- *     this leader took over
+ * @param commitAgeMillis the time since the job last committed or had nothing to commit, or null if
+ *     this leader has seen neither
  * @param stallCause why a job that should run makes no progress, or null
- * @param reports by worker index; null where none has arrived
+ * @param reports by worker index; null where none has arrived, or the worker is silent
  * @param regions empty unless the job has several; {@code record} and {@code reports} are then
  *     those of the main one
  */
@@ -20,7 +21,7 @@ public record JobView(
     JobRecord record,
     boolean running,
     long committedCheckpointId,
-    long commitAgeMillis,
+    @Nullable Long commitAgeMillis,
     @Nullable String stallCause,
     List<@Nullable AttemptReport> reports,
     List<JobView> regions) {
@@ -29,7 +30,7 @@ public record JobView(
       JobRecord record,
       boolean running,
       long committedCheckpointId,
-      long commitAgeMillis,
+      @Nullable Long commitAgeMillis,
       @Nullable String stallCause,
       List<@Nullable AttemptReport> reports) {
     this(record, running, committedCheckpointId, commitAgeMillis, stallCause, reports, List.of());
@@ -52,7 +53,12 @@ public record JobView(
             main.record,
             regions.stream().allMatch(JobView::running),
             regions.stream().mapToLong(JobView::committedCheckpointId).max().orElseThrow(),
-            regions.stream().mapToLong(JobView::commitAgeMillis).max().orElseThrow(),
+            regions.stream()
+                .max(
+                    Comparator.comparing(
+                        JobView::commitAgeMillis, Comparator.nullsLast(Long::compare)))
+                .orElseThrow()
+                .commitAgeMillis,
             regions.stream()
                 .filter(region -> region.stallCause != null)
                 .map(region -> "region " + region.getRegionName() + ": " + region.stallCause)

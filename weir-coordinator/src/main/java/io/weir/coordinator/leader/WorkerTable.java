@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -288,11 +289,21 @@ public final class WorkerTable {
 
   /** Returns the latest reports of an attempt by worker index, with null where none has arrived. */
   List<@Nullable AttemptReport> listReports(Deployment deployment) {
+    return listReports(deployment, _ -> true);
+  }
+
+  /** Omits the last report of a silent worker, whose age a reader could not tell. */
+  List<@Nullable AttemptReport> listCurrentReports(Deployment deployment) {
+    return listReports(deployment, this::isResponsive);
+  }
+
+  private List<@Nullable AttemptReport> listReports(
+      Deployment deployment, Predicate<Worker> filter) {
     var reports = new ArrayList<@Nullable AttemptReport>();
     for (NodeAddress address : deployment.placement().workers()) {
       Worker worker = workers.get(address);
       reports.add(
-          worker == null
+          worker == null || !filter.test(worker)
               ? null
               : worker.reports.stream()
                   .filter(

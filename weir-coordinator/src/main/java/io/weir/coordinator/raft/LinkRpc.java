@@ -32,7 +32,7 @@ final class LinkRpc implements RaftServerRpc {
   private final SnapshotInstaller installer;
   private final Runnable regressionListener;
   private final Map<String, TermIndex> matchedEntries = new ConcurrentHashMap<>();
-  private final Map<String, Boolean> caughtUpById = new ConcurrentHashMap<>();
+  private final Map<String, ReplicaStatus> statusById = new ConcurrentHashMap<>();
   private @Nullable RaftServer server;
 
   /**
@@ -55,8 +55,8 @@ final class LinkRpc implements RaftServerRpc {
     return this;
   }
 
-  boolean isCaughtUp(String followerId) {
-    return caughtUpById.getOrDefault(followerId, false);
+  ReplicaStatus getFollowerStatus(String followerId) {
+    return statusById.getOrDefault(followerId, new ReplicaStatus(followerId, false, false, false));
   }
 
   /** Returns the end of this replica's log, with term 0 if it is empty. */
@@ -140,18 +140,20 @@ final class LinkRpc implements RaftServerRpc {
   public RaftProtos.AppendEntriesReplyProto appendEntries(
       RaftProtos.AppendEntriesRequestProto request) throws IOException {
     String follower = request.getServerRequest().getReplyId().toStringUtf8();
+    boolean responsive = false;
     boolean caughtUp = false;
     try {
       var reply =
           RaftProtos.AppendEntriesReplyProto.parseFrom(
               callPeer(request.getServerRequest(), Kind.APPEND, request));
+      responsive = true;
       caughtUp =
           reply.getResult() == AppendResult.SUCCESS
               && reply.getNextIndex() > request.getLeaderCommit();
       detectRegression(follower, request, reply);
       return reply;
     } finally {
-      caughtUpById.put(follower, caughtUp);
+      statusById.put(follower, new ReplicaStatus(follower, false, responsive, caughtUp));
     }
   }
 

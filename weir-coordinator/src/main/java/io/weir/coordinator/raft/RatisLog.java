@@ -185,9 +185,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   /** Returns all replicas by id. Only the leader's answer is current. */
   public List<ReplicaStatus> listReplicas() {
     return Stream.concat(
-            Stream.of(new ReplicaStatus(calls.getLocalId(), true, true)),
-            calls.listPeerIds().stream()
-                .map(id -> new ReplicaStatus(id, false, rpc.isCaughtUp(id))))
+            Stream.of(new ReplicaStatus(calls.getLocalId(), true, true, true)),
+            calls.listPeerIds().stream().map(rpc::getFollowerStatus))
         .sorted(Comparator.comparing(ReplicaStatus::id))
         .toList();
   }

@@ -3,6 +3,7 @@ package io.weir.coordinator.raft;
 /**
  * One replica as the leader sees it.
  *
- * @param caughtUp true if it answered the leader's latest request and had every committed entry
+ * @param responsive true if it answered the leader's latest request
+ * @param caughtUp true if it also had every committed entry
  */
-public record ReplicaStatus(String id, boolean leader, boolean caughtUp) {}
+public record ReplicaStatus(String id, boolean leader, boolean responsive, boolean caughtUp) {}

@@ -52,6 +52,9 @@ public sealed interface ControlMessage {
   /** Answered with a {@link PlanResponse}. */
   record DescribeRequest(long requestId, JobSpec job, JobPlan plan) implements ControlMessage {}
 
+  /** Answered with a {@link PlanResponse}. */
+  record RestoreCheckRequest(long requestId, Deployment deployment) implements ControlMessage {}
+
   /** Answered with {@link StoreReached} once a write to the store has succeeded. */
   record ProbeStore() implements ControlMessage {}
 

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
@@ -244,6 +245,14 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
                   .warmUpJob(deployment)
                   .thenApply(
                       _ -> new PlannedJob(deployment.job().id(), deployment.plan(), List.of())));
+      case ControlMessage.RestoreCheckRequest(long requestId, Deployment deployment) ->
+          sendPlan(
+              sender,
+              requestId,
+              jobHost
+                  .checkRestore(deployment)
+                  .thenApply(
+                      _ -> new PlannedJob(deployment.job().id(), deployment.plan(), List.of())));
       case ControlMessage.ProbeStore _ -> probeStore(sender);
       case ControlMessage.Heartbeat _,
           ControlMessage.PlanResponse _,
@@ -258,7 +267,13 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
             (plan, failure) ->
                 sendReply(
                     leader,
-                    new ControlMessage.PlanResponse(requestId, plan, describeFailure(failure))));
+                    new ControlMessage.PlanResponse(
+                        requestId,
+                        plan,
+                        describeFailure(
+                            failure instanceof CompletionException
+                                ? failure.getCause()
+                                : failure))));
   }
 
   private void probeStore(NodeAddress leader) {

@@ -1,7 +1,10 @@
 package io.weir.http.status;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.JobPlan;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +13,11 @@ import org.jspecify.annotations.Nullable;
  * The status document of a job. Its size does not depend on the task count, and it has no secrets.
  *
  * @param stallCause why a job that should be running, or one of its sinks, makes no progress
- * @param commitAgeMillis null unless the job should be running
- * @param sourceLag unread offsets over all sources
- * @param watermarkLagMillis that of the vertex with the oldest known watermark
+ * @param commitAgeMillis null if it is unknown, or the job should not be running
+ * @param reporting true if all sources have recent reports. The rate omits the other tasks.
+ * @param sourceLag unread offsets over all sources, or null if that is unknown
+ * @param watermarkLagMillis that of the vertex with the oldest known watermark; null if a partition
+ *     without any record holds it
  * @param regions the main one first
  * @param vertices those of all regions; the id of a further copy starts with its region and a slash
  * @param errors newest first
@@ -28,8 +33,9 @@ public record JobStatus(
     @Nullable Long commitAgeMillis,
     int workerCount,
     int taskCount,
+    boolean reporting,
     double recordsPerSecond,
-    long sourceLag,
+    @Nullable Long sourceLag,
     @Nullable Long watermarkLagMillis,
     @Nullable Bottleneck bottleneck,
     @Nullable WatermarkHolder watermarkHolder,
@@ -54,6 +60,7 @@ public record JobStatus(
         commitAgeMillis,
         workerCount,
         taskCount,
+        reporting,
         recordsPerSecond,
         sourceLag,
         watermarkLagMillis,
@@ -67,6 +74,31 @@ public record JobStatus(
         List.of());
   }
 
+  /**
+   * Returns how long output has waited for event time: what a partition holds back, or the
+   * watermark lag while there is input. It is 0 for an idle job, whose watermark lag grows.
+   */
+  public long computeEventTimeDelayMillis() {
+    long heldMillis =
+        watermarkHolder == null
+            ? 0
+            : requireNonNullElse(watermarkHolder.lagMillis(), watermarkHolder.silenceMillis());
+    boolean hasInput = recordsPerSecond > 0 || requireNonNullElse(sourceLag, 0L) > 0;
+    return Math.max(heldMillis, hasInput ? requireNonNullElse(watermarkLagMillis, 0L) : 0);
+  }
+
+  /** Returns null if the lag of any source is unknown. */
+  static @Nullable Long sumSourceLags(Collection<Vertex> sources) {
+    long sum = 0;
+    for (Vertex source : sources) {
+      if (source.sourceLag() == null) {
+        return null;
+      }
+      sum += source.sourceLag();
+    }
+    return sum;
+  }
+
   /** The observed state. {@code RUNNING} means that every task of the current attempt runs. */
   public enum State {
     STARTING,
@@ -74,39 +106,52 @@ public record JobStatus(
     RESTARTING,
     STOPPED,
     FINISHED,
-    CANCELLED
+    CANCELLED;
+
+    /** Returns true if the job should be running. */
+    public boolean isDeployed() {
+      return this == STARTING || this == RUNNING || this == RESTARTING;
+    }
   }
 
-  /** One region, with the ids of its workers and vertices. */
+  /**
+   * One region, with the ids of its workers and vertices.
+   *
+   * @param recentFailureCount its failed attempts in the last 10 minutes, up to 8
+   */
   public record Region(
       String name,
       State state,
       int attempt,
       long committedCheckpoint,
       @Nullable Long commitAgeMillis,
-      long sourceLag,
+      @Nullable Long sourceLag,
+      int recentFailureCount,
       List<String> workers,
       List<String> vertices) {}
 
   /**
    * The totals of a vertex's tasks.
    *
+   * @param reporting false unless all tasks have recent reports; the figures are then incomplete
    * @param busyRatio the maximum over the tasks
    * @param backpressuredRatio the maximum over the tasks
    * @param watermarkLagMillis the wall clock minus the oldest watermark; null if that is unknown or
-   *     the input has ended
+   *     the input has ended, or has no times
+   * @param sourceLag null while a task has no recent report, or cannot read its input
    */
   public record Vertex(
       String id,
       JobPlan.VertexKind kind,
       int parallelism,
       List<String> operatorNames,
+      boolean reporting,
       long recordCount,
       double recordsPerSecond,
       double busyRatio,
       double backpressuredRatio,
       @Nullable Long watermarkLagMillis,
-      long sourceLag,
+      @Nullable Long sourceLag,
       long stateBytes,
       long bufferedBytes) {}
 
@@ -154,7 +199,12 @@ public record JobStatus(
       String worker,
       @Nullable Long lagMillis,
       long silenceMillis,
-      String description) {}
+      String description) {
+    /** Returns true if {@code holder} has never had a record, so that there is no watermark. */
+    static boolean preventsWatermark(@Nullable WatermarkHolder holder) {
+      return holder != null && holder.lagMillis() == null;
+    }
+  }
 
   /** Why an attempt ended. The last three components are empty if they do not apply. */
   public record Failure(

@@ -14,6 +14,8 @@ import java.util.stream.IntStream;
 
 /** Aggregates the statuses of a job's tasks into its status document. */
 final class JobSummary {
+  private static final long RECENT_FAILURE_MILLIS = 600_000;
+
   private final JobView view;
   private final JobPlan plan;
   private final List<List<TaskStatus>> tasks;
@@ -42,7 +44,8 @@ final class JobSummary {
             .filter(Objects::nonNull)
             .max(Long::compare)
             .orElse(null);
-    long sourceLag = sources.stream().mapToLong(JobStatus.Vertex::sourceLag).sum();
+    Long sourceLag = JobStatus.sumSourceLags(sources);
+    JobStatus.WatermarkHolder holder = WatermarkSearch.findHolder(plan, tasks);
     var region =
         new JobStatus.Region(
             view.getRegionName(),
@@ -51,6 +54,10 @@ final class JobSummary {
             view.committedCheckpointId(),
             deployed ? view.commitAgeMillis() : null,
             sourceLag,
+            (int)
+                view.record().errors().stream()
+                    .filter(failure -> nowMillis - failure.epochMillis() < RECENT_FAILURE_MILLIS)
+                    .count(),
             deployed
                 ? deployment.placement().workers().stream().map(NodeAddress::id).toList()
                 : List.of(),
@@ -65,11 +72,12 @@ final class JobSummary {
         region.commitAgeMillis(),
         region.workers().size(),
         tasks.stream().mapToInt(List::size).sum(),
+        sources.stream().allMatch(JobStatus.Vertex::reporting),
         Math.rint(sources.stream().mapToDouble(JobStatus.Vertex::recordsPerSecond).sum()),
         sourceLag,
-        watermarkLagMillis,
+        JobStatus.WatermarkHolder.preventsWatermark(holder) ? null : watermarkLagMillis,
         new BottleneckSearch(plan, tasks).findBottleneck(),
-        WatermarkSearch.findHolder(plan, tasks),
+        holder,
         mask.maskParameters(),
         List.of(region),
         vertices,
@@ -105,17 +113,22 @@ final class JobSummary {
     JobPlan.Vertex vertex = plan.vertices().get(vertexIndex);
     List<TaskStatus> members = getTasks(vertexIndex);
     long watermark = members.stream().mapToLong(TaskStatus::watermark).min().orElse(Long.MIN_VALUE);
+    boolean reporting = !members.isEmpty() && members.stream().allMatch(TaskStatus::reporting);
     return new JobStatus.Vertex(
         vertex.id(),
         vertex.kind(),
         vertex.parallelism(),
         vertex.operatorNames(),
+        reporting,
         members.stream().mapToLong(TaskStatus::recordCount).sum(),
         Math.rint(members.stream().mapToDouble(TaskStatus::recordsPerSecond).sum() * 10) / 10,
         members.stream().mapToDouble(TaskStatus::busyRatio).max().orElse(0),
         members.stream().mapToDouble(TaskStatus::backpressuredRatio).max().orElse(0),
-        watermark == Long.MIN_VALUE || watermark == Long.MAX_VALUE ? null : nowMillis - watermark,
-        members.stream().mapToLong(TaskStatus::sourceLag).sum(),
+        // The watermark of a log without timestamps stays at or below 0.
+        watermark <= 0 || watermark == Long.MAX_VALUE ? null : nowMillis - watermark,
+        reporting && members.stream().noneMatch(TaskStatus::stalled)
+            ? members.stream().mapToLong(TaskStatus::sourceLag).sum()
+            : null,
         members.stream().mapToLong(TaskStatus::stateBytes).sum(),
         members.stream().mapToLong(TaskStatus::bufferedBytes).sum());
   }

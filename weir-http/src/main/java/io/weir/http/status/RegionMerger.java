@@ -23,6 +23,10 @@ final class RegionMerger {
           JobStatus.State.CANCELLED,
           JobStatus.State.FINISHED);
 
+  /** An unknown figure may exceed any other. */
+  private static final Comparator<@Nullable Long> UNKNOWN_LAST =
+      Comparator.nullsLast(Long::compare);
+
   private final JobStatus job;
   private final JobStatus added;
 
@@ -49,8 +53,10 @@ final class RegionMerger {
                 Collectors.toMap(
                     vertex -> vertex.id().substring(vertex.id().indexOf('/') + 1),
                     vertex -> vertex,
-                    BinaryOperator.maxBy(Comparator.comparingLong(JobStatus.Vertex::sourceLag))))
+                    BinaryOperator.maxBy(
+                        Comparator.comparing(JobStatus.Vertex::sourceLag, UNKNOWN_LAST))))
             .values();
+    JobStatus.WatermarkHolder holder = selectWatermarkHolder();
     return new JobStatus(
         job.id(),
         job.name(),
@@ -62,14 +68,19 @@ final class RegionMerger {
             : prefixRegion(added.stallCause()),
         Math.max(job.attempt(), added.attempt()),
         Math.max(job.committedCheckpoint(), added.committedCheckpoint()),
-        findMaximum(job.commitAgeMillis(), added.commitAgeMillis()),
+        UNKNOWN_LAST.compare(job.commitAgeMillis(), added.commitAgeMillis()) > 0
+            ? job.commitAgeMillis()
+            : added.commitAgeMillis(),
         (int) regions.stream().flatMap(region -> region.workers().stream()).distinct().count(),
         job.taskCount() + added.taskCount(),
+        job.reporting() && added.reporting(),
         Math.rint(sources.stream().mapToDouble(JobStatus.Vertex::recordsPerSecond).sum()),
-        sources.stream().mapToLong(JobStatus.Vertex::sourceLag).sum(),
-        findMaximum(job.watermarkLagMillis(), added.watermarkLagMillis()),
+        JobStatus.sumSourceLags(sources),
+        JobStatus.WatermarkHolder.preventsWatermark(holder)
+            ? null
+            : findMaximum(job.watermarkLagMillis(), added.watermarkLagMillis()),
         selectBottleneck(),
-        selectWatermarkHolder(),
+        holder,
         job.parameters(),
         regions,
         appendElements(job.vertices(), added.vertices().stream().map(this::adaptVertex)).toList(),
@@ -82,7 +93,9 @@ final class RegionMerger {
 
   private JobStatus.@Nullable Bottleneck selectBottleneck() {
     JobStatus.Bottleneck found = added.bottleneck();
-    return found == null || (job.bottleneck() != null && job.sourceLag() >= added.sourceLag())
+    return found == null
+            || (job.bottleneck() != null
+                && UNKNOWN_LAST.compare(job.sourceLag(), added.sourceLag()) >= 0)
         ? job.bottleneck()
         : new JobStatus.Bottleneck(
             qualifyId(found.vertex()),
@@ -95,7 +108,9 @@ final class RegionMerger {
 
   private JobStatus.@Nullable WatermarkHolder selectWatermarkHolder() {
     JobStatus.WatermarkHolder found = added.watermarkHolder();
-    return found == null || job.watermarkHolder() != null
+    JobStatus.WatermarkHolder former = job.watermarkHolder();
+    return found == null
+            || (former != null && UNKNOWN_LAST.compare(former.lagMillis(), found.lagMillis()) >= 0)
         ? job.watermarkHolder()
         : new JobStatus.WatermarkHolder(
             qualifyId(found.source()),
@@ -126,6 +141,7 @@ final class RegionMerger {
         region.committedCheckpoint(),
         region.commitAgeMillis(),
         region.sourceLag(),
+        region.recentFailureCount(),
         region.workers(),
         region.vertices().stream().map(this::qualifyId).toList());
   }
@@ -136,6 +152,7 @@ final class RegionMerger {
         vertex.kind(),
         vertex.parallelism(),
         vertex.operatorNames(),
+        vertex.reporting(),
         vertex.recordCount(),
         vertex.recordsPerSecond(),
         vertex.busyRatio(),

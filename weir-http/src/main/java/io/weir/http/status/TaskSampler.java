@@ -69,6 +69,7 @@ final class TaskSampler {
         taskIndex,
         worker,
         reporting,
+        last.stallCause() != null,
         last.recordsIn(),
         Math.rint((last.recordsIn() - first.recordsIn()) * perSecond * 10) / 10,
         roundRatio((last.busyNanos() - first.busyNanos()) * perNano),

@@ -7,7 +7,9 @@ import java.util.List;
 /**
  * One task, with rates and ratios over the last few seconds.
  *
- * @param reporting false if its worker has sent no recent report; rates and ratios are then 0
+ * @param reporting false if its worker has sent no recent report; rates and ratios are then 0, and
+ *     the other figures are old
+ * @param stalled true if it retries a call or waits for one
  * @param watermark {@code Long.MIN_VALUE} before the first
  */
 public record TaskStatus(
@@ -15,6 +17,7 @@ public record TaskStatus(
     int taskIndex,
     String worker,
     boolean reporting,
+    boolean stalled,
     long recordCount,
     double recordsPerSecond,
     double busyRatio,

@@ -29,6 +29,7 @@ final class WatermarkSearch {
             .filter(vertexIndex -> affectsEventTime(plan, vertexIndex))
             .mapToObj(tasks::get)
             .flatMap(List::stream)
+            .filter(TaskStatus::reporting)
             .flatMap(
                 task ->
                     task.partitions().stream()

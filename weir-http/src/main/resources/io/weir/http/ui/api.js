@@ -3,6 +3,10 @@
 const TOKEN_KEY = "weir-token";
 const TIMEOUT_MILLIS = 10_000;
 
+export const SILENCE_MESSAGE =
+  "this coordinator does not answer, so the figures are old. " +
+  "Open another coordinator, whose URL weir ui --directory D prints, or start the coordinators that are down";
+
 export class UnauthorizedError extends Error {}
 
 export function hasToken() {
@@ -23,7 +27,7 @@ export async function fetchJson(path) {
     headers: { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY))}` },
     signal: AbortSignal.timeout(TIMEOUT_MILLIS),
   }).catch((cause) => {
-    throw new Error("this coordinator does not answer", { cause });
+    throw new Error(SILENCE_MESSAGE, { cause });
   });
   if (response.status === 401) {
     throw new UnauthorizedError("This is not the cluster's token.");

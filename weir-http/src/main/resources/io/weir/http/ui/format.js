@@ -3,6 +3,9 @@
 export const UNKNOWN = "–";
 
 export function formatCount(value) {
+  if (value === null) {
+    return UNKNOWN;
+  }
   if (value < 1000) {
     return String(value < 10 ? Math.round(value * 10) / 10 : Math.round(value));
   }
@@ -12,6 +15,11 @@ export function formatCount(value) {
 
 export function formatBytes(bytes) {
   return formatCount(bytes).replace(/[kMGT]?$/, " $&B");
+}
+
+/** `subject` is a job, a vertex or a task. */
+export function formatRate(subject, unit = "") {
+  return subject.reporting ? formatCount(subject.records_per_second) + unit : UNKNOWN;
 }
 
 export function formatRatio(ratio) {

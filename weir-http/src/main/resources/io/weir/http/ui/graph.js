@@ -1,7 +1,7 @@
 // The job graph. It draws vertices and not tasks, so its size does not depend on the parallelism.
 
 import { createHtml, createSvg } from "./dom.js";
-import { formatBytes, formatCount, formatRatio } from "./format.js";
+import { formatBytes, formatCount, formatRate, formatRatio, UNKNOWN } from "./format.js";
 import { computeLayout, LABEL_WIDTH, VERTEX_WIDTH } from "./layout.js";
 import { classifyLoad, createLegend, getJobLink } from "./widgets.js";
 
@@ -15,7 +15,7 @@ export function renderGraph(job, selectedIndex) {
   const drawing = createSvg(
     "svg",
     { viewBox: `0 0 ${width} ${height}`, width, class: width <= MAX_SCALED_WIDTH ? "scaled" : "" },
-    job.edges.map((edge, index) => renderEdge(edge, paths[index])),
+    job.edges.map((edge, index) => renderEdge(edge, job.vertices[edge.source_vertex].reporting, paths[index])),
     job.vertices.map((_, index) => renderVertex(job, index, boxes[index], index === selectedIndex)),
   );
   return createHtml(
@@ -50,8 +50,8 @@ function renderVertex(job, index, box, selected) {
       createSvg("rect", { class: "box", width: VERTEX_WIDTH, height: box.height, rx: 8 }),
       createText("name", PADDING, 24, truncateText(vertex.id, 18)),
       createText("detail", PADDING, 41, `${vertex.kind.toLowerCase()} × ${vertex.parallelism}`),
-      createText("rate", PADDING, 64, `${formatCount(vertex.records_per_second)}/s`),
-      createText("detail right", right, 64, `busy ${formatRatio(vertex.busy_ratio)}`),
+      createText("rate", PADDING, 64, formatRate(vertex, "/s")),
+      createText("detail right", right, 64, vertex.reporting ? `busy ${formatRatio(vertex.busy_ratio)}` : "no report"),
       createBar("track", PADDING, barWidth),
       createBar("busy-bar", PADDING, busyWidth),
       createBar("blocked-bar", PADDING + busyWidth, blockedWidth),
@@ -59,24 +59,25 @@ function renderVertex(job, index, box, selected) {
   );
 }
 
-function renderEdge(edge, { data, end }) {
+function renderEdge(edge, reporting, { data, end }) {
   const creditRatio = edge.used_credit_bytes / Math.max(1, edge.credit_bytes);
   const labelX = end.x - LABEL_WIDTH / 2 - 4;
   const credit = `${formatBytes(edge.used_credit_bytes)} of ${formatBytes(edge.credit_bytes)} credit`;
+  const traffic = `${formatBytes(edge.bytes_per_second)}/s, ${credit}`;
   return createSvg(
     "g",
     { class: `edge ${edge.blocked ? "backpressured" : ""}` },
     createSvg(
       "title",
       {},
-      `${edge.name}: ${edge.routing.toLowerCase()}, ${formatBytes(edge.bytes_per_second)}/s, ${credit}`,
+      `${edge.name}: ${edge.routing.toLowerCase()}, ${reporting ? traffic : "no report"}`,
     ),
     createSvg("path", { class: "line", d: data, "stroke-width": 1 + Math.log10(1 + edge.records_per_second) / 3 }),
     createSvg("path", { class: "arrow", d: `M${end.x} ${end.y}l-9 -5v10z` }),
     createSvg(
       "text",
       { class: "rate", x: labelX, y: end.y - 6 },
-      `${formatCount(edge.records_per_second)}/s · credit ${formatRatio(creditRatio)}`,
+      reporting ? `${formatCount(edge.records_per_second)}/s · credit ${formatRatio(creditRatio)}` : UNKNOWN,
     ),
     createSvg("text", { class: "detail", x: labelX, y: end.y + 14 }, truncateText(edge.transports.join(" + "), 22)),
   );

@@ -3,10 +3,10 @@
 import { fetchJson } from "./api.js";
 import { renderCheckpoints } from "./checkpoints.js";
 import { createHtml } from "./dom.js";
-import { formatCount, formatMillis, formatTime } from "./format.js";
+import { formatCount, formatMillis, formatRate, formatTime } from "./format.js";
 import { renderGraph } from "./graph.js";
 import { renderTasks } from "./tasks.js";
-import { createBadge, createNote, createTable, getJobLink } from "./widgets.js";
+import { createBadge, createJobBadges, createNote, createTable, createText, getJobLink } from "./widgets.js";
 
 const STALE_COMMIT_MILLIS = 5000;
 
@@ -19,7 +19,7 @@ export async function loadJobPage(nameOrId, tab = "checkpoints", vertexText = ""
       "div",
       { class: "title" },
       createHtml("h1", {}, job.name),
-      createBadge(job.state),
+      createJobBadges(job),
       createNote(`attempt ${job.attempt} · checkpoint ${job.committed_checkpoint} · ${job.id}`),
     ),
     renderFigures(job),
@@ -47,7 +47,7 @@ async function loadPanel(job, tab, vertexIndex) {
       return job.errors.length === 0 ? createNote("No attempt has failed.") : job.errors.map(renderFailure);
     case "parameters":
       return createTable(
-        { Name: ([name]) => name, Value: ([, value]) => value },
+        { Name: ([name]) => createText(name), Value: ([, value]) => createText(value) },
         Object.entries(job.parameters),
         "The job has no parameters.",
       );
@@ -72,7 +72,7 @@ function renderFigures(job) {
   return createHtml(
     "dl",
     { id: "figures" },
-    createFigure("Input", `${formatCount(job.records_per_second)}/s`),
+    createFigure("Input", formatRate(job, "/s")),
     createFigure(
       "Last commit age",
       formatMillis(job.commit_age_millis),
@@ -92,7 +92,10 @@ function renderFindings(job) {
   return createHtml(
     "div",
     { id: "findings" },
-    job.state === "RESTARTING" && createFinding("saturated", "Failure", job.errors[0].message, "exceptions"),
+    job.stall_cause !== null && createFinding("stalled", "Stalled", job.stall_cause, "exceptions"),
+    job.state === "RESTARTING" &&
+      !job.stall_cause?.includes(job.errors[0].message) &&
+      createFinding("saturated", "Failure", job.errors[0].message, "exceptions"),
     bottleneck &&
       createFinding(
         "saturated",

@@ -1,11 +1,14 @@
 // Login, routing by the URL fragment, and the refresh loop.
 
-import { deleteToken, hasToken, saveToken, UnauthorizedError } from "./api.js";
+import { deleteToken, hasToken, saveToken, SILENCE_MESSAGE, UnauthorizedError } from "./api.js";
 import { loadJobsPage, loadWorkersPage } from "./cluster.js";
 import { createHtml, patchChildren } from "./dom.js";
 import { loadJobPage } from "./job.js";
 
 const REFRESH_MILLIS = 1000;
+
+/** A slower response marks the page as old, and is still awaited. */
+const SILENCE_MILLIS = 2000;
 const TOKEN_FRAGMENT = "#token=";
 
 const [page, notice, login, token, navigation, logout] = [
@@ -20,6 +23,10 @@ const [page, notice, login, token, navigation, logout] = [
 /** Identifies the latest refresh, so that a slow response cannot replace a newer page. */
 let refreshCount = 0;
 let timer;
+let silenceTimer;
+
+/** The fragment whose figures the page shows. */
+let shownFragment;
 
 function loadPage() {
   const [section, ...segments] = location.hash.split("/").slice(1).map(decodeURIComponent);
@@ -35,8 +42,16 @@ function showNotice(text) {
   page.classList.toggle("stale", text !== "");
 }
 
+function showFailure(cause) {
+  if (shownFragment !== location.hash) {
+    page.replaceChildren();
+  }
+  showNotice(`Cannot refresh: ${cause}.`);
+}
+
 async function refreshPage() {
   clearTimeout(timer);
+  clearTimeout(silenceTimer);
   const refreshId = ++refreshCount;
   if (location.hash.startsWith(TOKEN_FRAGMENT)) {
     saveToken(location.hash.slice(TOKEN_FRAGMENT.length));
@@ -48,18 +63,21 @@ async function refreshPage() {
     page.replaceChildren();
     return;
   }
+  silenceTimer = setTimeout(() => showFailure(SILENCE_MESSAGE), SILENCE_MILLIS);
   const [result] = await Promise.allSettled([Promise.resolve().then(loadPage)]);
   if (refreshId !== refreshCount) {
     return;
   }
+  clearTimeout(silenceTimer);
   if (result.status === "fulfilled") {
+    shownFragment = location.hash;
     patchChildren(page, createHtml("main", {}, result.value));
     showNotice("");
   } else if (result.reason instanceof UnauthorizedError) {
     logOut(result.reason.message);
     return;
   } else {
-    showNotice(`Cannot refresh: ${result.reason.message}.`);
+    showFailure(result.reason.message);
   }
   if (!document.hidden) {
     timer = setTimeout(refreshPage, REFRESH_MILLIS);

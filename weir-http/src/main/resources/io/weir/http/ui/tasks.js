@@ -1,7 +1,7 @@
 // The tasks of one vertex: a cell for each, and rows for the busiest.
 
 import { createHtml } from "./dom.js";
-import { formatBytes, formatCount, formatMillis, formatRatio, formatTime } from "./format.js";
+import { formatBytes, formatMillis, formatRate, formatRatio, formatTime, UNKNOWN } from "./format.js";
 import { classifyLoad, createNote, createRatioBar, createTable } from "./widgets.js";
 
 const MAX_ROW_COUNT = 16;
@@ -15,12 +15,12 @@ export function renderTasks(vertex, tasks) {
   const columns = {
     Task: (task) => task.task_index,
     Worker: (task) => task.worker + (task.reporting ? "" : " (no report)"),
-    "Records/s": (task) => formatCount(task.records_per_second),
-    Busy: (task) => createRatioBar(task.busy_ratio, "normal"),
-    Backpressured: (task) => createRatioBar(task.backpressured_ratio, "backpressured"),
-    Watermark: (task) => formatTime(task.watermark),
-    State: (task) => formatBytes(task.state_bytes),
-    Buffered: (task) => formatBytes(task.buffered_bytes),
+    "Records/s": (task) => formatRate(task),
+    Busy: hideIfOld((task) => createRatioBar(task.busy_ratio, "normal")),
+    Backpressured: hideIfOld((task) => createRatioBar(task.backpressured_ratio, "backpressured")),
+    Watermark: hideIfOld((task) => formatTime(task.watermark)),
+    State: hideIfOld((task) => formatBytes(task.state_bytes)),
+    Buffered: hideIfOld((task) => formatBytes(task.buffered_bytes)),
   };
   return [
     createHtml("h2", {}, vertex.operator_names.join(" › ")),
@@ -29,14 +29,21 @@ export function renderTasks(vertex, tasks) {
       createNote(`The ${rows.length} busiest of ${tasks.length} tasks:`),
     ],
     createTable(columns, rows, "The job has no running tasks."),
-    renderPartitions(tasks.flatMap((task) => task.partitions)),
+    renderPartitions(
+      tasks.flatMap((task) => task.partitions.map((partition) => ({ ...partition, reporting: task.reporting }))),
+    ),
   ];
+}
+
+/** Returns a column that is unknown in each row without a recent report. */
+function hideIfOld(getCell) {
+  return (row) => (row.reporting ? getCell(row) : UNKNOWN);
 }
 
 function renderCell(task) {
   return createHtml("i", {
     class: task.reporting ? classifyLoad(task) : "silent",
-    title: `task ${task.task_index} on ${task.worker}: busy ${formatRatio(task.busy_ratio)}`,
+    title: `task ${task.task_index} on ${task.worker}: ${task.reporting ? `busy ${formatRatio(task.busy_ratio)}` : "no report"}`,
   });
 }
 
@@ -44,9 +51,9 @@ function renderPartitions(partitions) {
   const oldest = partitions.toSorted((left, right) => left.log_time - right.log_time).slice(0, MAX_ROW_COUNT);
   const columns = {
     Partition: (partition) => partition.partition,
-    "Next offset": (partition) => partition.next_offset,
-    "Log time": (partition) => formatTime(partition.log_time),
-    "Since last record": (partition) => formatMillis(partition.silence_millis),
+    "Next offset": hideIfOld((partition) => partition.next_offset),
+    "Log time": hideIfOld((partition) => formatTime(partition.log_time)),
+    "Since last record": hideIfOld((partition) => formatMillis(partition.silence_millis)),
   };
   return (
     partitions.length > 0 && [

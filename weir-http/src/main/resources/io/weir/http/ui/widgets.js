@@ -39,8 +39,20 @@ export function createNote(text) {
   return createHtml("p", { class: "note" }, text);
 }
 
+/** Returns a cell's content that may wrap. */
+export function createText(text) {
+  return createHtml("span", { class: "text" }, text);
+}
+
 export function createBadge(state) {
   return createHtml("span", { class: `badge ${state.toLowerCase()}` }, state.toLowerCase());
+}
+
+export function createJobBadges(job) {
+  if (job.stall_cause === null) {
+    return createBadge(job.state);
+  }
+  return [job.state !== "RUNNING" && [createBadge(job.state), " "], createBadge("stalled")];
 }
 
 export function createRatioBar(ratio, kind) {

@@ -24,6 +24,12 @@ public interface JobHost {
    */
   CompletableFuture<JobPlan> describePlan(JobSpec job, JobPlan plan);
 
+  /**
+   * Fails with a message for the user if a sink of {@code deployment}, which starts from a
+   * savepoint, would repeat output. Changes no destination's progress.
+   */
+  CompletableFuture<?> checkRestore(Deployment deployment);
+
   /** Loads the classes that the tasks of {@code deployment} need, without running any. */
   CompletableFuture<?> warmUpJob(Deployment deployment);
 

@@ -1,5 +1,7 @@
 package io.weir.protocol.job;
 
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import java.util.regex.Pattern;
 
 /**
@@ -46,6 +48,21 @@ public final class StoreLayout {
    */
   public static String getStateFilePrefix(long checkpointId) {
     return STATE_FILE_PREFIX + formatId(checkpointId) + "-";
+  }
+
+  /** Returns the empty object that ends the publication limit which {@code attempt} has set. */
+  public static String getClaimObject(String jobId, String sinkId, int shard, int attempt) {
+    return "%sclaims/%s-%s-%s"
+        .formatted(
+            getJobPrefix(jobId),
+            UUID.nameUUIDFromBytes(sinkId.getBytes(StandardCharsets.UTF_8)),
+            shard,
+            attempt);
+  }
+
+  /** Returns the empty object that {@code attempt} writes before it resets a shard's progress. */
+  public static String getResetObject(String jobId, String sinkId, int shard, int attempt) {
+    return getClaimObject(jobId, sinkId, shard, attempt) + "-reset";
   }
 
   static String getSavepointLinkObject(String jobId) {

@@ -190,6 +190,11 @@ public final class WorkerRuntime implements JobHost {
   }
 
   @Override
+  public CompletableFuture<?> checkRestore(Deployment deployment) {
+    return new SavepointSinks(services, deployment).checkShards();
+  }
+
+  @Override
   public CompletableFuture<?> warmUpJob(Deployment deployment) {
     return CompletableFuture.runAsync(
         () -> WarmUp.loadJob(services, deployment), services.scheduler()::executeBlocking);

@@ -169,6 +169,17 @@ public final class CheckpointStorage implements JobStorage {
   }
 
   @Override
+  public void putMarker(String objectName) throws IOException {
+    store.putObject(objectName, ObjectContent.wrapBytes(new byte[0]));
+  }
+
+  @Override
+  public boolean hasMarker(String objectName) throws IOException {
+    return store.listObjects(objectName, "").stream()
+        .anyMatch(object -> object.name().equals(objectName));
+  }
+
+  @Override
   public List<TaskSnapshot> readCheckpoint(long checkpointId, int objectIndex) throws IOException {
     return readTasks(checkpointId, objectIndex).stream()
         .map(

@@ -79,6 +79,11 @@ public interface JobStorage {
   /** Durably records that a job has continued a savepoint's output. The record outlasts the job. */
   void recordRestore(String restoreKey, String submissionId) throws IOException;
 
+  /** Durably writes an empty object. */
+  void putMarker(String objectName) throws IOException;
+
+  boolean hasMarker(String objectName) throws IOException;
+
   /** Reads the index of one object. Each call returns new blobs, which load on demand. */
   List<TaskSnapshot> readCheckpoint(long checkpointId, int objectIndex) throws IOException;
 

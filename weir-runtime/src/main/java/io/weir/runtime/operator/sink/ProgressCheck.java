@@ -31,7 +31,8 @@ record ProgressCheck(
     if (current != null && isOwn(current) && current.attempt() > shard.attempt()) {
       throw new ProgressConflictException(
           "the destination's progress is from attempt=%d, after attempt=%d"
-              .formatted(current.attempt(), shard.attempt()));
+              .formatted(current.attempt(), shard.attempt()),
+          current.attempt());
     }
     SinkProgress progress =
         current != null && (isOwn(current) || findPredecessor(current).isPresent())
@@ -102,10 +103,36 @@ record ProgressCheck(
     return shard.formatCommand(Repair.Action.RESET_SINK);
   }
 
+  /** Returns this check without the predecessors whose progress the shard does not continue. */
+  ProgressCheck retainContinuedPredecessors() {
+    return new ProgressCheck(
+        shard,
+        ownership.withPermission(ownership.permission()),
+        minSequence,
+        maxSequence,
+        confirmedSequence);
+  }
+
+  /** Returns this check, which also accepts the job's progress up to {@code attempt}. */
+  ProgressCheck acceptAttempt(int attempt) {
+    return new ProgressCheck(
+        new ShardIdentity(
+            shard.jobName(),
+            shard.jobSequence(),
+            attempt,
+            shard.sinkId(),
+            shard.index(),
+            shard.keyed()),
+        ownership,
+        minSequence,
+        maxSequence,
+        confirmedSequence);
+  }
+
   static ProgressConflictException createRepetitionError(String evidence) {
     return new ProgressConflictException(
         evidence
-            + ", so this job would repeat output. Cancel it and use a later savepoint or"
+            + ", so this job would repeat output. Use a later savepoint, or"
             + " --allow-repeated-output");
   }
 

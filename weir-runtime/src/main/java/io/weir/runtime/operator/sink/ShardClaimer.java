@@ -8,12 +8,14 @@ import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.StoreLayout;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.sink.ShardOwnership.Permission;
 import io.weir.runtime.operator.sink.ShardOwnership.Predecessor;
 import io.weir.state.checkpoint.JobStorage;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the writers of one shard and attempt, each after a {@link ProgressCheck}. */
@@ -49,15 +51,49 @@ final class ShardClaimer {
             operator.vertex().id(),
             operator.memoryBytes());
     opened =
-        base == null || deployment.attempt() > CheckpointIds.getAttempt(base.checkpointId()) + 1;
+        base == null
+            || !base.savepoint()
+            || deployment.attempt() > CheckpointIds.getAttempt(base.checkpointId()) + 1;
+  }
+
+  /** Refuses what {@link #claimShard} would refuse now, and changes no progress. */
+  void checkShard(ProgressCheck check) throws IOException {
+    if (check.ownership().listContinuedPredecessors().isEmpty()) {
+      return;
+    }
+    var _ = checkFirstRestore(check);
+    if (!(sink instanceof ClaimableSink<?> claimable)) {
+      var _ = checkPredecessor(check);
+      return;
+    }
+    try {
+      claimable.claimShard(context, check.shard().index(), new TrialClaim(check)).close();
+    } catch (TrialClaim.PassedException _) {
+      // The exception has withdrawn the claim.
+    }
+  }
+
+  Claim claimShard(ProgressCheck check) throws IOException {
+    String restoreKey = checkFirstRestore(check);
+    Claim claim = openWriter(check.retainContinuedPredecessors());
+    try {
+      if (restoreKey != null) {
+        storage.recordRestore(restoreKey, context.jobId());
+      }
+    } catch (IOException | RuntimeException exception) {
+      claim.writer().close();
+      throw exception;
+    }
+    return claim;
   }
 
   /**
-   * The store also records a savepoint's restore, since the destination's progress can be deleted.
+   * The store also records a savepoint's restore, since the destination's progress can be deleted
+   * or have another name. Returns the key of that record, or null if there is to be none.
    */
-  Claim claimShard(ProgressCheck check) throws IOException {
+  private @Nullable String checkFirstRestore(ProgressCheck check) throws IOException {
     if (check.ownership().predecessors().isEmpty() || sink.getDestination().isEmpty()) {
-      return openWriter(check);
+      return null;
     }
     Predecessor job = check.ownership().predecessors().getLast();
     String restoreKey =
@@ -76,20 +112,16 @@ final class ShardClaimer {
       throw ProgressCheck.createRepetitionError(
           "job " + restoredId + " has restored the savepoint to " + sink.getDestination());
     }
-    Claim claim = openWriter(check);
-    try {
-      storage.recordRestore(restoreKey, context.jobId());
-    } catch (IOException | RuntimeException exception) {
-      claim.writer().close();
-      throw exception;
-    }
-    return claim;
+    return restoreKey;
   }
 
   private Claim openWriter(ProgressCheck check) throws IOException {
     int shard = check.shard().index();
     if (sink instanceof ClaimableSink<?> claimable) {
-      SinkWriter writer = claimable.claimShard(context, shard, check);
+      SinkWriter writer =
+          check.isReset()
+              ? resetShard(claimable, check)
+              : claimable.claimShard(context, shard, check);
       return new Claim(writer, writer.getPublishedSequence());
     }
     boolean inherited = !check.ownership().predecessors().isEmpty();
@@ -105,6 +137,32 @@ final class ShardClaimer {
     } catch (RuntimeException exception) {
       writer.close();
       throw exception;
+    }
+  }
+
+  /**
+   * A reset also displaces an attempt that the store has forgotten, as after a restored backup. It
+   * must not displace a real successor, so each attempt records its reset in the store first.
+   */
+  private SinkWriter resetShard(ClaimableSink<?> claimable, ProgressCheck check)
+      throws IOException {
+    int shard = check.shard().index();
+    IntFunction<String> getMarkerName =
+        attempt ->
+            StoreLayout.getResetObject(context.jobId(), context.operatorId(), shard, attempt);
+    storage.putMarker(getMarkerName.apply(context.attempt()));
+    try {
+      return claimable.claimShard(context, shard, check);
+    } catch (ProgressConflictException conflict) {
+      if (conflict.laterAttempt == 0) {
+        throw conflict;
+      }
+      for (int attempt = context.attempt() + 1; attempt <= conflict.laterAttempt; attempt++) {
+        if (storage.hasMarker(getMarkerName.apply(attempt))) {
+          throw conflict;
+        }
+      }
+      return claimable.claimShard(context, shard, check.acceptAttempt(conflict.laterAttempt));
     }
   }
 

@@ -67,6 +67,18 @@ record ShardOwnership(
   }
 
   ShardOwnership withPermission(Permission granted) {
-    return new ShardOwnership(progressName, status, predecessors, granted, conflict);
+    return new ShardOwnership(progressName, status, listContinuedPredecessors(), granted, conflict);
+  }
+
+  /**
+   * Returns the predecessors whose progress the shard continues. One that may repeat output and
+   * inherits no chunk continues none, and only records the restore.
+   */
+  List<Predecessor> listContinuedPredecessors() {
+    return permission == Permission.REPEAT_OUTPUT
+            && !predecessors.isEmpty()
+            && predecessors.getLast().sequenceOffset() == predecessors.getLast().lastSequence()
+        ? List.of()
+        : predecessors;
   }
 }

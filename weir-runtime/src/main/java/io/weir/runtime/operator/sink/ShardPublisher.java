@@ -40,6 +40,7 @@ final class ShardPublisher {
   private final OperatorContext context;
   private final ShardIdentity shard;
   private final ShardClaimer claimer;
+  private final PublicationLimit limit;
   private final long divertSequence;
 
   /** The last restored chunk if the previous attempt has published all of them, and otherwise 0. */
@@ -85,12 +86,24 @@ final class ShardPublisher {
     ownership = state.ownership();
     publishedSequence = state.releasedSequence();
     attemptedSequence = state.getLastSequence();
+    limit = new PublicationLimit(context, attemptedSequence);
     divertSequence = state.divertSequence();
     Deployment.Base base = context.deployment().base();
     confirmedBaseSequence =
         base == null || base.savepoint() || base.unpublished() ? 0 : state.getLastSequence();
     claimer = new ShardClaimer(context, sink, ownership.progressName());
     mailbox = new Mailbox(context.scheduler()::executeBlocking);
+  }
+
+  PublicationLimit getLimit() {
+    return limit;
+  }
+
+  /**
+   * Checks the progress without a claim, and runs {@code passListener} in the task if it passes.
+   */
+  void checkProgress(Runnable passListener) {
+    executeCall(() -> attemptCheck(passListener));
   }
 
   /**
@@ -166,6 +179,29 @@ final class ShardPublisher {
         });
   }
 
+  private void attemptCheck(Runnable passListener) {
+    try {
+      if (!closed) {
+        claimer.checkShard(createCheck());
+        failureCount = 0;
+        setStallCause(null);
+        context.taskExecutor().execute(passListener);
+      }
+    } catch (IOException | UncheckedIOException exception) {
+      scheduleRetry(exception, () -> attemptCheck(passListener));
+    } catch (RuntimeException | LinkageError exception) {
+      stopPublishing(exception);
+    }
+  }
+
+  private void scheduleRetry(Exception failure, Runnable call) {
+    long backoffMillis = BACKOFF.computeDelayMillis(failureCount++);
+    logRetry(backoffMillis, failure);
+    context
+        .scheduler()
+        .scheduleAction(TimeUnit.MILLISECONDS.toNanos(backoffMillis), () -> executeCall(call));
+  }
+
   private void attemptPreparation(ChunkRange chunks, long committedSequence) {
     long lastSequence = chunks.lastSequence();
     try {
@@ -211,13 +247,7 @@ final class ShardPublisher {
       stopPublishing(new UncheckedIOException(exception.getMessage(), exception));
     } catch (IOException | UncheckedIOException exception) {
       closeWriter();
-      long backoffMillis = BACKOFF.computeDelayMillis(failureCount++);
-      logRetry(backoffMillis, exception);
-      context
-          .scheduler()
-          .scheduleAction(
-              TimeUnit.MILLISECONDS.toNanos(backoffMillis),
-              () -> executeCall(() -> attemptPublication(chunks)));
+      scheduleRetry(exception, () -> attemptPublication(chunks));
       return;
     } catch (RuntimeException | LinkageError exception) {
       stopPublishing(exception);
@@ -276,10 +306,7 @@ final class ShardPublisher {
   private SinkWriter openWriter() throws IOException {
     if (writer == null) {
       attemptedSequence = Math.max(attemptedSequence, announcedSequence);
-      ShardClaimer.Claim claim =
-          claimer.claimShard(
-              new ProgressCheck(
-                  shard, ownership, publishedSequence, attemptedSequence, confirmedBaseSequence));
+      ShardClaimer.Claim claim = claimShard();
       writer = claim.writer();
       failureCount = claim.sequence() > publishedSequence ? 0 : failureCount;
       publishedSequence = claim.sequence();
@@ -287,6 +314,36 @@ final class ShardPublisher {
       ownership = claim.isRecorded() ? ownership.withRecordedProgress() : ownership;
     }
     return writer;
+  }
+
+  private ProgressCheck createCheck() {
+    return new ProgressCheck(
+        shard,
+        ownership,
+        publishedSequence,
+        limit.applyLimit(attemptedSequence),
+        confirmedBaseSequence);
+  }
+
+  private ShardClaimer.Claim claimShard() throws IOException {
+    var _ = limit.refreshLimit();
+    ShardClaimer.Claim claim;
+    try {
+      claim = claimer.claimShard(createCheck());
+    } catch (ProgressConflictException conflict) {
+      // A writer of an earlier attempt may have published since the refresh.
+      if (!limit.refreshLimit()) {
+        throw conflict;
+      }
+      claim = claimer.claimShard(createCheck());
+    }
+    try {
+      limit.removeLimit();
+    } catch (IOException | RuntimeException exception) {
+      claim.writer().close();
+      throw exception;
+    }
+    return claim;
   }
 
   private void writeChunks(ChunkRange range) throws IOException {

@@ -104,10 +104,10 @@ record ShardState(
     boolean unpublished = offset < getLastSequence();
     boolean repeating =
         "true".equals(job.parameters().get(RuntimeParameters.ALLOW_REPEATED_OUTPUT));
-    if (origin == null || (repeating && !unpublished)) {
+    if (origin == null) {
       return createEmpty(job.name(), Status.UNRECORDED);
     }
-    var predecessors = new ArrayList<>(ownership.predecessors());
+    var predecessors = new ArrayList<>(ownership.listContinuedPredecessors());
     predecessors.add(
         new Predecessor(
             origin.jobName() + "-" + origin.jobSequence(),
@@ -117,7 +117,7 @@ record ShardState(
             getLastSequence()));
     predecessors.replaceAll(predecessor -> predecessor.skipChunks(offset));
     boolean recorded =
-        (unpublished || !hasNewDestination(context, origin))
+        (unpublished || (!repeating && !hasNewDestination(context, origin)))
             && (offset > 0 || ownership.status() == Status.RECORDED);
     return new ShardState(
         0,

@@ -67,6 +67,15 @@ public final class SinkOperator implements Operator {
   private int builderBytes;
   private long inputTime = Times.UNKNOWN;
   private boolean publishing;
+
+  /**
+   * True until a job from a savepoint has passed the check and committed. It claims only then, so
+   * that a job that never commits leaves its savepoint restorable.
+   */
+  private boolean claimDeferred;
+
+  private boolean checkPassed;
+  private boolean hasCommitted;
   private long publicationStartNanos;
   private Transfer published = Transfer.NONE;
   private @Nullable Runnable backlogListener;
@@ -96,7 +105,14 @@ public final class SinkOperator implements Operator {
         new ShardPublisher(context, sink, state, this::handlePublication, this::runBacklogListener);
     committedSequence = staged.getLastSequence();
     backlogBytes = staged.getByteCount();
-    if (needsWriter) {
+    claimDeferred =
+        context.deployment().startsFromSavepoint()
+            && context.deployment().mode() != Deployment.Mode.PUBLISH
+            && !ownership.predecessors().isEmpty();
+    if (claimDeferred) {
+      publishing = true;
+      publisher.checkProgress(this::handlePassedCheck);
+    } else if (needsWriter) {
       startPublication();
     }
   }
@@ -166,6 +182,7 @@ public final class SinkOperator implements Operator {
         new ShardState(
             staged.getReleasedSequence(), staged.takeSnapshot(), ownership, divertSequence);
     snapshotState.writeTo(snapshot);
+    publisher.getLimit().writeTo(snapshot, staged.getLastSequence());
     if (!ownership.conflict().isEmpty()) {
       conflictCheckpointId = Math.min(conflictCheckpointId, snapshot.getCheckpointId());
     }
@@ -188,6 +205,8 @@ public final class SinkOperator implements Operator {
     if (!covered.isEmpty()) {
       committedSequence = Math.max(committedSequence, covered.lastEntry().getValue());
       covered.clear();
+      hasCommitted = true;
+      continueDeferredClaim();
       publisher.announceCommit(committedSequence);
       continuePublication();
     }
@@ -240,7 +259,21 @@ public final class SinkOperator implements Operator {
    */
   private boolean isAwaitingClaim() {
     return ownership.status() == ShardOwnership.Status.ADDED
-        || (!ownership.predecessors().isEmpty() && staged.getLastSequence() == 0);
+        || (!checkPassed
+            && !ownership.listContinuedPredecessors().isEmpty()
+            && staged.getLastSequence() == 0);
+  }
+
+  private void handlePassedCheck() {
+    checkPassed = true;
+    continueDeferredClaim();
+  }
+
+  private void continueDeferredClaim() {
+    if (claimDeferred && checkPassed && hasCommitted) {
+      claimDeferred = false;
+      startPublication();
+    }
   }
 
   private void selectBuilder(int index) {

@@ -1,0 +1,340 @@
+package io.weir.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.Aggregation;
+import io.weir.api.Graph;
+import io.weir.api.Parameters;
+import io.weir.api.Windows;
+import io.weir.api.connector.ChunkBuilder;
+import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.RecordRefusedException;
+import io.weir.api.connector.Sink;
+import io.weir.api.connector.SinkEncoder;
+import io.weir.api.connector.SinkWriter;
+import io.weir.api.connector.Source;
+import io.weir.api.connector.SourceOutput;
+import io.weir.api.connector.SourceReader;
+import io.weir.api.connector.SourceRecord;
+import io.weir.coordinator.leader.JobView;
+import io.weir.http.AlertRules;
+import io.weir.http.status.ClusterMonitor;
+import io.weir.http.status.JobSnapshot;
+import io.weir.http.status.JobStatus;
+import io.weir.protocol.job.JobSpec;
+import io.weir.store.MemoryStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Evaluates the manual's alert rules each second, on the metrics of a simulated cluster. */
+final class AlertRuleSimulationTest {
+  private static final String STALE_OUTPUT = "WeirOutputIsStale";
+  private static final String STALE_EVENT_TIME = "WeirEventTimeIsStale";
+
+  /** Exceeds the threshold and the duration of each rule. */
+  private static final int LONG_SECONDS = 450;
+
+  private static final int RECORD_INTERVAL_MILLIS = 1000;
+
+  @TempDir Path directory;
+  private final EventQueue queue = new EventQueue(1);
+
+  /** By partition, the time after which it has no record. */
+  private final long[] inputEndMillis = {Long.MAX_VALUE, Long.MAX_VALUE};
+
+  private SimulatedCluster cluster;
+  private ClusterMonitor monitor = new ClusterMonitor(queue::getMillis);
+  private AlertRules rules;
+  private JobStatus status;
+  private String sourceError = "";
+  private MemoryStore.FaultInjector publicationFault = () -> {};
+  private long publishedSequence;
+
+  private final class WindowJob extends CheckedJob {
+    @Override
+    public void buildGraph(Graph graph, Parameters parameters) {
+      graph
+          .readFrom("input", new ClockSource())
+          .keyBy(Long.class, time -> time % 2)
+          .window(Windows.tumbling(Duration.ofSeconds(5)))
+          .aggregate(Aggregation.count())
+          .process("windows", Long.class, (window, _, context) -> context.emit(window.end()))
+          .writeTo("output", new DiscardingSink());
+    }
+  }
+
+  private final class ClockSource implements Source<Long> {
+    @Override
+    public Class<Long> getRecordType() {
+      return Long.class;
+    }
+
+    @Override
+    public boolean isBounded() {
+      return false;
+    }
+
+    @Override
+    public int fetchPartitionCount() {
+      return inputEndMillis.length;
+    }
+
+    @Override
+    public SourceReader<Long> createReader(ConnectorContext context, Runnable wakeUp) {
+      return new ClockReader(wakeUp);
+    }
+  }
+
+  private final class ClockReader implements SourceReader<Long> {
+    private final Map<Integer, Long> offsets = new TreeMap<>();
+    private final Runnable wakeUp;
+    private long wakeUpMillis;
+
+    ClockReader(Runnable wakeUp) {
+      this.wakeUp = wakeUp;
+    }
+
+    @Override
+    public void addPartition(int partition, long startOffset) {
+      offsets.put(partition, Math.max(0, startOffset));
+    }
+
+    @Override
+    public boolean pollRecords(SourceOutput<Long> output) {
+      for (Map.Entry<Integer, Long> position : offsets.entrySet()) {
+        var record = new SourceRecord();
+        record.partition = position.getKey();
+        record.offset = position.getValue();
+        record.nextOffset = record.offset + 1;
+        record.timestamp = record.nextOffset * RECORD_INTERVAL_MILLIS;
+        record.array = new byte[1];
+        record.valueLength = 1;
+        if (sourceError.isEmpty()
+            && record.timestamp <= Math.min(queue.getMillis(), inputEndMillis[record.partition])
+            && !output.shouldDeferRecord(record.partition, record.timestamp)) {
+          position.setValue(record.nextOffset);
+          var _ = output.emitRecord(record, (_, _, _) -> record.offset);
+          return true;
+        }
+      }
+      if (wakeUpMillis <= queue.getMillis()) {
+        wakeUpMillis = queue.getMillis() + RECORD_INTERVAL_MILLIS;
+        queue.scheduleAfterMillis(RECORD_INTERVAL_MILLIS, wakeUp);
+      }
+      return false;
+    }
+
+    @Override
+    public String getStallCause() {
+      return sourceError;
+    }
+
+    @Override
+    public void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {}
+
+    @Override
+    public void close() {}
+  }
+
+  private final class DiscardingSink implements Sink<Long> {
+    @Override
+    public int getShardCount() {
+      return 1;
+    }
+
+    @Override
+    public SinkEncoder<Long> createEncoder() {
+      return (_, output) -> {
+        output.writeByte(0);
+        return 0;
+      };
+    }
+
+    @Override
+    public int fetchPartitionCount() {
+      return 1;
+    }
+
+    @Override
+    public ChunkBuilder createChunkBuilder(int partitionCount) {
+      return ChunkBuilder.createConcatenating(new byte[0]);
+    }
+
+    @Override
+    public SinkWriter openWriter(ConnectorContext context, int shard) {
+      long openedSequence = publishedSequence;
+      return new SinkWriter() {
+        @Override
+        public long getPublishedSequence() {
+          return openedSequence;
+        }
+
+        @Override
+        public void publishChunks(List<byte[]> chunks, long lastSequence) throws IOException {
+          publicationFault.injectFault();
+          publishedSequence = lastSequence;
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
+  }
+
+  @Test
+  void staysQuietForAHealthyJobWithOneRestartedWorker() throws IOException {
+    startJob();
+    observeJob(LONG_SECONDS);
+    cluster.restartNode(
+        cluster.getLastRecord().deployment().placement().workers().getFirst().id(), 3000);
+    long sequence = publishedSequence;
+
+    observeJob(60);
+
+    assertThat(status.attempt()).isGreaterThan(1);
+    assertThat(publishedSequence).isGreaterThan(sequence);
+    assertThat(rules.getFiredNames()).isEmpty();
+  }
+
+  @Test
+  void staysQuietForAnIdleJob() throws IOException {
+    inputEndMillis[0] = 10_000;
+    inputEndMillis[1] = 12_000;
+    startJob();
+    observeJob(LONG_SECONDS);
+    assertThat(status.watermarkLagMillis()).isGreaterThan(400_000);
+    assertThat(rules.getFiredNames()).isEmpty();
+  }
+
+  @Test
+  void firesForASourceWhoseBrokerIsDead() throws IOException {
+    startJob();
+    sourceError = "the broker refuses connections";
+    observeJob(30);
+    assertStalled(sourceError);
+    assertThat(status.sourceLag()).isNull();
+  }
+
+  @Test
+  void firesForASinkWhoseBrokerIsDead() throws IOException {
+    startJob();
+    publicationFault =
+        () -> {
+          throw new IOException("the broker refuses connections");
+        };
+    observeJob(30);
+    assertStalled("the broker refuses connections");
+  }
+
+  @Test
+  void firesForARefusingSink() throws IOException {
+    startJob();
+    publicationFault =
+        () -> {
+          throw new RecordRefusedException("injected refusal", null);
+        };
+    observeJob(60);
+    assertThat(rules.getFiredNames())
+        .containsExactlyInAnyOrder(STALE_OUTPUT, "WeirKeepsRestarting");
+    assertThat(rules.getLastScrape()).contains("refuses a committed record");
+  }
+
+  @Test
+  void firesForABlockedSink() throws IOException {
+    startJob();
+    var observed = new CompletableFuture<Void>();
+    publicationFault =
+        () -> {
+          // The simulation continues inside the call.
+          observeJob(30);
+          observed.complete(null);
+        };
+    queue.runUntil(60_000, observed::isDone);
+    assertStalled("the sink has waited");
+  }
+
+  @Test
+  void firesForAPartitionThatHasNeverHadARecord() throws IOException {
+    inputEndMillis[1] = 0;
+    startJob();
+    observeJob(LONG_SECONDS);
+    assertThat(rules.getFiredNames()).containsExactly(STALE_EVENT_TIME);
+  }
+
+  @Test
+  void firesForAPartitionThatFallsSilent() throws IOException {
+    inputEndMillis[1] = 10_000;
+    startJob();
+    observeJob(LONG_SECONDS);
+    assertThat(rules.getFiredNames()).containsExactly(STALE_EVENT_TIME);
+  }
+
+  @Test
+  void firesForALostMajority() throws IOException {
+    startJob();
+    cluster.raft.loseMajority();
+    observeJob(40);
+    assertThat(rules.getFiredNames()).containsExactly("WeirHasNoLeader");
+  }
+
+  @Test
+  void reportsNoFreshFiguresOfPausedWorkersAfterAnElection() throws IOException {
+    startJob();
+    cluster.workerIds.forEach(
+        id ->
+            cluster.nodes.get(id).pausedUntilNanos =
+                queue.getNanos() + Duration.ofMinutes(5).toNanos());
+    observeJob(30);
+    cluster.raft.electLeader();
+    monitor = new ClusterMonitor(queue::getMillis);
+    status = null;
+
+    while (status == null) {
+      observeJob(1);
+    }
+
+    assertThat(status.commitAgeMillis()).isNull();
+    assertThat(status.reporting()).isFalse();
+    assertThat(status.recordsPerSecond()).isZero();
+    assertThat(status.sourceLag()).isNull();
+  }
+
+  private void assertStalled(String expectedCause) {
+    assertThat(status.stallCause()).contains(expectedCause);
+    assertThat(rules.getLastScrape()).contains(expectedCause);
+    assertThat(rules.getFiredNames()).containsExactly(STALE_OUTPUT);
+  }
+
+  private void startJob() throws IOException {
+    rules = new AlertRules();
+    cluster = new SimulatedCluster(queue, directory, (_, _, _) -> new WindowJob());
+    queue.runUntil(600, () -> false);
+    var spec = new JobSpec("", 0, "job", "", Map.of(), List.of(), 2);
+    CompletableFuture<?> submission = cluster.callLeader(leader -> leader.submitJob(spec));
+    queue.runUntil(10_000, submission::isDone);
+    observeJob(10);
+    assertThat(status.state()).isEqualTo(JobStatus.State.RUNNING);
+  }
+
+  private void observeJob(int durationSeconds) {
+    for (int second = 0; second < durationSeconds; second++) {
+      var view = new CompletableFuture<JobView>();
+      var _ =
+          cluster.callLeader(
+              leader -> CompletableFuture.completedFuture(view.complete(leader.getJob("job"))));
+      queue.runUntil(1000, () -> false);
+      Optional<JobSnapshot> job =
+          Optional.ofNullable(view.getNow(null)).map(monitor::createSnapshot);
+      job.ifPresent(snapshot -> status = snapshot.status());
+      rules.evaluateRules(job.isPresent(), job.stream().toList(), queue.getMillis());
+    }
+  }
+}

@@ -49,12 +49,18 @@ final class SinkProgressSimulationTest {
     private final CommitHistory commits;
     private boolean claimable = true;
 
-    CopyJob(EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector faults) {
+    CopyJob(
+        EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector faults, int inputScale) {
       this.commits = commits;
       var nextId = new AtomicLong();
       source =
           new SimulatedSource<>(
-              queue, commits, Long.class, 2000, DURATION_MILLIS, _ -> nextId.getAndIncrement());
+              queue,
+              commits,
+              Long.class,
+              2000 * inputScale,
+              DURATION_MILLIS * inputScale,
+              _ -> nextId.getAndIncrement());
       outputs.add(createOutput(queue, "sink"));
       sink = new SimulatedSink(queue, commits, outputs.getFirst(), faults);
       secondOutput = createOutput(queue, "second");
@@ -115,6 +121,9 @@ final class SinkProgressSimulationTest {
   private Map<String, String> parameters = Map.of();
   private Runnable deleteProgress;
   private long savepointCheckpointId;
+
+  /** Multiplies the record count and the duration of the input. */
+  private int inputScale = 1;
 
   @SeededTest(seedCount = 6)
   void stopsWhileProgressHasGoneBack(long seed) {
@@ -448,6 +457,8 @@ final class SinkProgressSimulationTest {
   /** The permission to drop output is none to reorder it. */
   @SeededTest(seedCount = 9)
   void refusesAnUpdateThatConflictsWithUnpublishedOutput(long seed) {
+    // The input must outlast the timeout of the refusal.
+    inputScale = 4;
     startJob(seed, true);
     job.sink.hashDescription = "(meter, phase)";
     job.sink.fields = List.of("meter", "watts");
@@ -536,7 +547,11 @@ final class SinkProgressSimulationTest {
 
   private void startJob(long seed, boolean claimable) {
     queue = new EventQueue(seed);
-    cluster = new SimulatedCluster(queue, directory, CopyJob::new);
+    cluster =
+        new SimulatedCluster(
+            queue,
+            directory,
+            (events, commits, faults) -> new CopyJob(events, commits, faults, inputScale));
     job = (CopyJob) cluster.job;
     job.claimable = claimable;
     job.sink.destination = destination;

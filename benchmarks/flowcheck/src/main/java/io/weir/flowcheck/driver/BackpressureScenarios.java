@@ -1,5 +1,7 @@
 package io.weir.flowcheck.driver;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.weir.flowcheck.job.RunDirectory.Flag;
 import io.weir.http.status.JobStatus;
 import io.weir.http.status.TaskStatus;
@@ -113,7 +115,7 @@ final class BackpressureScenarios {
     report.addFigure("commit_count", fault.commitCount());
     report.addFigure("checkpoint_kib", fault.medianCheckpointBytes() >> 10);
     report.addFigure("rss_mib", fault.listResidentMib());
-    report.addFigure("source_lag", status.sourceLag());
+    report.addFigure("source_lag", requireNonNullElse(status.sourceLag(), -1L));
     report.addFigure(
         "buffered_mib",
         status.vertices().stream().mapToLong(JobStatus.Vertex::bufferedBytes).sum() >> 20);
@@ -146,7 +148,7 @@ final class BackpressureScenarios {
   }
 
   private boolean hasBacklog(JobStatus status) {
-    return status.sourceLag() > load.rate();
+    return requireNonNullElse(status.sourceLag(), -1L) > load.rate();
   }
 
   private boolean isPaused(JobStatus status) {

@@ -2,7 +2,6 @@ package io.weir.coordinator.leader;
 
 import static java.util.Objects.requireNonNull;
 
-import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.JobStore;
@@ -12,6 +11,7 @@ import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.SavepointClaim;
 import io.weir.protocol.job.SavepointLink;
 import io.weir.protocol.job.StoreLayout;
+import io.weir.state.checkpoint.CheckpointCopy;
 import io.weir.state.checkpoint.CheckpointReferences;
 import io.weir.state.checkpoint.PinningStore;
 import java.io.IOException;
@@ -19,12 +19,11 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,13 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class Savepoints {
   private static final String OCCUPIED_MESSAGE = "the savepoint's location is not empty";
   private static final int PARALLEL_COPY_COUNT = 8;
-  private static final int MIN_NAMES_PER_LISTING = 10_000;
 
   /** The objects of one job in one store. */
   private record Location(ObjectStore store, String jobId) {}
-
-  /** An object to copy, whose new name is the target job's prefix and {@code relativeName}. */
-  private record Copy(ObjectInfo object, String relativeName) {}
 
   private final LeaderContext context;
   private final JobPlanning planning;
@@ -131,8 +126,9 @@ final class Savepoints {
   /** Throws a RefusalException if {@code store} lacks an object that {@code base} refers to. */
   static void checkComplete(ObjectStore store, String jobId, Deployment.Base base)
       throws IOException {
-    var source = new Location(store, jobId);
-    var _ = listCopies(source, base, listRequiredNames(source, base), null);
+    CheckpointCopy copy = prepareCopy(new Location(store, jobId), base, null);
+    copy.findObjects("");
+    checkFound(copy, base);
   }
 
   /**
@@ -246,63 +242,76 @@ final class Savepoints {
   /** Skips the files that the target reads through {@code targetLink}. */
   private CompletableFuture<?> copyCheckpoint(
       Location source, Deployment.Base base, Location target, @Nullable SavepointLink targetLink) {
-    var copies = new ConcurrentLinkedQueue<Copy>();
     return context
-        .callStore(
+        .callStore(() -> prepareCopy(source, base, targetLink))
+        .thenCompose(
+            copy ->
+                findObjects(copy)
+                    .thenCompose(_ -> context.runInStore(() -> checkFound(copy, base)))
+                    .thenCompose(
+                        _ ->
+                            runConcurrently(
+                                PARALLEL_COPY_COUNT,
+                                shardIndex -> () -> copyObjects(copy, shardIndex, source, target)))
+                    .thenCompose(_ -> context.runInStore(copy::checkCopied)));
+  }
+
+  private CompletableFuture<Void> findObjects(CheckpointCopy copy) {
+    var prefixes = new ConcurrentLinkedQueue<>(copy.listPrefixes());
+    return runConcurrently(
+        Math.min(PARALLEL_COPY_COUNT, prefixes.size()),
+        _ ->
             () -> {
-              NameGroup all = listRequiredNames(source, base);
-              return new ConcurrentLinkedQueue<>(
-                  all.divideGroup(
-                      Math.max(MIN_NAMES_PER_LISTING, all.names().size() / PARALLEL_COPY_COUNT)));
-            })
-        .thenCompose(
-            groups ->
-                runConcurrently(
-                    Math.min(PARALLEL_COPY_COUNT, groups.size()),
-                    () -> {
-                      for (NameGroup group = groups.poll(); group != null; group = groups.poll()) {
-                        copies.addAll(listCopies(source, base, group, targetLink));
-                      }
-                    }))
-        .thenCompose(
-            _ -> runConcurrently(PARALLEL_COPY_COUNT, () -> copyObjects(source, copies, target)));
+              for (String prefix = prefixes.poll(); prefix != null; prefix = prefixes.poll()) {
+                copy.findObjects(prefix);
+              }
+            });
   }
 
   private CompletableFuture<Void> runConcurrently(
-      int threadCount, LeaderContext.BlockingAction action) {
+      int threadCount, IntFunction<LeaderContext.BlockingAction> actions) {
     return CompletableFuture.allOf(
         IntStream.range(0, threadCount)
-            .mapToObj(_ -> context.runInStore(action))
+            .mapToObj(index -> context.runInStore(actions.apply(index)))
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private void copyObjects(Location source, Queue<Copy> copies, Location target)
+  private void copyObjects(CheckpointCopy copy, int shardIndex, Location source, Location target)
       throws IOException {
-    for (Copy copy = copies.poll(); copy != null; copy = copies.poll()) {
-      if (context.end.isDone()) {
-        throw new IOException("this replica no longer leads");
-      }
-      PinningStore.copyResolved(
-          source.store(),
-          copy.object(),
-          target.store(),
-          StoreLayout.getJobPrefix(target.jobId()) + copy.relativeName());
-    }
+    copy.copyObjects(
+        shardIndex,
+        PARALLEL_COPY_COUNT,
+        (object, relativeName) -> {
+          if (context.end.isDone()) {
+            throw new IOException("this replica no longer leads");
+          }
+          PinningStore.copyResolved(
+              source.store(),
+              object,
+              target.store(),
+              StoreLayout.getJobPrefix(target.jobId()) + relativeName);
+        });
   }
 
-  /** The names follow the job's prefix. */
-  private static NameGroup listRequiredNames(Location source, Deployment.Base base)
+  private static CheckpointCopy prepareCopy(
+      Location source, Deployment.Base base, @Nullable SavepointLink targetLink)
       throws IOException {
-    int prefixLength = StoreLayout.getJobPrefix(source.jobId()).length();
-    var names = new TreeSet<String>();
     try {
-      new CheckpointReferences(
-              source.store(), source.jobId(), base.checkpointId(), base.placement().countObjects())
-          .visitNames(name -> names.add(name.substring(prefixLength)), _ -> {});
+      return new CheckpointCopy(
+          new CheckpointReferences(
+              source.store(), source.jobId(), base.checkpointId(), base.placement().countObjects()),
+          targetLink);
     } catch (NoSuchFileException exception) {
       throw createRefusal(base, exception);
     }
-    return new NameGroup("", List.copyOf(names));
+  }
+
+  private static void checkFound(CheckpointCopy copy, Deployment.Base base) throws IOException {
+    try {
+      copy.checkFound();
+    } catch (NoSuchFileException exception) {
+      throw createRefusal(base, exception);
+    }
   }
 
   private static RefusalException createRefusal(Deployment.Base base, NoSuchFileException cause) {
@@ -310,56 +319,32 @@ final class Savepoints {
         "checkpoint=" + base.checkpointId() + " lacks the object " + cause.getFile());
   }
 
-  private static List<Copy> listCopies(
-      Location source, Deployment.Base base, NameGroup group, @Nullable SavepointLink targetLink)
-      throws IOException {
-    try {
-      String jobPrefix = StoreLayout.getJobPrefix(source.jobId());
-      var missing = new TreeSet<>(group.names());
-      var copies = new ArrayList<Copy>();
-      addCopies(source.store(), jobPrefix, group, missing, copies);
-      SavepointLink sourceLink =
-          missing.isEmpty() ? null : SavepointLink.readFrom(source.store(), source.jobId());
-      if (sourceLink != null) {
-        addCopies(source.store(), sourceLink.getJobPrefix(), group, missing, copies);
-      }
-      if (!missing.isEmpty()) {
-        throw new NoSuchFileException(jobPrefix + missing.getFirst());
-      }
-      copies.removeIf(copy -> targetLink != null && targetLink.containsFile(copy.relativeName()));
-      return copies;
-    } catch (NoSuchFileException exception) {
-      throw createRefusal(base, exception);
-    }
-  }
-
-  /** Moves the {@code missing} names that exist under {@code prefix} to {@code copies}. */
-  private static void addCopies(
-      ObjectStore store, String prefix, NameGroup group, Set<String> missing, List<Copy> copies)
-      throws IOException {
-    for (ObjectInfo object : store.listObjects(prefix + group.prefix(), "")) {
-      String relativeName = object.name().substring(prefix.length());
-      if (missing.remove(relativeName)) {
-        copies.add(new Copy(object, relativeName));
-      }
-    }
-  }
-
   private static SavepointClaim acquireLocation(ObjectStore target) throws IOException {
     var claim = new SavepointClaim(target, UUID.randomUUID().toString());
     if (!claim.tryAcquire()) {
       throw new RefusalException(OCCUPIED_MESSAGE);
     }
-    if (target.listObjects("", "").size() > 1) {
+    try {
+      checkObjectCount(target, 1);
+    } catch (RefusalException refusal) {
       claim.releaseClaim();
-      throw new RefusalException(OCCUPIED_MESSAGE);
+      throw refusal;
     }
     return claim;
   }
 
   private static void checkEmpty(ObjectStore target) throws IOException {
-    if (!target.listObjects("", "").isEmpty()) {
-      throw new RefusalException(OCCUPIED_MESSAGE);
-    }
+    checkObjectCount(target, 0);
+  }
+
+  private static void checkObjectCount(ObjectStore target, int maxCount) throws IOException {
+    var objectCount = new AtomicInteger();
+    target.scanObjects(
+        "",
+        _ -> {
+          if (objectCount.incrementAndGet() > maxCount) {
+            throw new RefusalException(OCCUPIED_MESSAGE);
+          }
+        });
   }
 }

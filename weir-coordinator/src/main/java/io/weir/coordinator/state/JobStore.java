@@ -174,10 +174,14 @@ public final class JobStore {
   public void deleteState(String jobId) throws IOException {
     String regionsPrefix = StoreLayout.getJobPrefix(jobId).replaceFirst("/$", ".");
     var regionIds = new LinkedHashSet<>(List.of(jobId));
-    store.listObjects(regionsPrefix, "").stream()
-        .map(object -> object.name().substring(regionsPrefix.length()))
-        .filter(suffix -> suffix.matches("[^./]+\\.[0-9]+/.*"))
-        .forEach(suffix -> regionIds.add(jobId + "." + suffix.substring(0, suffix.indexOf('/'))));
+    store.scanObjects(
+        regionsPrefix,
+        object -> {
+          String suffix = object.name().substring(regionsPrefix.length());
+          if (suffix.matches("[^./]+\\.[0-9]+/.*")) {
+            regionIds.add(jobId + "." + suffix.substring(0, suffix.indexOf('/')));
+          }
+        });
     for (String regionId : regionIds) {
       deletePins(regionId);
       PinnedCheckpoints.deleteUnpinned(store, StoreLayout.getJobPrefix(regionId));

@@ -26,7 +26,6 @@ import io.weir.state.memory.NativeMemory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -36,8 +35,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /** A job's checkpoint objects and keyed stores on one worker. */
 public final class CheckpointStorage implements JobStorage {
-  private static final int DELETION_BATCH_SIZE = 1000;
-
   private static final int COMPACTION_THREAD_COUNT = 2;
 
   private final String jobId;
@@ -47,7 +44,7 @@ public final class CheckpointStorage implements JobStorage {
   private final SpillFiles spillFiles;
   private final Collection<LogTransportProvider> logProviders;
 
-  /** A collection holds the name of every state file, and can outlast several attempts. */
+  /** A collection holds a hash of every state file, and can outlast several attempts. */
   private final Object collectionLock = new Object();
 
   /**
@@ -229,22 +226,13 @@ public final class CheckpointStorage implements JobStorage {
       addPinnedNames(pin.name(), referenced);
     }
     PinnedCheckpoints.visitNames(store, StoreLayout.getJobPrefix(jobId), referenced::addName);
-    var garbage = new ArrayList<String>();
-    store.scanObjects(
+    ObjectSweeper.deleteMatching(
+        store,
         StoreLayout.getJobPrefix(jobId),
-        object -> {
-          String name = object.name();
-          if (StoreLayout.hasCheckpointId(name)
-              && StoreLayout.parseCheckpointId(name) <= committedCheckpointId
-              && !referenced.containsName(name)) {
-            garbage.add(name);
-          }
-          if (garbage.size() == DELETION_BATCH_SIZE) {
-            store.deleteObjects(garbage);
-            garbage.clear();
-          }
-        });
-    store.deleteObjects(garbage);
+        name ->
+            StoreLayout.hasCheckpointId(name)
+                && StoreLayout.parseCheckpointId(name) <= committedCheckpointId
+                && !referenced.containsName(name));
   }
 
   byte[] readBlob(BlobLocation location) throws IOException {

@@ -1,38 +1,65 @@
 package io.weir.state.checkpoint;
 
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.UUID;
 
 /**
- * A set of object names in which those that differ only in a last number take one bit each. A
- * checkpoint can reference hundreds of earlier objects of every worker.
+ * A set of object names that keeps 8 bytes of each, a hash. It also contains any name with an equal
+ * hash, so membership may spare or copy an object, but must never delete or omit one. Thread-safe.
  */
 final class ObjectNameSet {
-  private static final Pattern NUMBER_SUFFIX = Pattern.compile("-(0|[1-9][0-9]{0,4})$");
+  private static final int BUCKET_COUNT = 1 << 13;
 
-  /** Bit 0 stands for the key itself, and bit n + 1 for the key with the suffix {@code -n}. */
-  private final Map<String, BitSet> bitsByStem = new HashMap<>();
+  private final long[][] buckets = new long[BUCKET_COUNT][];
+  private int hashCount;
 
-  private record Entry(String stem, int bitIndex) {}
+  ObjectNameSet() {
+    clearNames();
+  }
 
-  void addName(String name) {
-    Entry entry = splitName(name);
-    bitsByStem.computeIfAbsent(entry.stem(), _ -> new BitSet()).set(entry.bitIndex());
+  /** Returns false if the set contained {@code name}. */
+  boolean addName(String name) {
+    return addHash(computeHash(name));
   }
 
   boolean containsName(String name) {
-    Entry entry = splitName(name);
-    BitSet bits = bitsByStem.get(entry.stem());
-    return bits != null && bits.get(entry.bitIndex());
+    return containsHash(computeHash(name));
   }
 
-  private static Entry splitName(String name) {
-    Matcher suffix = NUMBER_SUFFIX.matcher(name);
-    return suffix.find(Math.max(0, name.lastIndexOf('-')))
-        ? new Entry(name.substring(0, suffix.start()), Integer.parseInt(suffix.group(1)) + 1)
-        : new Entry(name, 0);
+  synchronized int getHashCount() {
+    return hashCount;
+  }
+
+  synchronized void clearNames() {
+    Arrays.fill(buckets, new long[0]);
+    hashCount = 0;
+  }
+
+  private synchronized boolean addHash(long hash) {
+    if (containsHash(hash)) {
+      return false;
+    }
+    int index = Math.floorMod(hash, BUCKET_COUNT);
+    int length = buckets[index].length;
+    buckets[index] = Arrays.copyOf(buckets[index], length + 1);
+    buckets[index][length] = hash;
+    hashCount++;
+    return true;
+  }
+
+  private synchronized boolean containsHash(long hash) {
+    for (long member : buckets[Math.floorMod(hash, BUCKET_COUNT)]) {
+      if (member == hash) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long computeHash(String name) {
+    UUID digest = UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
+    return digest.getMostSignificantBits() ^ digest.getLeastSignificantBits();
   }
 }

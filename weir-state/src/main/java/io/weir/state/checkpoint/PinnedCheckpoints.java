@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.file.NoSuchFileException;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -133,18 +132,15 @@ public record PinnedCheckpoints(List<PinnedCheckpoint> checkpoints) {
 
   /** Deletes the objects of a cancelled job, except its pinned files. */
   public static void deleteUnpinned(ObjectStore store, String jobPrefix) throws IOException {
-    var names = new LinkedHashSet<String>();
-    store.listObjects(jobPrefix, "").forEach(object -> names.add(object.name()));
+    var pinned = new ObjectNameSet();
+    visitNames(store, jobPrefix, pinned::addName);
     String tombstone = jobPrefix + TOMBSTONE_NAME;
-    boolean hasTombstone = names.remove(tombstone);
-    int objectCount = names.size();
-    visitNames(store, jobPrefix, names::remove);
-    boolean hasPinnedCheckpoints = names.size() < objectCount;
-    if (hasPinnedCheckpoints && !hasTombstone) {
+    if (pinned.getHashCount() > 0) {
       store.putObject(tombstone, ObjectContent.wrapBytes(new byte[0]));
     }
-    store.deleteObjects(names);
-    if (hasTombstone && !hasPinnedCheckpoints) {
+    ObjectSweeper.deleteMatching(
+        store, jobPrefix, name -> !name.equals(tombstone) && !pinned.containsName(name));
+    if (pinned.getHashCount() == 0) {
       store.deleteObjects(List.of(tombstone));
     }
   }

@@ -3,15 +3,14 @@ package io.weir.state.checkpoint;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
+import io.weir.api.store.ScanningStore;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.SavepointLink;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.PinnedCheckpoints.PinnedCheckpoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * A savepoint that consists of {@link PinnedCheckpoints} in the cluster's store. To its readers, it
  * looks like one with copies. Writing it takes no time or memory per state file.
  */
-public final class PinningStore implements ObjectStore {
+public final class PinningStore implements ScanningStore {
   private final ObjectStore savepoint;
   private final ObjectStore cluster;
   private final String savepointPrefix;
@@ -91,19 +90,23 @@ public final class PinningStore implements ObjectStore {
 
   /** Includes the objects of the jobs' other checkpoints. */
   @Override
-  public List<ObjectInfo> listObjects(String prefix, String startAfter) throws IOException {
-    var objects = new ArrayList<>(savepoint.listObjects(prefix, startAfter));
+  public void scanObjects(String prefix, String startAfter, ObjectVisitor visitor)
+      throws IOException {
+    ObjectVisitor filter =
+        object -> {
+          if (object.name().compareTo(startAfter) > 0) {
+            visitor.visitObject(object);
+          }
+        };
+    savepoint.scanObjects(prefix, filter);
     for (PinnedCheckpoint checkpoint : checkpoints) {
       String regionPrefix = StoreLayout.getJobPrefix(checkpoint.regionId());
       if (prefix.startsWith(regionPrefix)) {
-        addObjects(checkpoint, prefix.substring(regionPrefix.length()), objects);
+        scanCheckpoint(checkpoint, prefix.substring(regionPrefix.length()), filter);
       } else if (regionPrefix.startsWith(prefix)) {
-        addObjects(checkpoint, "", objects);
+        scanCheckpoint(checkpoint, "", filter);
       }
     }
-    objects.removeIf(object -> object.name().compareTo(startAfter) <= 0);
-    objects.sort(Comparator.comparing(ObjectInfo::name));
-    return objects;
   }
 
   @Override
@@ -125,17 +128,19 @@ public final class PinningStore implements ObjectStore {
     return null;
   }
 
-  private void addObjects(
-      PinnedCheckpoint checkpoint, String relativePrefix, List<ObjectInfo> objects)
+  private void scanCheckpoint(
+      PinnedCheckpoint checkpoint, String relativePrefix, ObjectVisitor visitor)
       throws IOException {
     String regionPrefix = StoreLayout.getJobPrefix(checkpoint.regionId());
     for (String storedPrefix : checkpoint.listStoredPrefixes()) {
-      for (ObjectInfo object : cluster.listObjects(storedPrefix + relativePrefix, "")) {
-        String name = regionPrefix + object.name().substring(storedPrefix.length());
-        if (object.name().equals(checkpoint.findStoredName(name))) {
-          objects.add(new ObjectInfo(name, object.sizeBytes()));
-        }
-      }
+      cluster.scanObjects(
+          storedPrefix + relativePrefix,
+          object -> {
+            String name = regionPrefix + object.name().substring(storedPrefix.length());
+            if (object.name().equals(checkpoint.findStoredName(name))) {
+              visitor.visitObject(new ObjectInfo(name, object.sizeBytes()));
+            }
+          });
     }
   }
 

@@ -46,6 +46,25 @@ record CsvColumn(
     return IGNORED_CHARACTERS.matcher(composed).replaceAll("").toLowerCase(Locale.ROOT);
   }
 
+  /** Runs for each cell of a file, so it normalizes only those whose ASCII prefix fits. */
+  static boolean hasNormalizedName(String encodedCell, String normalizedName) {
+    int matchedCount = 0;
+    // A character before a non-ASCII one may combine with it.
+    for (int index = 0; index < encodedCell.length(); index++) {
+      char character = encodedCell.charAt(index);
+      if (character >= 128
+          || (index + 1 < encodedCell.length() && encodedCell.charAt(index + 1) >= 128)) {
+        return normalizeName(CsvRows.decodeCell(encodedCell)).equals(normalizedName);
+      }
+      if (Character.isLetterOrDigit(character)
+          && (matchedCount == normalizedName.length()
+              || Character.toLowerCase(character) != normalizedName.charAt(matchedCount++))) {
+        return false;
+      }
+    }
+    return matchedCount == normalizedName.length();
+  }
+
   /** Returns the characters that tell {@code A+} from {@code A-}. */
   static String extractSigns(String name) {
     return SIGN.matcher(name)

@@ -145,17 +145,20 @@ record CsvHeader(
         .orElse(cells.size());
   }
 
-  /** Returns true if {@code row} is a header too, and puts a column into another cell. */
-  boolean isContradictedBy(CsvRows.Row row) {
+  /** Returns {@code row} as a header if it names all required columns, and at least two. */
+  @Nullable CsvHeader matchFurtherHeader(CsvRows.Row row) {
     CsvHeader other = matchColumns(delimiter, row.end(), List.of(row.cells()), columns);
-    return other.countMatches() > 1
-        && other.listMissingNames().isEmpty()
-        && IntStream.range(0, columns.size())
-            .anyMatch(
-                index ->
-                    !other.cellIndexes.get(index).equals(cellIndexes.get(index))
-                        && (other.cellIndexes.get(index) >= 0
-                            || cellIndexes.get(index) < other.cells.size()));
+    return other.countMatches() > 1 && other.listMissingNames().isEmpty() ? other : null;
+  }
+
+  /** Returns true if {@code other} puts a column into another cell. */
+  boolean isContradictedBy(CsvHeader other) {
+    return IntStream.range(0, columns.size())
+        .anyMatch(
+            index ->
+                !other.cellIndexes.get(index).equals(cellIndexes.get(index))
+                    && (other.cellIndexes.get(index) >= 0
+                        || cellIndexes.get(index) < other.cells.size()));
   }
 
   /** Returns true if {@code row} is this header again, as in concatenated files. */

@@ -7,7 +7,6 @@ import io.weir.codec.json.JsonNaming;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,7 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   private final CellParser cellParser;
   private final List<String> fieldPrefixes;
 
-  /** Short names of the header, which another header is likely to spell alike. */
+  /** Normalized column names, at least one of which every header has. */
   private final String[] headerProbes;
 
   CsvParser(
@@ -32,13 +31,11 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
     this.header = header;
     this.maxCellCount = maxCellCount;
     this.cellParser = cellParser;
+    List<CsvColumn> required =
+        header.columns().stream().filter(column -> !column.nullable()).limit(1).toList();
     this.headerProbes =
-        header.cellIndexes().stream()
-            .filter(index -> index >= 0)
-            .map(header.cells()::get)
-            .sorted(Comparator.comparingInt(String::length))
-            .limit(3)
-            .toArray(String[]::new);
+        (required.isEmpty() ? header.columns() : required)
+            .stream().map(column -> CsvColumn.normalizeName(column.name())).toArray(String[]::new);
     this.fieldPrefixes =
         header.columns().stream()
             .map(column -> CellParser.quoteJson(CsvRows.encodeCell(column.name())) + ":")
@@ -54,15 +51,16 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   public int parseBlock(Block block, Collection<Row<T>> rows) throws IOException {
     CsvRows split = CsvRows.splitBlock(block, header.delimiter(), Integer.MAX_VALUE);
     for (CsvRows.Row row : split.getRows()) {
-      if (mayBeHeader(row) && header.isContradictedBy(row)) {
+      CsvHeader further = mayBeHeader(row) ? header.matchFurtherHeader(row) : null;
+      if (further != null && header.isContradictedBy(further)) {
         if (row.start() > 0) {
           // The rows before it are emitted first.
           return row.start();
         }
         throw new IOException(
-            "a further header has its columns in other positions than the first: move it and its rows to a file of their own");
+            "a further header has its columns in other positions than the first: move it and its rows to a file of their own. If the row is a record, change a value that equals a column name");
       }
-      Decoder<T> decoder = selectDecoder(row, block);
+      Decoder<T> decoder = selectDecoder(row, block, further != null);
       if (decoder != null) {
         int end = row.end();
         while (TextFile.isLineBreak(block.array()[end - 1])) {
@@ -83,18 +81,21 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
    * Returns null for an empty row and for the repeated header of concatenated files, unless the row
    * can be a record.
    */
-  private @Nullable Decoder<T> selectDecoder(CsvRows.Row row, Block block) {
+  private @Nullable Decoder<T> selectDecoder(CsvRows.Row row, Block block, boolean namesColumns) {
     if (row.error() == null && row.countUsedCells() == 0) {
       boolean quoted =
           IntStream.range(row.start(), row.end()).anyMatch(index -> block.array()[index] == '"');
       if (!quoted || !isRecord(row)) {
         return null;
       }
-    } else if (header.isRepeatedIn(row)) {
+    } else if (namesColumns || header.isRepeatedIn(row)) {
       return isRecord(row)
           ? (_, _, _) -> {
             throw new MalformedRecordException(
-                "the row equals the header, so it may be the header of a concatenated file: if it is a record, write the header in another letter case");
+                "the row equals the header, so it may be the header of a concatenated file: if it is a record, "
+                    + (namesColumns
+                        ? "take it from getRejects()"
+                        : "write the header in another letter case"));
           }
           : null;
     }
@@ -105,7 +106,7 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   private boolean mayBeHeader(CsvRows.Row row) {
     for (String cell : row.cells()) {
       for (String name : headerProbes) {
-        if (cell.equalsIgnoreCase(name)) {
+        if (CsvColumn.hasNormalizedName(cell, name)) {
           return true;
         }
       }

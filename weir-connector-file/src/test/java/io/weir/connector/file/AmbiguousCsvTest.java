@@ -29,6 +29,8 @@ class AmbiguousCsvTest {
 
   record Word(String word) {}
 
+  record Assignment(@JsonName("zähler") String meter, String feederId) {}
+
   record Meter(long id, @JsonName("Zählerstand") @Nullable Double reading) {}
 
   record Energy(
@@ -82,6 +84,16 @@ class AmbiguousCsvTest {
 
     assertThat(readText("Word\nword\n", Word.class).listValues()).containsExactly(new Word("word"));
     assertThat(readText("shop,amount\na,1\n\ufeffshop,amount\n", Order.class).errors).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ZÄHLER,FEEDER_ID", "Za\u0308hler,Feeder ID", "\ufeffZähler:,FeederId"})
+  void rejectsARepeatedHeaderInAnotherSpelling(String header) throws IOException {
+    RecordingOutput<Assignment> output =
+        readText("zähler,feeder_id\n" + header + "\nzähler,north\n", Assignment.class);
+
+    assertThat(output.listValues()).containsExactly(new Assignment("zähler", "north"));
+    assertThat(output.errors).singleElement().asString().contains("header of a concatenated file");
   }
 
   @Test
@@ -155,7 +167,14 @@ class AmbiguousCsvTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"note,amount,shop", "Shop,Amount,Other", "shop,amount,other,note"})
+  @ValueSource(
+      strings = {
+        "note,amount,shop",
+        "Shop,Amount,Other",
+        "shop,amount,other,note",
+        "Note:,[Amount],_Shop",
+        "«note»,«amount»,«shop»"
+      })
   void failsAtAFurtherHeaderWithOtherPositions(String header) throws IOException {
     Path file =
         Files.writeString(

@@ -28,7 +28,8 @@ record TableCatalog(
     @Nullable String foreignTable) {
   /**
    * Returns this record as JSON text, for the table's name. It locks no table, as {@code
-   * pg_partition_tree} would.
+   * pg_partition_tree} would. No catalog column names the table that stores a view's rows; it is
+   * the first other relation in the parse tree of the view's query.
    */
   static final String DESCRIBE_TABLE =
       """
@@ -42,7 +43,10 @@ record TableCatalog(
           WHEN w.relkind = 'v' AND NOT w.relhastriggers THEN ARRAY(
             SELECT refobjid FROM pg_rewrite r JOIN pg_depend ON objid = r.oid
             WHERE ev_class = w.oid AND classid = 'pg_rewrite'::regclass
-              AND refclassid = 'pg_class'::regclass) END)),
+              AND refclassid = 'pg_class'::regclass
+              AND (ev_type <> '1' OR refobjid = coalesce(substring(
+                replace(ev_action::text, ':relid ' || w.oid || ' ', ''), ':relid ([0-9]+) ')::oid,
+                refobjid))) END)),
       tree AS MATERIALIZED (SELECT array_agg(oid) AS oids FROM walk),
       indexes AS (SELECT i.* FROM tree, pg_index i WHERE indrelid = ANY (oids) AND indisunique)
       SELECT json_build_object(

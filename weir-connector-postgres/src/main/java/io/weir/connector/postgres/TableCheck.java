@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.sql.SQLException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 
 /** Refuses, at submission, a table that would refuse every row. It writes no row. */
@@ -43,9 +43,17 @@ final class TableCheck {
   /** Lists the fields of a composite type, or of an array or domain of one. */
   private static final String LIST_FIELDS =
       """
-      SELECT attname FROM pg_type t JOIN pg_type e ON e.oid IN (t.oid, t.typelem, t.typbasetype)
-        JOIN pg_attribute ON attrelid = e.typrelid
-      WHERE t.oid = ?::regtype AND attnum > 0 AND NOT attisdropped""";
+      WITH RECURSIVE types AS (
+        SELECT typelem, typbasetype, typrelid FROM pg_type WHERE oid = ?::regtype
+        UNION
+        SELECT e.typelem, e.typbasetype, e.typrelid
+        FROM types t JOIN pg_type e ON e.oid IN (t.typelem, t.typbasetype))
+      SELECT attname, format_type(atttypid, atttypmod) FROM types JOIN pg_attribute ON attrelid = typrelid
+      WHERE attnum > 0 AND NOT attisdropped ORDER BY attnum""";
+
+  /** A range or a geometric type parses a list's text, but only with its own element count. */
+  private static final String FIND_TUPLE_TYPE =
+      "SELECT typname FROM pg_type WHERE oid = ?::regtype AND typcategory IN ('R', 'G')";
 
   /** Invalid text representation, invalid datetime format, and datetime field overflow. */
   private static final List<String> SYNTAX_STATES = List.of("22P02", "22007", "22008");
@@ -87,9 +95,12 @@ final class TableCheck {
     Type type =
         requireNonNull(statements.mapping().getComponentsByColumn().get(attribute.name()))
             .getGenericType();
-    checkFields(session, attribute, type);
+    checkFields(session, attribute.name(), attribute.type(), type);
     List<String> samples = createSamples(type);
-    if (samples.isEmpty() || attribute.outputFunction().equals("enum_out")) {
+    if (samples.isEmpty()
+        || attribute.outputFunction().equals("enum_out")
+        || (samples.getFirst().startsWith("[")
+            && !session.executeSql(FIND_TUPLE_TYPE, attribute.type()).isEmpty())) {
       return;
     }
     String relation =
@@ -114,19 +125,32 @@ final class TableCheck {
   }
 
   /** PostgreSQL would silently drop a nested component that a composite type lacks. */
-  private static void checkFields(Session session, TableCatalog.Attribute attribute, Type type)
+  private static void checkFields(Session session, String path, String sqlType, Type type)
       throws SQLException {
     if (type instanceof ParameterizedType generic && generic.getRawType() == List.class) {
-      checkFields(session, attribute, generic.getActualTypeArguments()[0]);
+      checkFields(session, path, sqlType, generic.getActualTypeArguments()[0]);
     } else if (type instanceof Class<?> nested && nested.isRecord()) {
-      List<String> fields =
-          session.executeSql(LIST_FIELDS, attribute.type()).stream().map(List::getFirst).toList();
-      Set<String> components = TableMapping.mapColumns(nested).keySet();
-      if (!fields.isEmpty() && !fields.containsAll(components)) {
-        throw new SQLException(
-            "column=%s of type=%s has fields=%s, which cannot take components=%s"
-                .formatted(attribute.name(), attribute.type(), fields, components),
-            "42804");
+      var fieldTypes = new LinkedHashMap<String, String>();
+      session
+          .executeSql(LIST_FIELDS, sqlType)
+          .forEach(field -> fieldTypes.put(field.getFirst(), field.getLast()));
+      if (fieldTypes.isEmpty()) {
+        return;
+      }
+      var components = TableMapping.mapColumns(nested);
+      for (var component : components.entrySet()) {
+        String fieldType = fieldTypes.get(component.getKey());
+        if (fieldType == null) {
+          throw new SQLException(
+              "column=%s of type=%s has fields=%s, which cannot take components=%s"
+                  .formatted(path, sqlType, fieldTypes.keySet(), components.keySet()),
+              "42804");
+        }
+        checkFields(
+            session,
+            path + "." + component.getKey(),
+            fieldType,
+            component.getValue().getGenericType());
       }
     }
   }

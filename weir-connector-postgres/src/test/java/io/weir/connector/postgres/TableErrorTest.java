@@ -24,6 +24,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TableErrorTest extends TableTest {
   record History(Reading latest, List<Reading> earlier) {}
 
+  record Archive(History history) {}
+
+  record Interval(List<Long> bounds) {}
+
   private static final String CREATE_TABLE =
       """
       CREATE TABLE target (meter text PRIMARY KEY, time bigint, energy float8);
@@ -68,7 +72,8 @@ class TableErrorTest extends TableTest {
         "CREATE DOMAIN large AS bigint CHECK (VALUE > 5); ALTER TABLE target ALTER time TYPE large",
         "ALTER TABLE target ALTER energy TYPE numeric(2, 2)",
         "REVOKE ALL ON target FROM writer; GRANT ALL (meter, time, energy) ON target TO writer",
-        "ALTER TABLE target RENAME TO base; CREATE VIEW target AS TABLE base; GRANT ALL ON target TO writer"
+        "ALTER TABLE target RENAME TO base; CREATE VIEW target AS TABLE base; GRANT ALL ON target TO writer",
+        "ALTER TABLE target RENAME TO base; CREATE UNLOGGED TABLE hidden (meter text); CREATE VIEW target AS SELECT * FROM base WHERE meter NOT IN (TABLE hidden); GRANT ALL ON target TO writer"
       })
   void acceptsATableThatKeepsTheRows(String alteration) throws Exception {
     server.executeSql(CREATE_TABLE + alteration);
@@ -89,6 +94,30 @@ class TableErrorTest extends TableTest {
     assertThatThrownBy(sink::fetchPartitionCount).hasMessageContaining("fields=[meter, time]");
     server.executeSql("ALTER TYPE reading ADD ATTRIBUTE energy float8");
     assertThat(sink.fetchPartitionCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"latest reading, earlier jsonb", "latest jsonb, earlier readings"})
+  void refusesANestedCompositeTypeThatLacksAComponent(String fields) throws Exception {
+    server.executeSql(
+        """
+        CREATE TYPE reading AS (meter text, time bigint); CREATE DOMAIN readings AS reading[];
+        CREATE TYPE history AS (%s); CREATE TABLE target (history history)"""
+            .formatted(fields));
+    Sink<Archive> sink = createAppendSink(Archive.class);
+
+    assertThatThrownBy(sink::fetchPartitionCount)
+        .hasMessageContainingAll("column=history.", "fields=[meter, time]");
+    server.executeSql("ALTER TYPE reading ADD ATTRIBUTE energy float8");
+    assertThat(sink.fetchPartitionCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"int8range", "lseg"})
+  void acceptsATypeThatTakesOnlyListsOfOneLength(String type) throws Exception {
+    server.executeSql("CREATE TABLE target (bounds " + type + ")");
+
+    assertThat(createAppendSink(Interval.class).fetchPartitionCount()).isOne();
   }
 
   @Test

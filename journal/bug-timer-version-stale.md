@@ -6,7 +6,7 @@
 
 **Cause.** Timers bypassed `VersionPositions`, and the sorter passed batches of records without firing the timers between them.
 
-**Fix.** The sorter advances the function's time between any two log times. A timer's version takes its timestamp, or its key's last position if that is later. The versions' time then follows the watermark, and never falls below the one that is stored.
+**Fix.** The sorter advances the function's time between any two log times. A timer's version takes its timestamp, or the position of its key's previous version if that is later. The versions' time then follows the watermark, and never falls below the one that is stored.
 
 **Test.** `DerivedVersionsTest.appliesATimersVersionAtItsTimestamp`, and the simulator with `RandomJob.createWithDerivedVersions`.
 

@@ -73,6 +73,28 @@ final class DerivedVersionsTest {
   }
 
   @Test
+  void appliesATimersVersionBeforeLaterRecordsWithoutResults() {
+    var function =
+        new ProcessFunction<String, Event, Event>() {
+          @Override
+          public void processRecord(Event event, ProcessContext<String, Event> context) {
+            context.registerTimer(1000);
+          }
+
+          @Override
+          public void handleTimer(long timestamp, ProcessContext<String, Event> context) {
+            context.emit(new Event(context.getKey(), timestamp, "fired"));
+          }
+        };
+    Job job = createJoinJob(events -> keyEvents(events).process("timer", Event.class, function));
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      pipeEvents(driver, "events", 0, 0, 3000);
+      pipeEvents(driver, "lookups", 0, 999, 1000);
+      assertThat(finishJob(driver)).containsExactly("none", "fired");
+    }
+  }
+
+  @Test
   void breaksTiesOfTheLogTimeByOffset() {
     Job job =
         createJoinJob(events -> keyEvents(splitEvents(events)).reduce("last", (_, next) -> next));

@@ -35,6 +35,7 @@ final class ResetStateTest {
   private SimulatedCluster cluster;
   private SimulatedSource<Item> items;
   private SimulatedSource<Item> versions;
+  private SimulatedSource<Item> others;
 
   @Test
   void releasesMisdatedWindowResultsFromATemporalJoin() {
@@ -59,6 +60,38 @@ final class ResetStateTest {
     resetTime();
     queue.runUntil((int) (25_000 - queue.getMillis()), () -> false);
     assertThat(expected.isComplete()).isTrue();
+  }
+
+  /** The other source is 500 s ahead of the versions, so its results wait at the reset. */
+  @Test
+  void keepsTheTimesOfResultsThatAnotherSourceHasReached() {
+    startJob(
+        time -> time > 2_000 && time < 6_000 ? WRONG_TIME + time : time,
+        (graph, stream) ->
+            stream
+                .filter(_ -> false)
+                .union(
+                    graph.readFrom(
+                        "others",
+                        others,
+                        EventTime.withBoundedDisorder(Item::timestamp, Duration.ofMillis(100))
+                            .withoutJumpConfirmation()))
+                .keyBy(String.class, _ -> "key")
+                .window(Windows.tumbling(Duration.ofSeconds(1)))
+                .aggregate(Aggregation.count())
+                .<Long>process(
+                    "count", Long.class, (window, _, context) -> context.emit(window.start()))
+                .filter(start -> start == 505_000)
+                .keyBy(String.class, _ -> "key")
+                .<Item, String>joinTemporal(
+                    "join",
+                    graph.readFrom("versions", versions).keyBy(String.class, _ -> "key"),
+                    String.class,
+                    (_, version, output) ->
+                        output.emit("key/" + (version.timestamp() > 20_000 ? "last" : "old"))));
+    expected.addLine("key/last", "", 0);
+    resetTime();
+    assertThat(queue.runUntil(60_000, expected::isComplete)).isTrue();
   }
 
   /** The key's misdated session ends at about 1,004 s, which the time reaches again later. */
@@ -115,6 +148,14 @@ final class ResetStateTest {
                       1000,
                       DURATION_MILLIS,
                       time -> new Item(time, time));
+              others =
+                  new SimulatedSource<>(
+                      queue,
+                      commits,
+                      Item.class,
+                      1000,
+                      DURATION_MILLIS,
+                      time -> new Item(time, time + 500_000));
               var sink = new SimulatedSink(queue, commits, expected, () -> {});
               return new CheckedJob() {
                 @Override

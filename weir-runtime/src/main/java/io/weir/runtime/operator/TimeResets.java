@@ -11,12 +11,13 @@ import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Times;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /** The {@code reset-time} repairs that one operator must apply to its restored state. */
 public final class TimeResets {
-  public static final TimeResets NONE = new TimeResets(List.of(), 0, Set.of());
+  public static final TimeResets NONE = new TimeResets(List.of(), 0, Set.of(), Map.of());
 
   private final List<Repair> repairs;
   private final long latenessMillis;
@@ -24,7 +25,18 @@ public final class TimeResets {
   /** The sources that a record without an origin can derive from. */
   private final Set<String> recordSourceIds;
 
-  private TimeResets(List<Repair> repairs, long latenessMillis, Set<String> recordSourceIds) {
+  /** The highest log time of their partitions without a reset, whose results are correct. */
+  private final long unresetTime;
+
+  private TimeResets(
+      List<Repair> repairs,
+      long latenessMillis,
+      Set<String> recordSourceIds,
+      Map<String, Long> unresetTimes) {
+    unresetTime =
+        recordSourceIds.stream()
+            .mapToLong(id -> unresetTimes.getOrDefault(id, Times.UNKNOWN))
+            .reduce(Times.UNKNOWN, Math::max);
     this.recordSourceIds = recordSourceIds;
     this.repairs =
         repairs.stream()
@@ -36,7 +48,7 @@ public final class TimeResets {
 
   /** Returns the resets of the task's source. */
   public static TimeResets findForSource(OperatorContext context) {
-    return new TimeResets(context.listRepairs(), 0, Set.of());
+    return new TimeResets(context.listRepairs(), 0, Set.of(), Map.of());
   }
 
   /** Returns the resets of the sources whose time reaches {@code node}, for its port 0. */
@@ -60,7 +72,8 @@ public final class TimeResets {
             .filter(repair -> upstreamIds.contains(repair.operatorId()))
             .toList(),
         latenessMillis,
-        UpstreamSources.collectNames(UpstreamSources.listRecordSources(node, port)));
+        UpstreamSources.collectNames(UpstreamSources.listRecordSources(node, port)),
+        context.restored().getUnresetTimes());
   }
 
   /** Returns the resets in ascending order of their times. */
@@ -86,7 +99,10 @@ public final class TimeResets {
           ? recordSourceIds.contains(repair.operatorId())
           : Origins.getSourceCode(origin) == Origins.computeSourceCode(repair.operatorId())
               && repair.coversPartition(Origins.getPartition(origin))) {
-        result = Math.min(result, getTime(repair));
+        result =
+            Math.min(
+                result,
+                Math.max(getTime(repair), origin == Origins.NONE ? unresetTime : Times.UNKNOWN));
       }
     }
     return result;

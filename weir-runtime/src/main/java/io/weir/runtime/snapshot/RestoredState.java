@@ -23,6 +23,8 @@ public final class RestoredState {
   private final boolean rescaled;
   private final Set<String> readNames = new HashSet<>();
 
+  private Map<String, Long> unresetTimes = Map.of();
+
   public RestoredState(List<TaskSnapshot> snapshots, boolean rescaled) {
     this.snapshots = snapshots;
     this.rescaled = rescaled;
@@ -35,6 +37,18 @@ public final class RestoredState {
   /** Returns true if the snapshots may hold other tasks' keys and partitions. */
   public boolean isRescaled() {
     return rescaled;
+  }
+
+  /**
+   * Returns, by source id, the highest log time among the partitions that no {@code reset-time}
+   * covers. It is empty unless the attempt applies a reset.
+   */
+  public Map<String, Long> getUnresetTimes() {
+    return unresetTimes;
+  }
+
+  public void setUnresetTimes(Map<String, Long> unresetTimes) {
+    this.unresetTimes = unresetTimes;
   }
 
   /** Returns the section {@code name} of each snapshot that has it. */

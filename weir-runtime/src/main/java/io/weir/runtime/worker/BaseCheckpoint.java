@@ -9,6 +9,7 @@ import io.weir.protocol.job.KeyGroupRange;
 import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.Placement;
 import io.weir.runtime.operator.join.JoinRelocation;
+import io.weir.runtime.operator.source.UnresetTimes;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.upgrade.InferredDescriptions;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the snapshots that tasks need from an attempt's base checkpoint in the store. Thread-safe.
@@ -30,6 +32,7 @@ final class BaseCheckpoint {
   private final boolean samePlan;
   private final Map<Integer, List<TaskSnapshot>> snapshotsByObject = new HashMap<>();
   private final Map<String, InferredFloors> floorsByVertex = new HashMap<>();
+  private @Nullable Map<String, Long> unresetTimes;
 
   BaseCheckpoint(Deployment deployment, JobStorage storage) {
     this.deployment = deployment;
@@ -62,6 +65,19 @@ final class BaseCheckpoint {
             new JoinRelocation(storage, vertex, task.taskIndex())
                 .relocateState(own.getSnapshots(), readVertex(formerId)),
             own.isRescaled());
+  }
+
+  /** Returns the value of {@link RestoredState#getUnresetTimes}. Blocks. */
+  Map<String, Long> readUnresetTimes(PhysicalGraph graph) throws IOException {
+    if (!UnresetTimes.areNeeded(deployment, graph)) {
+      return Map.of();
+    }
+    synchronized (this) {
+      if (unresetTimes == null) {
+        unresetTimes = UnresetTimes.readTimes(deployment, storage);
+      }
+      return unresetTimes;
+    }
   }
 
   /**

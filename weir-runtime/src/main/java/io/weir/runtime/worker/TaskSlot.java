@@ -182,6 +182,7 @@ final class TaskSlot {
     PhysicalGraph graph = buildGraph();
     graph.checkMatches(deployment.plan());
     RestoredState restored = restoreState(graph);
+    restored.setUnresetTimes(context.base().readUnresetTimes(graph));
     double memoryShare = OperatorMemory.computeShare(deployment, id);
     var operatorContext =
         new OperatorContext(

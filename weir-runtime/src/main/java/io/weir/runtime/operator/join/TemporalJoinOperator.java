@@ -13,6 +13,7 @@ import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.operator.RecordEncoder;
 import io.weir.runtime.operator.TimeResets;
+import io.weir.runtime.plan.UpstreamSources;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Origins;
@@ -96,7 +97,10 @@ public final class TemporalJoinOperator implements Operator {
         new VersionTable(
             store,
             RecordEncoder.createValueCodec(context.vertex(), node, 1),
-            context.memoryBytes());
+            context.memoryBytes(),
+            UpstreamSources.listOperators(node, 1, (_, _) -> true).stream()
+                .flatMap(upstream -> upstream.inputs().stream())
+                .allMatch(input -> input.key() == null));
     this.waiting = new WaitingRecords(context, join.broadcast());
     this.released = new RecordCursor(current);
     this.outputTimeLimit = new OutputTimeLimit(latenessMillis);

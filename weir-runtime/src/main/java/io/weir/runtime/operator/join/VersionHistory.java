@@ -61,6 +61,17 @@ final class VersionHistory {
     }
   }
 
+  /** Returns the first version whose log time exceeds {@code time}, or null. */
+  @Nullable Version findVersionAfter(long time) {
+    int index = findSegmentIndex(time);
+    VersionSegment segment = getSegment(index);
+    int count = segment.countVersionsThrough(time);
+    if (count < segment.versions.size()) {
+      return segment.versions.get(count);
+    }
+    return index + 1 < segmentCount ? getSegment(index + 1).versions.getFirst() : null;
+  }
+
   /**
    * Returns the value of the last version whose log time is at most {@code time}, and enters it in
    * {@code lookups} under {@code lookupKey}.

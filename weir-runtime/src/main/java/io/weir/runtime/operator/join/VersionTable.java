@@ -26,12 +26,17 @@ final class VersionTable {
   private final Codec<Object> codec;
   private final long cacheBudgetBytes;
 
+  /** True if no keyed operator lies between the versions' sources and the join. */
+  private final boolean arrivesInOffsetOrder;
+
   private @Nullable VersionHistory[] slots = new VersionHistory[INITIAL_SLOT_COUNT];
   private RecentLookups lookups = new RecentLookups(INITIAL_SLOT_COUNT / 4);
   private int cachedCount;
   private long cachedBytes;
 
-  VersionTable(KeyedStore store, Codec<Object> codec, long cacheBudgetBytes) {
+  VersionTable(
+      KeyedStore store, Codec<Object> codec, long cacheBudgetBytes, boolean arrivesInOffsetOrder) {
+    this.arrivesInOffsetOrder = arrivesInOffsetOrder;
     this.storage = new VersionStorage(store);
     this.deletedKeys = new DeletedKeys(store);
     this.codec = codec;
@@ -87,12 +92,22 @@ final class VersionTable {
     VersionHistory history = getHistory(key);
     long previousBytes = history.estimateHeapBytes();
     var version = new Version(record.logTime, record.origin, record.offset, cursor.getValue());
-    if (version.isDeletion()) {
-      deletedKeys.addKey(key, record.logTime);
+    storeVersion(history, version, minLookupTime);
+    // The versions of a refuted jump can have later log times than those that follow in the log.
+    for (Version next = arrivesInOffsetOrder ? history.findVersionAfter(version.logTime) : null;
+        next != null && next.origin == version.origin && next.offset < version.offset;
+        next = history.findVersionAfter(next.logTime)) {
+      storeVersion(history, version.withLogTime(next.logTime), minLookupTime);
     }
-    history.addVersion(version, minLookupTime);
     lookups.removeKey(key);
     accountChange(history, previousBytes);
+  }
+
+  private void storeVersion(VersionHistory history, Version version, long minLookupTime) {
+    if (version.isDeletion()) {
+      deletedKeys.addKey(history.key, version.logTime);
+    }
+    history.addVersion(version, minLookupTime);
   }
 
   /**

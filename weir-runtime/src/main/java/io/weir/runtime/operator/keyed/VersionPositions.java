@@ -40,8 +40,10 @@ public final class VersionPositions {
   private final ByteReader reader = new ByteReader();
   private @Nullable StateTable table;
 
-  /** That of the current call's results. */
-  private Position position = new Position(Times.UNKNOWN, Origins.NONE, -1);
+  private StateKey key = new StateKey();
+
+  /** That of the current call's results, or null before the first. */
+  private @Nullable Position position;
 
   private long lagMillis;
   private long minTime = Times.UNKNOWN;
@@ -54,6 +56,9 @@ public final class VersionPositions {
   public Consumer<Object> wrapEdge(Consumer<Object> edge) {
     return value -> {
       Position own = getPosition();
+      if (position == null) {
+        position = storePosition();
+      }
       setPosition(position);
       try {
         edge.accept(value);
@@ -86,21 +91,26 @@ public final class VersionPositions {
     }
   }
 
+  /** {@code callKey} must stay valid until the function returns. */
+  void startCall(StateKey callKey) {
+    key = callKey;
+    position = null;
+  }
+
   /** An entry starts with its expiry time, which is one millisecond after its log time. */
-  void startCall(StateKey key) {
+  private Position storePosition() {
     long logTime =
         current.origin == Origins.NONE && lagMillis > 0
             ? Math.min(current.logTime, Math.max(current.timestamp, minTime))
             : current.logTime;
-    position = new Position(logTime, current.origin, current.offset);
+    var own = new Position(logTime, current.origin, current.offset);
     StateTable positions = requireNonNull(table);
     buffer.setPosition(0);
     if (positions.getValue(0, key, buffer)) {
       reader.wrapRange(buffer.getArray(), 0, buffer.getPosition());
       var stored = new Position(reader.readLong() - 1, reader.readInt(), reader.readLong());
-      if (Position.ORDER.compare(stored, position) > 0) {
-        position = stored;
-        return;
+      if (Position.ORDER.compare(stored, own) > 0) {
+        return stored;
       }
     }
     buffer.setPosition(0);
@@ -108,6 +118,7 @@ public final class VersionPositions {
     buffer.writeInt(current.origin);
     buffer.writeLong(current.offset);
     positions.putValue(0, key, buffer.getArray(), 0, buffer.getPosition());
+    return own;
   }
 
   private Position getPosition() {

@@ -3,6 +3,7 @@ package io.weir.runtime.operator.source;
 import io.weir.api.EventTime;
 import io.weir.runtime.plan.SourceRules;
 import io.weir.runtime.record.Times;
+import java.util.function.LongSupplier;
 
 /**
  * The settings of the {@link TimeJumpFilter}s of one source.
@@ -23,6 +24,7 @@ record JumpSettings(
     boolean confirmsFirstTime,
     boolean shared,
     long submissionMillis,
+    LongSupplier epochMillis,
     Output output) {
   /** Shorter pauses are common in any producer. */
   private static final long MIN_JUMP_MILLIS = 1_000;
@@ -49,6 +51,7 @@ record JumpSettings(
         adaptive,
         setup.context().isSharedSource(),
         setup.context().deployment().job().sequence(),
+        () -> setup.context().scheduler().getEpochMillis(),
         output);
   }
 
@@ -62,6 +65,11 @@ record JumpSettings(
 
   boolean isAdaptive() {
     return minJumpMillis < getMaxJumpMillis();
+  }
+
+  /** Returns the highest time that is not ahead of the wall clock. */
+  long getMaxCurrentTime() {
+    return Times.addMillis(Math.max(submissionMillis, epochMillis.getAsLong()), getMaxJumpMillis());
   }
 
   /** Returns the highest time of a first record that is not ahead of the job's submission. */

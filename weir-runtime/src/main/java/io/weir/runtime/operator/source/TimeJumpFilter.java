@@ -57,6 +57,9 @@ final class TimeJumpFilter {
   /** True if the run has a record that is no jump, and is consistent with its first jump. */
   private boolean supported;
 
+  /** The records of the run that contradict it, and that its jumps outnumber. */
+  private int delayedCount;
+
   TimeJumpFilter(SourcePartition partition, JumpSettings settings) {
     this.partition = partition;
     this.settings = settings;
@@ -194,6 +197,8 @@ final class TimeJumpFilter {
     long time = entry.time() == NO_TIME ? NO_TIME : partition.clampTime(entry.time());
     if (refutesFirstTime(time)) {
       refuteRun(time);
+    } else if (delayedCount > 0 && time > partition.logTime && contradictsRun(time)) {
+      refuteRun(partition.logTime);
     }
     if (isJump(time) || (staysJump && settings.confirmsJumps())) {
       jumpIndexes.set(run.size());
@@ -211,6 +216,9 @@ final class TimeJumpFilter {
     } else if (settings.rules().holdsJumpRecords() && !contradictsRun(time)) {
       // A refutation would change the log times of the held records, and save no record.
       supported = true;
+      extendRun(entry);
+    } else if (isOutnumbered(time)) {
+      delayedCount++;
       extendRun(entry);
     } else if (recordRefutation(time)) {
       confirmRun();
@@ -319,6 +327,18 @@ final class TimeJumpFilter {
     return time < Times.subtractMillis(maxJumpTime, settings.disorderMillis());
   }
 
+  /**
+   * Returns true if a contradicting record is the delayed one. Where log times must not decrease,
+   * accepting it would give the jumps the old log time.
+   */
+  private boolean isOutnumbered(long time) {
+    return settings.rules().keepsLogTimeOrder()
+        && settings.rules().holdsJumpRecords()
+        && time <= partition.logTime
+        && delayedCount + 1 < jumpCount
+        && maxJumpTime <= findMaxOwnTime(partition.logTime);
+  }
+
   /** Counts the run against a record at {@code time}. Returns true if its clock has stopped. */
   private boolean recordRefutation(long time) {
     if (time > partition.logTime) {
@@ -362,15 +382,32 @@ final class TimeJumpFilter {
         || (first && (jumpCount > 1 || full) && isPlausible(minJumpTime))
         || (full && supported)) {
       confirmRun();
-    } else if (full || (large && jumpCount < MIN_CONFIRMATION_COUNT && !supported)) {
-      refuteRun(partition.logTime);
-    } else if (large) {
-      // The size of records is no evidence. They leave with their own times, and the run stays
-      // undecided.
-      emitRun(partition.logTime, Times.END);
-      run.replaceAll(held -> new Entry(held.time(), null));
-      heldBytes = 0;
+    } else if (full || large) {
+      releaseRun();
     }
+  }
+
+  /**
+   * Emits the held records with their own times, unless those are in the future. Their size is no
+   * evidence, so the run stays undecided.
+   */
+  private void releaseRun() {
+    emitRun(
+        partition.logTime,
+        Math.max(settings.getMaxCurrentTime(), findMaxOwnTime(partition.logTime)),
+        false);
+    var entries = new ArrayList<Entry>();
+    var indexes = new BitSet();
+    for (int index = 0; index < run.size(); index++) {
+      long time = run.get(index).time();
+      if (!isFarBehind(time, partition.logTime)) {
+        indexes.set(entries.size(), jumpIndexes.get(index));
+        entries.add(new Entry(time, null));
+      }
+    }
+    run = entries;
+    jumpIndexes = indexes;
+    heldBytes = 0;
   }
 
   /** Confirms the run's lowest time. The entries that are far ahead of it form the next run. */
@@ -385,9 +422,8 @@ final class TimeJumpFilter {
    */
   private void refuteRun(long logTime) {
     provisionalTime = NO_TIME;
-    long maxPauseMillis =
-        jumpCount < MIN_CONFIRMATION_COUNT ? findMaxStep() : settings.getMaxJumpMillis();
-    emitRun(logTime, Times.addMillis(logTime, Math.max(maxPauseMillis, findMaxLead())));
+    emitRun(
+        logTime, settings.rules().keepsLogTimeOrder() ? logTime : findMaxOwnTime(logTime), true);
     BitSet jumps = jumpIndexes;
     List<Entry> entries = takeRun();
     for (int index = jumps.nextClearBit(0);
@@ -399,21 +435,31 @@ final class TimeJumpFilter {
     }
   }
 
+  /** Returns the highest time of a jump that a pause or the reporting interval explains. */
+  private long findMaxOwnTime(long logTime) {
+    long maxPauseMillis =
+        jumpCount < MIN_CONFIRMATION_COUNT ? findMaxStep() : settings.getMaxJumpMillis();
+    return Times.addMillis(logTime, Math.max(maxPauseMillis, findMaxLead()));
+  }
+
   /**
    * Emits the held records. Those up to {@code maxOwnTime} get the log time that they would have
-   * without confirmation, as far as that makes none late, and the others {@code logTime}.
+   * without confirmation, as far as that makes none of a {@code refuted} run late. The others get
+   * the lowest log time that the order permits.
    */
-  private void emitRun(long logTime, long maxOwnTime) {
+  private void emitRun(long logTime, long maxOwnTime, boolean refuted) {
     long ownTime = logTime;
     for (Entry entry : run) {
       long time = entry.time() == NO_TIME ? NO_TIME : partition.clampTime(entry.time());
-      if (time == NO_TIME || time > maxOwnTime || settings.rules().keepsLogTimeOrder()) {
-        emitEntry(entry, logTime);
+      if (time > maxOwnTime) {
+        emitEntry(entry, settings.rules().keepsLogTimeOrder() ? ownTime : logTime);
       } else {
         ownTime = Math.max(ownTime, time);
         emitEntry(
             entry,
-            Math.max(logTime, Math.min(ownTime, Times.addMillis(time, settings.latenessMillis()))));
+            refuted && time != NO_TIME
+                ? Math.clamp(Times.addMillis(time, settings.latenessMillis()), logTime, ownTime)
+                : ownTime);
       }
     }
   }
@@ -427,6 +473,7 @@ final class TimeJumpFilter {
     maxJumpTime = Times.UNKNOWN;
     heldBytes = 0;
     supported = false;
+    delayedCount = 0;
     return entries;
   }
 

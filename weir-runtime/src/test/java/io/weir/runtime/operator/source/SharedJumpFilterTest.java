@@ -25,6 +25,7 @@ final class SharedJumpFilterTest {
               true,
               true,
               2 * START,
+              () -> 2 * START,
               (_, _, _) -> {}),
           0);
 

@@ -1,0 +1,196 @@
+package io.weir.operator;
+
+import static io.weir.operator.TimeJobs.CENTURY;
+import static io.weir.operator.TimeJobs.HOUR;
+import static io.weir.operator.TimeJobs.MINUTE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.DataStream;
+import io.weir.api.EventTime;
+import io.weir.api.Job;
+import io.weir.api.SourceStream;
+import io.weir.operator.TimeJobs.Event;
+import io.weir.testing.ExpectedFailure;
+import io.weir.testing.job.JobTestDriver;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Versions that a source has held at a time jump keep their times and their order. */
+final class HeldVersionsTest {
+  private static final long START = 1_704_067_200_000L;
+
+  private static final long QUARTER = 15 * MINUTE;
+  private static final EventTime<Event> EVENT_TIME =
+      EventTime.withBoundedDisorder(Event::time, Duration.ofSeconds(5));
+
+  /** Joins the results of a stateful function, which also go to the keyed sink "log". */
+  private static final Job LOGGING_JOB =
+      (graph, _) -> {
+        SourceStream<Event> versions = graph.readFrom("versions", TimeJobs.SOURCE, EVENT_TIME);
+        TimeJobs.writeLines(
+            "rejects", versions.getRejects().map(String.class, reject -> reject.reason().name()));
+        DataStream<Event> latest =
+            versions.keyBy(String.class, Event::key).reduce("latest", (_, next) -> next);
+        TimeJobs.writeLines("log", latest.map(String.class, Event::key));
+        TimeJobs.writeLines(
+            "results",
+            graph
+                .readFrom("events", TimeJobs.SOURCE, EVENT_TIME)
+                .keyBy(String.class, Event::key)
+                .<Event, String>joinTemporal(
+                    "join",
+                    latest.keyBy(String.class, Event::key),
+                    String.class,
+                    (event, version, output) ->
+                        output.emit(
+                            event.name() + "=" + (version == null ? "none" : version.name()))));
+      };
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesLoggedVersionsAtTheirOwnTimes(boolean large) {
+    try (var driver = new JobTestDriver(LOGGING_JOB, Map.of())) {
+      for (int quarter = 0; quarter < 6; quarter++) {
+        pipeVersion(driver, "key", quarter * QUARTER, "v" + quarter);
+        pipeVersion(driver, "other", quarter * QUARTER, "");
+        if (large) {
+          pipeLargeBatch(driver, quarter * QUARTER);
+        } else {
+          pipeVersion(driver, "delayed", Math.max(0, quarter - 1) * QUARTER, "");
+          driver.updateJob(LOGGING_JOB, Map.of());
+        }
+      }
+      assertThat(
+              lookUpVersions(
+                  driver, LongStream.range(0, 6).map(quarter -> quarter * QUARTER).toArray()))
+          .containsExactly("=v0", "=v1", "=v2", "=v3", "=v4", "=v5");
+    }
+  }
+
+  @Test
+  void acceptsLoggedVersionsAfterAMisdatedMajority() {
+    try (var driver = new JobTestDriver(LOGGING_JOB, Map.of())) {
+      for (long minute : new long[] {0, 0, 40, 40, 40, 0, 10, 20, 30, 40}) {
+        pipeVersion(driver, "key", minute * MINUTE, "");
+      }
+      driver.finishInput();
+      assertThat(driver.readOutput("log", String.class)).hasSize(10);
+    }
+  }
+
+  @Test
+  void keepsTheOrderOfALargeBatchFromTheFuture() {
+    assertOrderOfLargeBatch(CENTURY);
+  }
+
+  @Test
+  @ExpectedFailure("ambiguous-time-jumps")
+  void keepsTheOrderOfALargeMisdatedBatchInABacklog() {
+    assertOrderOfLargeBatch(HOUR / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesAHeldVersion(boolean large) {
+    try (var driver = createDriver(EVENT_TIME)) {
+      pipeVersion(driver, "key", QUARTER, "held");
+      if (!large) {
+        pipeVersion(driver, "delayed", 0, "");
+      }
+      driver.pipeTombstone("versions", 0, START, "key".getBytes(UTF_8));
+      if (large) {
+        pipeLargeBatch(driver, QUARTER);
+      }
+      assertThat(lookUpVersions(driver, QUARTER, 2 * HOUR)).containsExactly("=none", "=none");
+    }
+  }
+
+  @Test
+  void deletesAKeyAtTheTimeOfALargeBatch() {
+    try (var driver = createDriver(EVENT_TIME)) {
+      pipeVersion(driver, "other", QUARTER, "");
+      driver.pipeTombstone("versions", 0, START, "key".getBytes(UTF_8));
+      pipeLargeBatch(driver, QUARTER);
+      assertThat(lookUpVersions(driver, QUARTER - 1, QUARTER)).containsExactly("=initial", "=none");
+    }
+  }
+
+  @Test
+  void keepsTheTimeOfAVersionBeforeManyTombstones() {
+    try (var driver = createDriver(EVENT_TIME)) {
+      pipeVersion(driver, "key", 2 * HOUR, "new");
+      for (int index = 0; index < 2_500; index++) {
+        driver.pipeTombstone("versions", 0, START, "other".getBytes(UTF_8));
+      }
+      assertThat(lookUpVersions(driver, HOUR, 2 * HOUR)).containsExactly("=initial", "=new");
+    }
+  }
+
+  @Test
+  void replacesAMisdatedVersionWithTheNextOneOfItsKey() {
+    try (var driver = createDriver(EventTime.ofLogTime())) {
+      pipeVersion(driver, "key", QUARTER, "misdated");
+      pipeVersion(driver, "key", 100, "second");
+      pipeVersion(driver, "key", 200, "last");
+      assertThat(lookUpVersions(driver, 100, 200, HOUR))
+          .containsExactly("=second", "=last", "=last");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("ambiguous-time-jumps")
+  void keepsTheTimeOfAVersionBetweenAnOutageAndALateRecord() {
+    try (var driver = createDriver(EVENT_TIME)) {
+      LongStream.range(0, 30).forEach(second -> pipeVersion(driver, "other", 1000 * second, ""));
+      pipeVersion(driver, "key", HOUR, "new");
+      pipeVersion(driver, "delayed", 29_000, "");
+      assertThat(lookUpVersions(driver, MINUTE, HOUR)).containsExactly("=initial", "=new");
+    }
+  }
+
+  /** Returns a driver whose versions have the log time {@link #START}. */
+  private static JobTestDriver createDriver(EventTime<Event> eventTime) {
+    var driver =
+        new JobTestDriver(
+            TimeJobs.createJoinJob(false, TimeJobs.SOURCE_WITH_KEYS, eventTime), Map.of());
+    pipeVersion(driver, "key", 0, "initial");
+    pipeVersion(driver, "other", 0, "");
+    return driver;
+  }
+
+  private static void assertOrderOfLargeBatch(long misdatedMillis) {
+    try (var driver = new JobTestDriver(LOGGING_JOB, Map.of())) {
+      pipeVersion(driver, "first", 0, "");
+      pipeVersion(driver, "first", 0, "");
+      pipeLargeBatch(driver, misdatedMillis);
+      pipeVersion(driver, "last", 1, "");
+      driver.finishInput();
+      assertThat(driver.readOutput("log", String.class)).hasSize(33).endsWith("last");
+    }
+  }
+
+  /** The batch exceeds the size that a source holds. */
+  private static void pipeLargeBatch(JobTestDriver driver, long millis) {
+    for (int index = 0; index < 30; index++) {
+      pipeVersion(driver, "large", millis, "x".repeat(200_000));
+    }
+  }
+
+  private static void pipeVersion(JobTestDriver driver, String key, long millis, String name) {
+    driver.pipeInputAt("versions", 0, START + millis, new Event(key, START + millis, name));
+  }
+
+  private static List<String> lookUpVersions(JobTestDriver driver, long... millis) {
+    for (long each : millis) {
+      driver.pipeInputAt("events", 0, START + each, new Event("key", START + each, ""));
+    }
+    driver.finishInput();
+    return driver.readOutput("results", String.class);
+  }
+}

@@ -1,0 +1,79 @@
+package io.weir.runtime.operator.source;
+
+import io.weir.api.graph.Operation;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.Placement;
+import io.weir.protocol.job.Repair;
+import io.weir.runtime.plan.PhysicalGraph;
+import io.weir.runtime.snapshot.RestoredState;
+import io.weir.state.TaskSnapshot;
+import io.weir.state.checkpoint.JobStorage;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Reads the log times of the partitions that an attempt's {@code reset-time} repairs leave alone.
+ */
+public final class UnresetTimes {
+  private UnresetTimes() {}
+
+  /** Returns true if the attempt applies a reset, and records can wait for their log time. */
+  public static boolean areNeeded(Deployment deployment, PhysicalGraph graph) {
+    return streamResets(deployment).findAny().isPresent()
+        && graph.getLogicalGraph().nodes().stream()
+            .anyMatch(node -> node.operation() instanceof Operation.TemporalJoin);
+  }
+
+  /** Returns the highest of them by source id. Retains one checkpoint object at a time. Blocks. */
+  public static Map<String, Long> readTimes(Deployment deployment, JobStorage storage)
+      throws IOException {
+    var times = new HashMap<String, Long>();
+    Deployment.Base base = deployment.base();
+    if (base == null) {
+      return times;
+    }
+    for (int objectIndex : findSourceObjects(base)) {
+      for (TaskSnapshot snapshot : storage.readCheckpoint(base.checkpointId(), objectIndex)) {
+        String id = base.plan().vertices().get(snapshot.vertexIndex()).id();
+        new RestoredState(List.of(snapshot), false)
+            .readSections(SourcePositions.SECTION, SourcePositions.State.class).stream()
+                .flatMap(section -> section.value().positions().stream())
+                .filter(position -> !isReset(deployment, id, position.partition()))
+                .forEach(position -> times.merge(id, position.logTime(), Math::max));
+      }
+    }
+    return times;
+  }
+
+  private static Set<Integer> findSourceObjects(Deployment.Base base) {
+    var objectIndexes = new TreeSet<Integer>();
+    Placement placement = base.placement();
+    for (int vertexIndex = 0; vertexIndex < base.plan().vertices().size(); vertexIndex++) {
+      JobPlan.Vertex vertex = base.plan().vertices().get(vertexIndex);
+      for (int index = 0;
+          vertex.kind() == JobPlan.VertexKind.SOURCE && index < vertex.parallelism();
+          index++) {
+        objectIndexes.add(
+            placement.objectIndexes().get(placement.getWorkerIndex(vertexIndex, index)));
+      }
+    }
+    return objectIndexes;
+  }
+
+  private static boolean isReset(Deployment deployment, String sourceId, int partition) {
+    return streamResets(deployment)
+        .anyMatch(
+            repair -> repair.operatorId().equals(sourceId) && repair.coversPartition(partition));
+  }
+
+  private static Stream<Repair> streamResets(Deployment deployment) {
+    return deployment.repairs().stream()
+        .filter(repair -> repair.action() == Repair.Action.RESET_TIME);
+  }
+}

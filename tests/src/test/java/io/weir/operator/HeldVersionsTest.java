@@ -154,6 +154,17 @@ final class HeldVersionsTest {
     }
   }
 
+  @Test
+  @ExpectedFailure("trusted-early-jump")
+  void acceptsTheSuccessorOfAMisdatedRecordThatEndedTheLog() {
+    try (var driver = createDriver(EVENT_TIME)) {
+      pipeVersion(driver, "misdated", 4 * MINUTE, "");
+      var _ = driver.readOutput("results", String.class);
+      pipeVersion(driver, "key", 1000, "new");
+      assertThat(lookUpVersions(driver, HOUR)).containsExactly("=new");
+    }
+  }
+
   /** Returns a driver whose versions have the log time {@link #START}. */
   private static JobTestDriver createDriver(EventTime<Event> eventTime) {
     var driver =

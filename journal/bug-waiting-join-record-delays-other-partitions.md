@@ -1,0 +1,11 @@
+# A record that waits in a join delays other partitions
+
+**Found by** a review of the journal's limits (a model).
+
+**Symptom.** On a path with a temporal join and a stateful function, a record that waits for its version delays all that were read after it, from any partition. The results are correct.
+
+**Cause.** The function takes its input in one total order of stamps, which the source assigns.
+
+**Status.** Open. The two alternatives in `update-order.md` break a key's order: one order for each partition can form a cycle with the order of emission, and new stamps at the join's release differ between its tasks. An agreement of those tasks on the versions' time was not built.
+
+**Test.** `PartitionDelayTest.countsJoinedRecordsWhileAnotherPartitionWaits`, expected to fail.

@@ -1,0 +1,93 @@
+package io.weir.simulation;
+
+import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.DataStream;
+import io.weir.simulation.ScriptedLog.Item;
+import io.weir.simulation.UpdateScenario.Counted;
+import io.weir.testing.ExpectedFailure;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A partition's records wait neither for a majority nor for another partition's versions. */
+final class PartitionDelayTest {
+  @TempDir private Path directory;
+
+  @Test
+  void readsAnAddedPartitionWithoutAMajority() {
+    assertReadsAddedPartition(Map.of());
+  }
+
+  @Test
+  @ExpectedFailure("added-shared-partition-awaits-majority")
+  void readsAnAddedPartitionOfASharedSourceWithoutAMajority() {
+    assertReadsAddedPartition(Map.of(REGION_PARAMETER, "second"));
+  }
+
+  @Test
+  void publishesJoinedRecordsWhileAnotherPartitionWaits() {
+    assertPublishesOtherPartition(false);
+  }
+
+  @Test
+  @ExpectedFailure("waiting-join-record-delays-other-partitions")
+  void countsJoinedRecordsWhileAnotherPartitionWaits() {
+    assertPublishesOtherPartition(true);
+  }
+
+  private void assertReadsAddedPartition(Map<String, String> parameters) {
+    var readItems = new HashSet<Item>();
+    var scenario =
+        new UpdateScenario(
+            1,
+            directory,
+            (_, builder) -> {
+              DataStream<Item> items =
+                  builder
+                      .getReadings()
+                      .map(
+                          Item.class,
+                          item -> {
+                            readItems.add(item);
+                            return item;
+                          });
+              builder.writeRows(items, "first", Item.class);
+              builder.writeRows(items, "second", Item.class);
+            });
+    scenario.submitJob(parameters);
+    scenario.appendReadingsContinuously(100);
+    scenario.advanceClock(2000);
+    scenario.cluster.raft.loseMajority();
+    scenario.readings.addPartition();
+    Item item = scenario.appendReading(2);
+    scenario.advanceClock(30_000);
+    assertThat(readItems).filteredOn(each -> each.partition() == 2).containsExactly(item);
+  }
+
+  private void assertPublishesOtherPartition(boolean counted) {
+    var scenario =
+        new UpdateScenario(
+            1,
+            directory,
+            (_, builder) -> {
+              DataStream<Item> joined = builder.joinReadings(false);
+              if (counted) {
+                builder.writeRows(builder.countItems(joined, "count"), "sink", Counted.class);
+              } else {
+                builder.writeRows(joined, "sink", Item.class);
+              }
+            });
+    scenario.submitJob(Map.of());
+    scenario.readings.clockOffsetMillis = 60_000;
+    scenario.appendReading(0);
+    scenario.readings.clockOffsetMillis = 0;
+    Item item = scenario.appendReading(1);
+    scenario.appendVersion();
+    scenario.advanceClock(30_000);
+    assertThat(scenario.readColumn("sink", "id")).containsExactly(item.id());
+  }
+}

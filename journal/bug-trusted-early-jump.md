@@ -8,4 +8,4 @@
 
 **Status.** Open. No rule can tell the two apart; `bug-early-misdated-record.md` has the attempts.
 
-**Test.** `HeldVersionsTest.acceptsTheSuccessorOfAMisdatedRecordThatEndedTheLog`, expected to fail.
+**Test.** `HeldVersionsTest.acceptsTheSuccessorOfAMisdatedRecordThatEndedTheLog` and `SharedSourceJumpTest.refutesAnEarlyJumpOfASharedSource`, both expected to fail.

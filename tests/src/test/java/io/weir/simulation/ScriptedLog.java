@@ -27,6 +27,12 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   int requestCount;
   long clockOffsetMillis;
 
+  /** True if the log's own timestamps are those of its items. */
+  boolean hasTimestamps;
+
+  /** The id of the item that is read as a heartbeat. */
+  int heartbeatId = -1;
+
   private final EventQueue queue;
   private final List<List<Item>> partitions = new ArrayList<>();
   private final Map<Integer, Integer> startOffsets = new TreeMap<>();
@@ -152,7 +158,11 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
           record.offset = position.setValue(position.getValue() + 1);
           record.nextOffset = position.getValue();
           record.array = new byte[1];
-          record.valueLength = 1;
+          record.valueLength = item.id() == heartbeatId ? -1 : 1;
+          if (hasTimestamps) {
+            record.keyLength = -1;
+            record.timestamp = item.timestamp();
+          }
           if (!output.emitRecord(record, (_, _, _) -> item)) {
             return true;
           }

@@ -7,6 +7,7 @@ import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.Job;
 import io.weir.api.Parameters;
+import io.weir.api.SourceStream;
 import io.weir.api.graph.Operation;
 import io.weir.api.state.ValueSpec;
 import io.weir.connector.file.FileFormat;
@@ -72,6 +73,10 @@ final class UpdateScenario {
           id,
           log,
           EventTime.withBoundedDisorder(Item::timestamp, Duration.ZERO).withoutJumpConfirmation());
+    }
+
+    SourceStream<Item> readLog(String id, ScriptedLog log, EventTime<Item> eventTime) {
+      return graph.readFrom(id, log, eventTime);
     }
 
     /** Each reading waits until a later version has been appended. */

@@ -9,6 +9,7 @@ import java.util.List;
 /** A FIFO queue of frames that spills what exceeds a memory limit to local disk. */
 final class FrameQueue implements Iterable<QueuedFrame> {
   private static final int MEMORY_LIMIT_BYTES = 1024 * 1024;
+  private static final int LARGE_FRAME_BYTES = 64 * 1024;
 
   private final ArrayDeque<QueuedFrame> frames = new ArrayDeque<>(2);
   private final JobStorage storage;
@@ -34,6 +35,10 @@ final class FrameQueue implements Iterable<QueuedFrame> {
     return frames.getFirst();
   }
 
+  QueuedFrame getLast() {
+    return frames.getLast();
+  }
+
   void addFirst(QueuedFrame frame) {
     frames.addFirst(frame);
     byteCount += frame.length;
@@ -51,6 +56,16 @@ final class FrameQueue implements Iterable<QueuedFrame> {
       frame.spillBytes(storage);
     }
     addLast(frame);
+  }
+
+  /**
+   * Spills {@code part} of a large frame, or the whole of one, if it ends beyond the channel's
+   * credit window, which is its share of the worker's buffer memory.
+   */
+  void spillBeyondWindow(QueuedFrame part, long endOffset, int windowBytes) {
+    if (endOffset > Math.clamp(windowBytes, LARGE_FRAME_BYTES, MEMORY_LIMIT_BYTES)) {
+      part.spillBytes(storage);
+    }
   }
 
   /** Removes the first frame and returns its bytes. */

@@ -163,10 +163,12 @@ public final class InputChannel {
     // Otherwise the window would shrink to its minimum during a large record.
     share.addConsumedBytes(fragment.length);
     removeFirstFrame();
-    fragments.addSpillable(new QueuedFrame(fragment));
+    var queued = new QueuedFrame(fragment);
+    fragments.addLast(queued);
     int totalLength = Frames.getTotalLength(fragment);
     if (fragments.getByteCount() - (long) fragments.getFrameCount() * Frames.FRAGMENT_BYTES
         < totalLength) {
+      fragments.spillBeyondWindow(queued, fragments.getByteCount(), share.getWindowBytes());
       return;
     }
     var frame = new ByteWriter(totalLength);

@@ -6,6 +6,7 @@ import io.weir.runtime.record.Times;
 import io.weir.state.Blob;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -202,13 +203,18 @@ public final class OutputChannel {
   }
 
   private void queueFrame(byte[] frame) {
-    if (appender == null) {
-      unsent.addSpillable(new QueuedFrame(frame));
-    } else {
+    if (appender != null) {
       sentBytes += frame.length;
       appender.addFrame(frame);
+      sendFrames();
+      return;
     }
+    var queued = new QueuedFrame(frame);
+    unsent.addSpillable(queued);
     sendFrames();
+    if (!unsent.isEmpty() && unsent.getLast().equals(queued)) {
+      unsent.spillBeyondWindow(queued, frame.length, windowBytes);
+    }
   }
 
   /** A full batch may wait for further ones, since the edge flushes the link later. */
@@ -232,9 +238,12 @@ public final class OutputChannel {
 
   private void splitFirstFrame() {
     int maxLength = windowBytes / 2 - Frames.OVERHEAD_BYTES;
-    Frames.splitFrame(context.id(), unsent.takeFirst(), maxLength)
-        .reversed()
-        .forEach(fragment -> unsent.addFirst(new QueuedFrame(fragment)));
+    List<byte[]> fragments = Frames.splitFrame(context.id(), unsent.takeFirst(), maxLength);
+    for (int index = fragments.size() - 1; index >= 0; index--) {
+      var fragment = new QueuedFrame(fragments.get(index));
+      unsent.addFirst(fragment);
+      unsent.spillBeyondWindow(fragment, (long) index * maxLength + fragment.length, windowBytes);
+    }
   }
 
   private static ByteWriter createBatch() {

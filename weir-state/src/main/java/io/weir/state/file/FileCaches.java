@@ -12,6 +12,8 @@ public final class FileCaches {
   private static final int DEMAND_THREAD_COUNT = 16;
   private static final int READ_AHEAD_THREAD_COUNT = 8;
   private static final int MIN_DELTA_THREAD_COUNT = 32;
+  private static final int MIN_FLUSH_THREAD_COUNT = 4;
+  private static final long MEMORY_BYTES_PER_FLUSH_THREAD = 96 * 1024 * 1024;
 
   /** A thread's stack and socket buffers take about 150 KB, which no budget counts. */
   private static final long MEMORY_BYTES_PER_DELTA_THREAD = 2 * 1024 * 1024;
@@ -20,6 +22,9 @@ public final class FileCaches {
   record ExtentId(String objectName, long offset) {}
 
   public final DiskCache disk;
+
+  /** Runs the flushes of all stores, each of which holds a segment on the heap. */
+  final Executor flushExecutor;
 
   /** Prefetches the deltas of all restores. */
   public final Executor deltaExecutor;
@@ -41,6 +46,9 @@ public final class FileCaches {
     summaries = new LruCache<>(memoryBytes / 16, SegmentSummary::getHeapBytes);
     demandExecutor = new BoundedExecutor(scheduler, DEMAND_THREAD_COUNT);
     readAheadExecutor = new BoundedExecutor(scheduler, READ_AHEAD_THREAD_COUNT);
+    int flushThreadCount = (int) (memoryBytes / MEMORY_BYTES_PER_FLUSH_THREAD);
+    flushExecutor =
+        new BoundedExecutor(scheduler, Math.max(MIN_FLUSH_THREAD_COUNT, flushThreadCount));
     int deltaThreadCount = (int) (memoryBytes / MEMORY_BYTES_PER_DELTA_THREAD);
     deltaExecutor =
         new BoundedExecutor(scheduler, Math.max(MIN_DELTA_THREAD_COUNT, deltaThreadCount));

@@ -27,7 +27,7 @@ public final class RunPrefetch {
 
   /** Does not block. A failure is left for the later read to report. */
   public static void startPrefetch(StateFiles files, Run run) {
-    if (files.caches.disk.isWritable() && !new RunReader(files, run, null).isCached()) {
+    if (files.caches.disk.isWritable() && !new RunReader(files, run, null, 0).isCached()) {
       files.caches.readAheadExecutor.execute(new RunPrefetch(files, run)::listExtents);
     }
   }
@@ -35,7 +35,7 @@ public final class RunPrefetch {
   private void listExtents() {
     List<RunIndex.Segment> segments;
     try {
-      segments = new RunReader(files, run, null).getIndex().segments();
+      segments = new RunReader(files, run, null, 0).getIndex().segments();
     } catch (UncheckedIOException exception) {
       LOGGER.debug("cannot prefetch {}", objectName, exception);
       return;

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one run, either as a cursor or for lookups. A random lookup reads a filter and at most one
  * block. A cursor, and lookups in ascending order as at a window close, read whole segments and
- * download the following ones in the background.
+ * download the following ones in the background. If a segment exceeds the reader's buffer, they
+ * read its local copy one block at a time.
  */
 public final class RunReader implements EntryCursor {
   /** The most dependent downloads of a lookup: the index, a summary and a segment. */
@@ -22,17 +23,25 @@ public final class RunReader implements EntryCursor {
   /** This many consecutive lookups in ascending order are a scan. */
   private static final int SCAN_LOOKUP_COUNT = 8;
 
+  private static final int NO_BLOCK = -1;
   private static final byte[] NO_BYTES = new byte[0];
 
   private final StateFiles files;
   private final Run run;
   private final String objectName;
   private final @Nullable PendingReads readAheads;
+  private final long bufferBytes;
   private final Entry entry = new Entry();
   private @Nullable RunIndex index;
 
-  /** The entries of {@code segment} during a scan. */
+  /** The entries of {@code segment}, or of one of its blocks, during a scan. */
   private byte[] chunk = NO_BYTES;
+
+  /** The block of {@code segment} that follows {@code chunk}. */
+  private int nextBlock = NO_BLOCK;
+
+  /** A seek beyond this order leaves {@code chunk}. */
+  private long maxChunkOrder;
 
   private int position;
   private int segment = -1;
@@ -45,8 +54,10 @@ public final class RunReader implements EntryCursor {
    *
    * @param readAheads receives the segment that a scan needs next, while it is being downloaded;
    *     null for a background reader, whose reads yield to all others
+   * @param bufferBytes the size of the largest segment that a scan holds whole
    */
-  public RunReader(StateFiles files, Run run, @Nullable PendingReads readAheads) {
+  public RunReader(StateFiles files, Run run, @Nullable PendingReads readAheads, long bufferBytes) {
+    this.bufferBytes = bufferBytes;
     this.files = files;
     this.run = run;
     this.objectName = files.getObjectName(run.file());
@@ -83,6 +94,14 @@ public final class RunReader implements EntryCursor {
         : null;
   }
 
+  /** Invalidates the result of {@link #findEntry}, and frees a block that exceeds the buffer. */
+  public void finishLookup() {
+    entry.key.wrapRange(0, NO_BYTES, 0, 0);
+    if (chunk.length > bufferBytes) {
+      chunk = NO_BYTES;
+    }
+  }
+
   /** Returns true if the whole run is on local disk. */
   public boolean isCached() {
     return run.isSpilled() || files.caches.disk.containsObject(objectName);
@@ -115,10 +134,8 @@ public final class RunReader implements EntryCursor {
 
   /** Moves forward to the first entry with at least {@code order}. */
   public void seekOrder(long order) {
-    List<RunIndex.Segment> segments = getIndex().segments();
-    if (chunk.length == 0
-        || (segment + 1 < segments.size() && order >= segments.get(segment + 1).firstOrder())) {
-      openSegment(getIndex().findSegment(order));
+    if (chunk.length == 0 || order > maxChunkOrder) {
+      openSegment(getIndex().findSegment(order), order);
     }
     while (position < chunk.length && Entry.toOrder(Bytes.getLong(chunk, position)) < order) {
       position = entry.wrapEntry(chunk, position);
@@ -129,11 +146,13 @@ public final class RunReader implements EntryCursor {
   @Override
   public @Nullable Entry readEntry() {
     do {
-      if (position == chunk.length) {
+      if (position == chunk.length && nextBlock != NO_BLOCK) {
+        openBlock(segment, nextBlock);
+      } else if (position == chunk.length) {
         if (segment + 1 == getIndex().segments().size()) {
           return null;
         }
-        openSegment(segment + 1);
+        openSegment(segment + 1, 0);
       }
       position = entry.wrapEntry(chunk, position);
     } while (!run.isVisible(entry.key));
@@ -151,21 +170,61 @@ public final class RunReader implements EntryCursor {
     return null;
   }
 
-  private void openSegment(int target) {
+  private void openSegment(int target, long order) {
+    if (target != segment || scannedSegmentCount == 0) {
+      requestSegmentsAfter(target);
+    }
+    RunIndex.Segment opened = getIndex().segments().get(target);
+    if (opened.entries().length() <= bufferBytes) {
+      setChunk(target, readExtent(opened.entries()));
+    } else {
+      openBlock(target, readSummary(opened).findBlockIndex(order));
+    }
+  }
+
+  private void openBlock(int target, int block) {
+    RunIndex.Segment opened = getIndex().segments().get(target);
+    SegmentSummary summary = readSummary(opened);
+    setChunk(
+        target,
+        files.readBlock(objectName, opened.entries(), summary.getBlock(block, opened.entries())));
+    if (block + 1 < summary.getBlockCount()) {
+      nextBlock = block + 1;
+      maxChunkOrder = summary.getFirstOrder(nextBlock) - 1;
+    }
+  }
+
+  /** Starts on entries that reach the end of the segment {@code target}. */
+  private void setChunk(int target, byte[] entries) {
+    List<RunIndex.Segment> segments = getIndex().segments();
+    segment = target;
+    chunk = entries;
+    position = 0;
+    nextBlock = NO_BLOCK;
+    maxChunkOrder =
+        segment + 1 < segments.size() ? segments.get(segment + 1).firstOrder() - 1 : Long.MAX_VALUE;
+  }
+
+  private void requestSegmentsAfter(int target) {
     List<RunIndex.Segment> segments = getIndex().segments();
     int readAheadCount = Math.min(MAX_READ_AHEAD_SEGMENTS, 2 * ++scannedSegmentCount);
     for (int next = target + 1;
         next < Math.min(segments.size(), target + 1 + readAheadCount);
         next++) {
-      if (next == target + 1 && readAheads != null) {
-        requestExtent(segments.get(next).entries(), readAheads);
-      } else {
-        files.requestExtent(objectName, segments.get(next).entries(), false);
+      RunIndex.Segment requested = segments.get(next);
+      requestReadAhead(requested.entries(), next == target + 1);
+      if (requested.entries().length() > bufferBytes) {
+        requestReadAhead(requested.summary(), next == target + 1);
       }
     }
-    chunk = readExtent(segments.get(target).entries());
-    segment = target;
-    position = 0;
+  }
+
+  private void requestReadAhead(Extent extent, boolean neededNext) {
+    if (neededNext && readAheads != null) {
+      requestExtent(extent, readAheads);
+    } else {
+      files.requestExtent(objectName, extent, false);
+    }
   }
 
   private boolean requestExtent(Extent extent, @Nullable PendingReads pending) {

@@ -58,20 +58,36 @@ final class SegmentSummary {
 
   /** Returns the only block of {@code segment} that can hold {@code order}. */
   Extent findBlock(long order, Extent segment) {
+    return getBlock(findBlockIndex(order), segment);
+  }
+
+  int findBlockIndex(long order) {
     int low = 0;
     for (int high = blockCount - 1; low < high; ) {
       int middle = (low + high + 1) >>> 1;
-      if (Bytes.getLong(bytes, getBlockStart(middle)) <= order) {
+      if (getFirstOrder(middle) <= order) {
         low = middle;
       } else {
         high = middle - 1;
       }
     }
-    int start = low == 0 ? 0 : Bytes.getInt(bytes, getBlockStart(low - 1) + BLOCK_END);
+    return low;
+  }
+
+  int getBlockCount() {
+    return blockCount;
+  }
+
+  long getFirstOrder(int block) {
+    return Bytes.getLong(bytes, getBlockStart(block));
+  }
+
+  Extent getBlock(int block, Extent segment) {
+    int start = block == 0 ? 0 : Bytes.getInt(bytes, getBlockStart(block - 1) + BLOCK_END);
     return new Extent(
         segment.offset() + start,
-        Bytes.getInt(bytes, getBlockStart(low) + BLOCK_END) - start,
-        Bytes.getInt(bytes, getBlockStart(low) + BLOCK_CHECKSUM));
+        Bytes.getInt(bytes, getBlockStart(block) + BLOCK_END) - start,
+        Bytes.getInt(bytes, getBlockStart(block) + BLOCK_CHECKSUM));
   }
 
   long getHeapBytes() {

@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +51,10 @@ public final class StateFiles {
   /** Returns the directory for temporary files. */
   public Path getDirectory() {
     return caches.disk.getDirectory();
+  }
+
+  public Executor getFlushExecutor() {
+    return caches.flushExecutor;
   }
 
   public RunFileWriter createWriter(String file) throws IOException {

@@ -81,7 +81,11 @@ public final class BulkLoader implements AutoCloseable {
           if (runs.size() > MAX_RUN_COUNT) {
             long dataBytes = Run.sumDataBytes(runs);
             sources.add(
-                createSource(id, () -> resources.openCursors(runs, 0, null), dataBytes, true));
+                createSource(
+                    id,
+                    () -> resources.openCursors(runs, 0, null, Long.MAX_VALUE),
+                    dataBytes,
+                    true));
           }
         });
     writeRuns(sources).forEach((id, run) -> runsById.put(id, List.of(run)));

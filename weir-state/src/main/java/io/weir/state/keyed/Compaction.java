@@ -70,7 +70,7 @@ final class Compaction {
         sources.add(
             new RunBatch.Source(
                 namespace.id,
-                () -> resources.openCursors(selected, 0, null),
+                () -> resources.openCursors(selected, 0, null, Long.MAX_VALUE),
                 dataBytes,
                 selected.getLast().equals(namespace.layers.getRuns().getLast()),
                 expiry.getRemovalTime(namespace.id.table()),

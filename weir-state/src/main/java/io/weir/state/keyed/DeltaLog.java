@@ -3,6 +3,7 @@ package io.weir.state.keyed;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import io.weir.state.Blob;
+import io.weir.state.memory.HeapBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A store's changes since its manifest. The changes of one checkpoint are split into blobs of about
- * {@link #BLOB_BYTES}, and those beyond a share of the memory budget wait on local disk, so that a
- * long interval between two checkpoints cannot exhaust the heap.
+ * {@link #BLOB_BYTES}, and those beyond the store's limit or the worker's {@link HeapBudget} wait
+ * on local disk.
  *
  * <p>A blob with an {@link Owner} has entries of only one namespace, and nothing else. It leaves
  * the log without a flush once that namespace has been dropped or logged whole.
@@ -73,13 +74,14 @@ final class DeltaLog {
   private record SmallDelta(Delta delta, byte[] bytes) {}
 
   private final StateResources resources;
+  private final HeapBudget heap;
 
   /** The last elements of {@code deltas}, none of which has an owner. */
   private final List<SmallDelta> smallDeltas = new ArrayList<>();
 
   private final List<Delta> deltas = new ArrayList<>();
   private final Owner total = new Owner();
-  private final ByteWriter buffer = new ByteWriter();
+  private ByteWriter buffer = new ByteWriter();
   private @Nullable Owner bufferOwner;
 
   /** What packing has saved in {@code buffer}. */
@@ -89,8 +91,15 @@ final class DeltaLog {
   private long intervalBytes;
   private int entriesStart;
 
+  /** What the blobs of this interval have acquired from {@code heap}. */
+  private long heapBytes;
+
+  /** Likewise for the previous interval, until it commits. */
+  private long previousHeapBytes;
+
   DeltaLog(StateResources resources) {
     this.resources = resources;
+    this.heap = resources.memory().getHeapBudget();
   }
 
   /** Starts a section, and returns the buffer to append its entries to. */
@@ -121,12 +130,30 @@ final class DeltaLog {
     }
   }
 
+  /** Follows a series of sections. Frees the buffer if it exceeds the store's share of the heap. */
+  void trimBuffer() {
+    if (buffer.getArray().length > heap.getWriteBufferBytes()) {
+      sealBuffer();
+      buffer = new ByteWriter();
+    }
+  }
+
+  /** Follows the commit of the previous interval, whose blobs have left the heap. */
+  void releasePreviousInterval() {
+    heap.releaseDeltaBytes(previousHeapBytes);
+    previousHeapBytes = 0;
+  }
+
   /** Ends the changes of one checkpoint. */
   void finishInterval() {
     sealBuffer();
     removeDeltas(delta -> delta.obsoleteInterval < interval - KeyedStore.MAX_ROLLBACK_DEPTH)
         .forEach(Blob::releaseBlob);
     mergeSmallDeltas();
+    trimBuffer();
+    releasePreviousInterval();
+    previousHeapBytes = heapBytes;
+    heapBytes = 0;
     interval++;
     intervalBytes = 0;
   }
@@ -179,6 +206,7 @@ final class DeltaLog {
     buffer.setPosition(0);
     savedBytes = 0;
     interval = firstInterval;
+    releaseHeap();
     intervalBytes = 0;
   }
 
@@ -209,6 +237,13 @@ final class DeltaLog {
 
   void releaseBlobs() {
     removeDeltas(_ -> true).forEach(Blob::releaseBlob);
+    releaseHeap();
+  }
+
+  private void releaseHeap() {
+    releasePreviousInterval();
+    heap.releaseDeltaBytes(heapBytes);
+    heapBytes = 0;
   }
 
   private void sealBuffer() {
@@ -226,8 +261,13 @@ final class DeltaLog {
     intervalBytes += blob.getLength();
     buffer.setPosition(0);
     savedBytes = 0;
-    if (isSpilling() && intervalBytes >= BLOB_BYTES) {
+    if (bytes.length <= SMALL_BLOB_BYTES && !isSpilling()) {
+      return;
+    }
+    if ((isSpilling() && intervalBytes >= BLOB_BYTES) || !heap.tryAcquireDeltaBytes(bytes.length)) {
       blob.spillBytes();
+    } else {
+      heapBytes += bytes.length;
     }
   }
 

@@ -91,7 +91,7 @@ final class FlushTask {
   void startFlush() {
     if (!started) {
       started = true;
-      resources.scheduler().executeBlocking(this::writeFiles);
+      resources.files().getFlushExecutor().execute(this::writeFiles);
     }
   }
 
@@ -163,7 +163,7 @@ final class FlushTask {
         resources
             .scheduler()
             .scheduleAction(
-                RETRY_NANOS, () -> resources.scheduler().executeBlocking(this::writeFiles));
+                RETRY_NANOS, () -> resources.files().getFlushExecutor().execute(this::writeFiles));
         return;
       }
     } catch (RuntimeException exception) {

@@ -21,6 +21,8 @@ public final class LayeredStore implements KeyedStore {
   private final NamespaceDirectory directory;
   private final RunMaintenance maintenance;
   private long scanNanos;
+  private long snapshotId;
+  private boolean closed;
 
   /**
    * Opens a store with the entries of {@code snapshots}, whose ranges are disjoint, that lie in
@@ -36,6 +38,7 @@ public final class LayeredStore implements KeyedStore {
     this.scanNanos = resources.scheduler().getNanoTime();
     this.directory = new NamespaceDirectory(resources);
     this.maintenance = new RunMaintenance(directory, range, taskName);
+    memory.getHeapBudget().addStores(1);
     try {
       new StoreRestorer(directory, range, maintenance.manifest, maintenance.spills)
           .restoreSnapshots(snapshots);
@@ -60,6 +63,7 @@ public final class LayeredStore implements KeyedStore {
     }
     directory.expiry.handleSnapshot();
     directory.finishInterval();
+    snapshotId = checkpointId;
     boolean frozeTables = maintenance.advanceTasks(checkpointId);
     var snapshot =
         new KeyedSnapshot(
@@ -98,6 +102,9 @@ public final class LayeredStore implements KeyedStore {
   public void handleCommit(long checkpointId) {
     directory.history.releasePointsBefore(checkpointId);
     maintenance.handleRelease();
+    if (checkpointId >= snapshotId) {
+      directory.log.releasePreviousInterval();
+    }
   }
 
   @Override
@@ -147,6 +154,8 @@ public final class LayeredStore implements KeyedStore {
 
   @Override
   public void close() {
+    memory.getHeapBudget().addStores(closed ? 0 : -1);
+    closed = true;
     directory.close();
     maintenance.close();
   }

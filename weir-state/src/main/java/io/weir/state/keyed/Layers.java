@@ -83,16 +83,19 @@ final class Layers {
         || (active != null && active.findEntry(key) != MemoryTable.NO_ENTRY);
   }
 
-  EntryCursor createCursor(@Nullable StateKey skippedThrough) {
+  /** Returns one of {@code cursorCount} cursors that share the store's heap for scans. */
+  EntryCursor createCursor(@Nullable StateKey skippedThrough, int cursorCount) {
+    List<Run> scanned = resident ? List.of() : runs;
+    long bufferBytes = resources.divideScanBytes((long) cursorCount * Math.max(1, scanned.size()));
     long minOrder = skippedThrough == null ? 0 : Entry.toOrder(skippedThrough.hash);
     var cursors = new ArrayList<EntryCursor>();
     if (active != null) {
-      cursors.add(active.createCursor(minOrder));
+      cursors.add(active.createCursor(minOrder, bufferBytes));
     }
     if (frozen != null) {
-      cursors.add(frozen.createCursor(minOrder));
+      cursors.add(frozen.createCursor(minOrder, bufferBytes));
     }
-    cursors.addAll(resources.openCursors(resident ? List.of() : runs, minOrder, reads.readAheads));
+    cursors.addAll(resources.openCursors(scanned, minOrder, reads.readAheads, bufferBytes));
     var merged = new MergingCursor(cursors, maxListLength, true);
     return () -> {
       Entry entry = merged.readEntry();
@@ -298,7 +301,9 @@ final class Layers {
     RunLookup opened = lookup;
     if (opened == null) {
       reads.registerReader(this);
-      opened = new RunLookup(resources.files(), runs, reads.readAheads);
+      opened =
+          new RunLookup(
+              resources.files(), runs, reads.readAheads, resources.divideScanBytes(runs.size()));
       lookup = opened;
     }
     return opened;
@@ -318,6 +323,8 @@ final class Layers {
     if (!resident && merger.needsOlderEntries()) {
       openLookup().mergeEntries(key, merger);
     }
-    return merger.copyValue(maxListLength, value);
+    boolean found = merger.copyValue(maxListLength, value);
+    reads.finishLookup();
+    return found;
   }
 }

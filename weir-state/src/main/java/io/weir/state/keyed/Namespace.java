@@ -81,11 +81,24 @@ final class Namespace {
         undoLog.recordLength(address, key);
       }
       layers.lists.appendElements(table, address, key, array, offset, length);
+      int capacity = appendLog.getArray().length;
       Entry.writeEntry(key, Entry.APPEND, array, offset, length, appendLog);
+      if (appendLog.getArray().length > capacity) {
+        directory.addAppendBufferBytes(this, appendLog.getArray().length - capacity);
+      }
       if (appendLog.getPosition() >= DeltaLog.SECTION_BYTES) {
         writeAppends();
+        directory.log.trimBuffer();
       }
     }
+  }
+
+  /** Moves the buffered appends to the log, and frees their buffer. */
+  void releaseAppendBuffer() {
+    if (appendLog.getPosition() > 0) {
+      writeAppends();
+    }
+    appendLog = new ByteWriter(0);
   }
 
   /** Returns the next entry of the drain, or null at its end. */

@@ -25,6 +25,10 @@ final class NamespaceDirectory implements AutoCloseable {
   /** Includes all that have a memory table or are being drained, so a snapshot skips the others. */
   private final Set<Namespace> hot = new LinkedHashSet<>();
 
+  /** The namespaces that have a buffer of appends, and the capacity of those buffers. */
+  private final Set<Namespace> appending = new LinkedHashSet<>();
+
+  private long appendBufferBytes;
   private int epoch = 1;
 
   /** The interval in which the drain of a large namespace last ended. */
@@ -75,8 +79,21 @@ final class NamespaceDirectory implements AutoCloseable {
     return isSignificant(getMemoryBytes());
   }
 
+  /** The stores for which this is false together hold at most half of the budget. */
   boolean isSignificant(long memoryBytes) {
-    return memoryBytes > resources.memory().getBudgetBytes() / 256;
+    int storeCount = resources.memory().getHeapBudget().getStoreCount();
+    return memoryBytes > resources.memory().getBudgetBytes() / Math.max(256, 2 * storeCount);
+  }
+
+  /** Accounts for the growth of a buffer. Beyond the store's share, all buffers go to the log. */
+  void addAppendBufferBytes(Namespace namespace, int byteCount) {
+    appending.add(namespace);
+    appendBufferBytes += byteCount;
+    if (appendBufferBytes > resources.memory().getHeapBudget().getWriteBufferBytes()) {
+      appending.forEach(Namespace::releaseAppendBuffer);
+      log.trimBuffer();
+      forgetAppendBuffers();
+    }
   }
 
   /** Returns true if {@code byteCount} outweighs the fixed cost of a blob. */
@@ -122,6 +139,7 @@ final class NamespaceDirectory implements AutoCloseable {
   /** Must follow the removal of {@code namespace} from its table. */
   void forgetNamespace(Namespace namespace) {
     changed.remove(namespace);
+    appending.remove(namespace);
     hot.remove(namespace);
     reads.removeReader(namespace.layers);
   }
@@ -168,7 +186,13 @@ final class NamespaceDirectory implements AutoCloseable {
     history.releasePoints(0);
   }
 
+  private void forgetAppendBuffers() {
+    appending.clear();
+    appendBufferBytes = 0;
+  }
+
   private void advanceEpoch() {
+    forgetAppendBuffers();
     changed.clear();
     epoch = epoch == Integer.MAX_VALUE ? 1 : epoch + 1;
   }

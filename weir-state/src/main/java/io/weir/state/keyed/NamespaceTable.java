@@ -2,6 +2,7 @@ package io.weir.state.keyed;
 
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
+import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;
@@ -18,7 +19,7 @@ final class NamespaceTable implements StateTable {
   private final String name;
   private final int maxListLength;
   private final NamespaceDirectory directory;
-  private final ByteWriter element = new ByteWriter();
+  private ByteWriter element = new ByteWriter();
 
   /** A direct-mapped cache, since records of different inputs alternate between namespaces. */
   private final @Nullable Namespace[] recent = new Namespace[1 << CACHE_BITS];
@@ -73,6 +74,7 @@ final class NamespaceTable implements StateTable {
     element.writeVarInt(length);
     element.writeBytes(array, offset, length);
     openNamespace(namespace).appendElements(key, element.getArray(), 0, element.getPosition());
+    element = ScratchBuffers.recycleBuffer(element);
   }
 
   @Override
@@ -91,9 +93,9 @@ final class NamespaceTable implements StateTable {
   }
 
   @Override
-  public EntryCursor openCursor(long namespace, @Nullable StateKey previousKey) {
+  public EntryCursor openCursor(long namespace, @Nullable StateKey previousKey, int cursorCount) {
     Namespace found = lookUpNamespace(namespace);
-    return found == null ? () -> null : found.layers.createCursor(previousKey);
+    return found == null ? () -> null : found.layers.createCursor(previousKey, cursorCount);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.weir.state.keyed;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.state.ScratchBuffers;
 import io.weir.state.file.PendingReads;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.MemoryTable;
@@ -18,7 +19,7 @@ final class ReadContext {
   final PendingReads readAheads = new PendingReads();
   final ValueMerger merger = new ValueMerger();
   private final SequencedSet<Layers> reading = new LinkedHashSet<>();
-  private final ByteWriter entryBytes = new ByteWriter();
+  private ByteWriter entryBytes = new ByteWriter();
   private final Entry entry = new Entry();
   private final Set<String> usedTables = new HashSet<>();
 
@@ -28,6 +29,13 @@ final class ReadContext {
     MemoryTable.copyEntry(address, entryBytes);
     entry.wrapEntry(entryBytes.getArray(), 0);
     return entry;
+  }
+
+  /** Frees the copies of a large value. */
+  void finishLookup() {
+    merger.startKey();
+    entryBytes = ScratchBuffers.recycleBuffer(entryBytes);
+    entry.key.wrapRange(0, entryBytes.getArray(), 0, 0);
   }
 
   void registerTable(String name) {

@@ -33,7 +33,10 @@ final class RunLoader {
       table.reserveEntries(entryCount);
       var cursor =
           new MergingCursor(
-              resources.openCursors(runs, 0, new PendingReads()), KeyedStore.NO_LIST, true);
+              resources.openCursors(
+                  runs, 0, new PendingReads(), resources.divideScanBytes(runs.size())),
+              KeyedStore.NO_LIST,
+              true);
       for (Entry entry = cursor.readEntry(); entry != null; entry = cursor.readEntry()) {
         if (memory.isUnderPressure()) {
           return null;

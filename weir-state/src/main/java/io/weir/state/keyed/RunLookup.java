@@ -16,9 +16,11 @@ final class RunLookup {
   /** The calls of {@link #requestEntries} in a row that have started downloads. */
   private int roundCount;
 
-  RunLookup(StateFiles files, List<Run> runs, PendingReads readAheads) {
+  RunLookup(StateFiles files, List<Run> runs, PendingReads readAheads, long bufferBytes) {
     readers =
-        runs.stream().map(run -> new RunReader(files, run, readAheads)).toArray(RunReader[]::new);
+        runs.stream()
+            .map(run -> new RunReader(files, run, readAheads, bufferBytes))
+            .toArray(RunReader[]::new);
   }
 
   /** Adds the entries of {@code key} to {@code merger}. Blocks. */
@@ -34,6 +36,7 @@ final class RunLookup {
       if (entry != null) {
         merger.addOlderEntry(entry);
       }
+      readers[index].finishLookup();
     }
   }
 

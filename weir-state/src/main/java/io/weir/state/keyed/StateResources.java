@@ -24,20 +24,26 @@ public record StateResources(
     Executor deltaExecutor,
     Function<byte[], Blob> logBlobFactory) {
   /** Returns cursors over {@code runs} from {@code minOrder} on. See {@link RunReader}. */
-  List<EntryCursor> openCursors(List<Run> runs, long minOrder, @Nullable PendingReads readAheads) {
+  List<EntryCursor> openCursors(
+      List<Run> runs, long minOrder, @Nullable PendingReads readAheads, long bufferBytes) {
     return runs.stream()
         .<EntryCursor>map(
             run -> {
-              var reader = new RunReader(files, run, readAheads);
+              var reader = new RunReader(files, run, readAheads, bufferBytes);
               reader.seekOrder(minOrder);
               return reader;
             })
         .toList();
   }
 
+  /** Returns the buffer size for each of {@code cursorCount} cursors that one store has open. */
+  long divideScanBytes(long cursorCount) {
+    return memory.getHeapBudget().getScanBytes() / Math.max(1, cursorCount);
+  }
+
   /** Returns cursors over {@code table}, if there is one, and then over the older {@code runs}. */
   List<EntryCursor> openCursors(@Nullable MemoryTable table, List<Run> runs) {
-    var cursors = new ArrayList<>(openCursors(runs, 0, null));
+    var cursors = new ArrayList<>(openCursors(runs, 0, null, divideScanBytes(runs.size())));
     if (table != null) {
       cursors.addFirst(table.createCursor(0));
     }

@@ -56,8 +56,15 @@ public interface StateTable {
   /**
    * Returns a cursor over the entries of {@code namespace} after {@code previousKey}, or over all.
    * It is valid until the next snapshot, and nothing may be written to the namespace meanwhile.
+   *
+   * @param cursorCount how many cursors the caller reads side by side, which divides their buffers
    */
-  EntryCursor openCursor(long namespace, @Nullable StateKey previousKey);
+  EntryCursor openCursor(long namespace, @Nullable StateKey previousKey, int cursorCount);
+
+  /** Opens a cursor that is read alone. */
+  default EntryCursor openCursor(long namespace, @Nullable StateKey previousKey) {
+    return openCursor(namespace, previousKey, 1);
+  }
 
   /** Returns the smallest namespace at or above {@code minimum} that may have entries. */
   long findNamespace(long minimum);

@@ -71,6 +71,7 @@ final class StoreRestorer {
           new Manifest.NamespaceRuns(
               namespace.id, Run.listStored(namespace.layers.getRuns()), null));
     }
+    target.log.trimBuffer();
     manifest.replaceManifest(new Manifest(namespaces), List.of());
   }
 
@@ -83,11 +84,12 @@ final class StoreRestorer {
     }
     boolean filtered =
         snapshot.range().start() < range.start() || snapshot.range().end() > range.end();
-    var prefetcher = new BlobPrefetcher(resources, snapshot.deltas());
     var unpackedBytes = new long[snapshot.deltas().size()];
-    for (int index = 0; index < unpackedBytes.length; index++) {
-      unpackedBytes[index] = replayDelta(new ByteReader(prefetcher.readBlob()), filtered, part);
-      spillIfMemoryIsShort(part, computeGrowthBytes(part));
+    try (var prefetcher = new BlobPrefetcher(resources, snapshot.deltas())) {
+      for (int index = 0; index < unpackedBytes.length; index++) {
+        unpackedBytes[index] = replayDelta(new ByteReader(prefetcher.readBlob()), filtered, part);
+        spillIfMemoryIsShort(part, computeGrowthBytes(part));
+      }
     }
     return unpackedBytes;
   }

@@ -1,15 +1,17 @@
 package io.weir.state.keyed;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 import io.weir.state.memory.Entry;
 
 /** Combines the entries that one key has in several layers, from the newest to the oldest. */
 final class ValueMerger {
-  private final ByteWriter merged = new ByteWriter();
+  private ByteWriter merged = new ByteWriter();
   private int kind;
 
   void startKey() {
+    merged = ScratchBuffers.recycleBuffer(merged);
     merged.setPosition(0);
     kind = Entry.ABSENT;
   }

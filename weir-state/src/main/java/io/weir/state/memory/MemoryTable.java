@@ -21,6 +21,7 @@ public final class MemoryTable {
   private static final int MIN_PAGE_BYTES = 256;
   private static final int MAX_PAGE_BYTES = 2 * 1024 * 1024;
   private static final int READ_AHEAD_SLOTS = 32;
+  private static final int MAX_BATCH_BYTES = 32 * 1024;
 
   /** Every page has this many spare bytes at its end. */
   private static final int MAX_PREFETCH_BYTES = 128;
@@ -197,6 +198,7 @@ public final class MemoryTable {
 
   /** Copies a batch of entries, except those that have moved, and returns the index after it. */
   public int copyEntries(LongArrayList addresses, int start, ByteWriter output) {
+    int maxPosition = output.getPosition() + MAX_BATCH_BYTES;
     int end = Math.min(addresses.size(), start + READ_AHEAD_SLOTS);
     long sum = 0;
     for (int position = start; position < end; position++) {
@@ -206,6 +208,9 @@ public final class MemoryTable {
     for (int position = start; position < end; position++) {
       if (getKind(addresses.getLong(position)) != Entry.ABSENT) {
         copyEntry(addresses.getLong(position), output);
+        if (output.getPosition() > maxPosition) {
+          return position + 1;
+        }
       }
     }
     return end;
@@ -213,7 +218,12 @@ public final class MemoryTable {
 
   /** Returns a cursor from {@code minOrder} on. The table must not change while it is in use. */
   public EntryCursor createCursor(long minOrder) {
-    return new TableCursor(this, index, minOrder);
+    return createCursor(minOrder, Long.MAX_VALUE);
+  }
+
+  /** Returns a cursor that copies about {@code bufferBytes} at a time, and at least one entry. */
+  public EntryCursor createCursor(long minOrder, long bufferBytes) {
+    return new TableCursor(this, index, minOrder, bufferBytes);
   }
 
   public void retainTable() {

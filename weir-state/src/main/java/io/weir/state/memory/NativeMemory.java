@@ -40,11 +40,17 @@ public final class NativeMemory {
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong coldBytes = new AtomicLong();
   private final AtomicLong undoBytes = new AtomicLong();
+  private final HeapBudget heap;
   private volatile long budgetBytes;
 
   public NativeMemory(long budgetBytes) {
     this.maxBudgetBytes = budgetBytes;
     this.budgetBytes = budgetBytes;
+    this.heap = new HeapBudget(budgetBytes);
+  }
+
+  public HeapBudget getHeapBudget() {
+    return heap;
   }
 
   /** Returns the allocator's free pages to the system, if it is that of glibc. */

@@ -10,6 +10,7 @@ final class TableCursor implements EntryCursor {
 
   private final MemoryTable table;
   private final HashIndex index;
+  private final int batchBytes;
   private final long[] addresses;
   private final ByteWriter buffer = new ByteWriter();
   private final Entry entry = new Entry();
@@ -18,11 +19,13 @@ final class TableCursor implements EntryCursor {
   private int copiedCount;
   private int bufferPosition;
 
-  TableCursor(MemoryTable table, HashIndex index, long minOrder) {
+  TableCursor(MemoryTable table, HashIndex index, long minOrder, long bufferBytes) {
     this.table = table;
     this.index = index;
     slot = index.findSlot(minOrder);
-    addresses = new long[(int) Math.min(BATCH_SLOTS, index.getEndSlot())];
+    batchBytes = Math.clamp(bufferBytes / 2, 1, BATCH_BYTES);
+    int slotCount = Math.ceilDiv(BATCH_SLOTS * batchBytes, BATCH_BYTES);
+    addresses = new long[(int) Math.min(slotCount, index.getEndSlot())];
   }
 
   @Override
@@ -41,7 +44,7 @@ final class TableCursor implements EntryCursor {
     }
     bufferPosition = 0;
     buffer.setPosition(0);
-    while (copiedCount < addressCount && buffer.getPosition() < BATCH_BYTES) {
+    while (copiedCount < addressCount && buffer.getPosition() < batchBytes) {
       MemoryTable.copyEntry(addresses[copiedCount++], buffer);
     }
     return buffer.getPosition() > 0;
@@ -50,7 +53,7 @@ final class TableCursor implements EntryCursor {
   /** Skips empty slots without a branch, which would often be mispredicted. */
   private void scanSlots() {
     int count = 0;
-    for (long end = Math.min(index.getEndSlot(), slot + BATCH_SLOTS); slot < end; slot++) {
+    for (long end = Math.min(index.getEndSlot(), slot + addresses.length); slot < end; slot++) {
       long address = index.getAddress(slot);
       addresses[count] = address;
       count += Long.signum(address) & 1;

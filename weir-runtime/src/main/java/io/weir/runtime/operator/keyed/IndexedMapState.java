@@ -39,7 +39,7 @@ final class IndexedMapState<M, V> implements MapState<M, V> {
       return null;
     }
     entry.readInt();
-    return access.codec.readValue(entry);
+    return access.readLastValue(entry);
   }
 
   @Override

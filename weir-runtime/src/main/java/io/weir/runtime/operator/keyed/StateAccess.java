@@ -13,6 +13,7 @@ import io.weir.api.state.ValueState;
 import io.weir.codec.Codecs;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Times;
+import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.StateTable;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ final class StateAccess<V> {
   /** 0 if values do not expire. */
   private final long timeToLiveMillis;
 
-  private final ByteWriter buffer = new ByteWriter();
+  private ByteWriter buffer = new ByteWriter();
   private final ByteReader reader = new ByteReader();
 
   /** Opens {@code spec}, whose values expire relative to the timestamp of {@code record}. */
@@ -67,6 +68,14 @@ final class StateAccess<V> {
 
   void putBuffer(long namespace, StateKey key) {
     table.putValue(namespace, key, buffer.getArray(), 0, buffer.getPosition());
+    recycleBuffer();
+  }
+
+  /** Decodes the last value of an entry, after which {@code entry} is invalid. */
+  V readLastValue(ByteReader entry) {
+    V value = codec.readValue(entry);
+    recycleBuffer();
+    return value;
   }
 
   ValueState<V> createValueState(long namespace, StateKey key) {
@@ -74,7 +83,7 @@ final class StateAccess<V> {
       @Override
       public @Nullable V get() {
         ByteReader entry = readEntry(namespace, key);
-        return entry == null || readExpired(entry) ? null : codec.readValue(entry);
+        return entry == null || readExpired(entry) ? null : readLastValue(entry);
       }
 
       @Override
@@ -104,6 +113,7 @@ final class StateAccess<V> {
             elements.add(codec.readValue(entry));
           }
         }
+        recycleBuffer();
         return elements;
       }
 
@@ -111,6 +121,7 @@ final class StateAccess<V> {
       public void add(V element) {
         codec.writeValue(requireNonNull(element, "element is null"), startValue());
         table.appendElement(namespace, key, buffer.getArray(), 0, buffer.getPosition());
+        recycleBuffer();
       }
 
       @Override
@@ -123,6 +134,14 @@ final class StateAccess<V> {
   @SuppressWarnings("unchecked")
   <M> MapState<M, V> createMapState(long namespace, StateKey key) {
     return new AdaptiveMapState<>(this, (Codec<M>) requireNonNull(mapKeyCodec), namespace, key);
+  }
+
+  private void recycleBuffer() {
+    ByteWriter recycled = ScratchBuffers.recycleBuffer(buffer);
+    if (!recycled.equals(buffer)) {
+      buffer = recycled;
+      reader.wrapRange(buffer.getArray(), 0, 0);
+    }
   }
 
   /** Returns the buffer for a value, which holds its expiry time if it has one. */

@@ -42,12 +42,13 @@ final class PaneScan {
   PaneScan(Panes panes, Window window, @Nullable StateKey previousKey) {
     this.panes = panes;
     List<PaneTable> tables = panes.getTables();
+    int paneCount = tables.stream().mapToInt(table -> table.unpacked.getNamespaceCount()).sum();
     for (int port = 0; port < tables.size(); port++) {
       StateTable table = tables.get(port).unpacked;
       for (long pane = table.findNamespace(window.start());
           pane < window.end();
           pane = table.findNamespace(pane + 1)) {
-        EntryCursor cursor = table.openCursor(pane, previousKey);
+        EntryCursor cursor = table.openCursor(pane, previousKey, paneCount);
         Entry entry = cursor.readEntry();
         if (entry != null) {
           heads.add(new Head(port, cursor, entry));

@@ -2,8 +2,10 @@ package io.weir.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.io.ByteWriter;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.state.keyed.KeyedStore;
+import io.weir.state.keyed.Manifest;
 import io.weir.state.keyed.StateTable;
 import io.weir.state.memory.EntryCursor;
 import java.io.IOException;
@@ -101,6 +103,43 @@ final class StateHeapTest extends TieredStateFixture {
       }
       assertThat(entryCount).isEqualTo(keyCount);
     }
+  }
+
+  @Test
+  void spillsTheChangesOfAWriterThatCannotPause() throws IOException {
+    startWorker(4 * MIB, AMPLE_CACHE_BYTES);
+    for (int key = 0; key < 200_000; key++) {
+      writeKey(key, 0);
+    }
+    for (int key = 1; key < 200_000; key++) {
+      table.removeEntry(0, createKey(key));
+    }
+    assertThat(backend.getUsedMemoryBytes()).isLessThan(16 * MIB);
+    writeCheckpoints(1);
+    startWorker(4 * MIB, AMPLE_CACHE_BYTES);
+    checkKey(0, 0);
+    EntryCursor cursor = table.openCursor(0, null);
+    assertThat(cursor.readEntry()).isNotNull();
+    assertThat(cursor.readEntry()).isNull();
+  }
+
+  /** A flush and a compaction hold whole segments, and the index has over 32 bytes for each. */
+  @Test
+  void storesALongListInSegmentsOfBoundedSize() throws IOException {
+    startWorker(16 * MIB, AMPLE_CACHE_BYTES);
+    StateTable lists = store.getTable("lists", Integer.MAX_VALUE);
+    for (int index = 0; index < 40_000; index++) {
+      lists.appendElement(0, createKey(0), new byte[1000], 0, 1000);
+      if (store.isOverBudget()) {
+        writeCheckpoints(4);
+      }
+    }
+    assertThat(Manifest.readFrom(snapshot.manifest().readBytes()).namespaces().getFirst().runs())
+        .isNotEmpty()
+        .allMatch(run -> run.dataBytes() / (run.index().length() / 32) < MIB);
+    var value = new ByteWriter();
+    lists.getValue(0, createKey(0), value);
+    assertThat(value.getPosition()).isEqualTo(40_000 * 1002);
   }
 
   private void openStores(int storeCount) {

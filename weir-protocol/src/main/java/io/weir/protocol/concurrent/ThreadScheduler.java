@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private static final long MAX_CHECK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long SHRINK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long REPLACEMENT_DELAY_NANOS_PER_BYTE = 64;
   private static final long IDLE_TIMEOUT_SECONDS = 10;
 
   /** The serial queue is for a load below one busy thread in this many. */
@@ -94,6 +95,18 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     timer =
         new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name(name + "-timer").factory(), discardAfterClose);
+  }
+
+  /**
+   * Delays the replacement of the current thread, whose action holds copies of {@code byteCount}
+   * bytes. Otherwise each further thread would start a similar action, until the heap is exhausted.
+   */
+  public static void delayReplacement(int byteCount) {
+    long delayNanos = byteCount * REPLACEMENT_DELAY_NANOS_PER_BYTE;
+    if (Thread.currentThread() instanceof LoopThread thread
+        && delayNanos > thread.replacementDelayNanos) {
+      thread.replacementDelayNanos = delayNanos;
+    }
   }
 
   @Override
@@ -188,10 +201,13 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     long nowNanos = System.nanoTime();
     int requiredCount = threadCount;
     boolean anyBusy = false;
+    boolean hasOverrun = false;
     for (LoopThread thread : loopThreads) {
       if (thread.busy) {
         anyBusy = true;
-        requiredCount += nowNanos - thread.actionStartNanos >= OVERRUN_NANOS ? 1 : 0;
+        long overrunNanos = nowNanos - thread.actionStartNanos - OVERRUN_NANOS;
+        hasOverrun |= overrunNanos >= 0;
+        requiredCount += overrunNanos >= thread.replacementDelayNanos ? 1 : 0;
       }
     }
     // After a collector pause every action seems to overrun, and more threads would not help.
@@ -199,7 +215,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     if (!skippedCheck) {
       resizeLoopPool(requiredCount, nowNanos);
     }
-    updateLoad(nowNanos, !skippedCheck && requiredCount > threadCount);
+    updateLoad(nowNanos, !skippedCheck && hasOverrun);
     if (anyBusy) {
       scheduleOverrunCheck();
     }
@@ -241,6 +257,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     final AtomicLong busyNanos = new AtomicLong();
 
     volatile long actionStartNanos;
+    volatile long replacementDelayNanos;
     volatile boolean busy;
     long countedCpuNanos;
     @Nullable Runnable continuation;
@@ -255,6 +272,9 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
     void startAction() {
       actionStartNanos = System.nanoTime();
+      if (replacementDelayNanos != 0) {
+        replacementDelayNanos = 0;
+      }
       busy = true;
       scheduleOverrunCheck();
     }

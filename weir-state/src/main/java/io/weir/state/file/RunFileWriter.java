@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunFileWriter implements Closeable, ObjectContent {
   private static final int BLOCK_BYTES = 2048;
-  private static final int SEGMENT_BYTES = 256 * 1024;
+  private static final int SEGMENT_BYTES = Entry.LIST_PART_BYTES;
 
   private final String name;
   final Path localFile;
@@ -59,6 +59,7 @@ public final class RunFileWriter implements Closeable, ObjectContent {
     var segments = new ArrayList<RunIndex.Segment>();
     long dataBytes = 0;
     long entryCount = 0;
+    long lastOrder = -1;
     for (nextEntry = entries.readEntry(); nextEntry != null; ) {
       segment.setPosition(0);
       blocks.setPosition(0);
@@ -69,11 +70,12 @@ public final class RunFileWriter implements Closeable, ObjectContent {
       byte[] summary = SegmentSummary.encodeSummary(blocks, hashes);
       segments.add(
           new RunIndex.Segment(
-              Entry.toOrder(hashes.getLong(0)),
+              Math.max(Entry.toOrder(hashes.getLong(0)), Math.incrementExact(lastOrder)),
               writeExtent(segment.getArray(), segment.getPosition()),
               writeExtent(summary, summary.length)));
       dataBytes += segment.getPosition();
       entryCount += hashes.size();
+      lastOrder = Entry.toOrder(hashes.getLong(hashes.size() - 1));
     }
     if (segments.isEmpty()) {
       return null;
@@ -128,19 +130,22 @@ public final class RunFileWriter implements Closeable, ObjectContent {
     Files.deleteIfExists(localFile);
   }
 
-  /** Entries of equal order stay in one block. */
+  /** Entries of equal order stay in one block, which only a part of a list ends earlier. */
   private void appendBlock(Entry first, EntryCursor entries) {
     int start = segment.getPosition();
     int limit = start + Math.min(BLOCK_BYTES, segmentBytes / 4);
     long firstOrder = Entry.toOrder(first.key.hash);
     Entry entry = first;
     long order;
+    boolean isListPart;
     do {
       order = Entry.toOrder(entry.key.hash);
       hashes.addLong(entry.key.hash);
+      isListPart = entry.kind == Entry.APPEND && entry.valueLength >= Entry.LIST_PART_BYTES;
       entry.copyEntry(segment);
       entry = entries.readEntry();
     } while (entry != null
+        && !isListPart
         && (segment.getPosition() < limit || Entry.toOrder(entry.key.hash) == order));
     nextEntry = entry;
     int end = segment.getPosition();

@@ -4,7 +4,10 @@ import io.weir.api.io.Codec;
 import io.weir.codec.Codecs;
 import java.util.List;
 
-/** The segments of a run, in order. Entries of equal order share a segment. */
+/**
+ * The segments of a run, in order. Entries of equal order share a segment, unless a list has
+ * several parts. A segment that continues an order has the next order as its {@code firstOrder}.
+ */
 record RunIndex(List<Segment> segments) {
   static final Codec<RunIndex> CODEC = Codecs.forType(RunIndex.class);
   private static final int HEAP_BYTES_PER_SEGMENT = 100;

@@ -94,6 +94,21 @@ public final class RunReader implements EntryCursor {
         : null;
   }
 
+  /** Follows {@link #findEntry}, and returns the key's entry in a further segment, or null. */
+  public @Nullable Entry findContinuation(StateKey key) {
+    while (run.isVisible(key)
+        && segment + 1 < getIndex().segments().size()
+        && getIndex().segments().get(segment + 1).firstOrder() - 1 == Entry.toOrder(key.hash)) {
+      chunk = NO_BYTES;
+      Entry found =
+          searchEntries(readExtent(getIndex().segments().get(++segment).entries()), 0, key);
+      if (found != null) {
+        return found;
+      }
+    }
+    return null;
+  }
+
   /** Invalidates the result of {@link #findEntry}, and frees a block that exceeds the buffer. */
   public void finishLookup() {
     entry.key.wrapRange(0, NO_BYTES, 0, 0);

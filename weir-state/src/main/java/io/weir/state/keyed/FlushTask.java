@@ -77,7 +77,7 @@ final class FlushTask {
         sources.add(
             new RunBatch.Source(
                 input.id(),
-                () -> resources.openCursors(frozen, input.listMergedRuns()),
+                () -> resources.openCursors(input.id(), frozen, input.listMergedRuns()),
                 frozen.getSizeBytes() + Run.sumDataBytes(input.listMergedRuns()),
                 input.listKeptRuns().isEmpty(),
                 expiry.getRemovalTime(input.id().table()),

@@ -38,6 +38,7 @@ public final class LayeredStore implements KeyedStore {
     this.scanNanos = resources.scheduler().getNanoTime();
     this.directory = new NamespaceDirectory(resources);
     this.maintenance = new RunMaintenance(directory, range, taskName);
+    directory.setSpillAction(maintenance::spillChanges);
     memory.getHeapBudget().addStores(1);
     try {
       new StoreRestorer(directory, range, maintenance.manifest, maintenance.spills)

@@ -11,6 +11,7 @@ import io.weir.state.memory.EntryCursor;
 import io.weir.state.memory.MemoryTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +35,11 @@ final class Layers {
   private @Nullable MemoryTable active;
   private @Nullable MemoryTable frozen;
 
-  /** Begins with the runs that a restore has spilled, until the next flush. */
+  /** Begins with the {@link SpilledRuns}, until the next flush. */
   private List<Run> runs = List.of();
+
+  /** The leading runs that were spilled during a flush, and so are newer than {@code frozen}. */
+  private int newerRunCount;
 
   private long runBytes;
   private @Nullable RunLookup lookup;
@@ -88,14 +92,14 @@ final class Layers {
     List<Run> scanned = resident ? List.of() : runs;
     long bufferBytes = resources.divideScanBytes((long) cursorCount * Math.max(1, scanned.size()));
     long minOrder = skippedThrough == null ? 0 : Entry.toOrder(skippedThrough.hash);
-    var cursors = new ArrayList<EntryCursor>();
-    if (active != null) {
-      cursors.add(active.createCursor(minOrder, bufferBytes));
-    }
+    var cursors =
+        new ArrayList<>(resources.openCursors(scanned, minOrder, reads.readAheads, bufferBytes));
     if (frozen != null) {
-      cursors.add(frozen.createCursor(minOrder, bufferBytes));
+      cursors.add(newerRunCount, frozen.createCursor(minOrder, bufferBytes));
     }
-    cursors.addAll(resources.openCursors(scanned, minOrder, reads.readAheads, bufferBytes));
+    if (active != null) {
+      cursors.addFirst(active.createCursor(minOrder, bufferBytes));
+    }
     var merged = new MergingCursor(cursors, maxListLength, true);
     return () -> {
       Entry entry = merged.readEntry();
@@ -180,6 +184,19 @@ final class Layers {
     unflushed |= !Run.listSpilled(restored).isEmpty();
   }
 
+  /** Returns the spilled runs that lie directly below the active table. */
+  List<Run> listAdjacentSpills() {
+    return frozen == null ? Run.listSpilled(runs) : runs.subList(0, newerRunCount);
+  }
+
+  /** Frees the active table, whose entries are in the first of {@code newRuns}. */
+  void installSpill(List<Run> newRuns) {
+    newerRunCount += frozen == null ? 0 : newRuns.size() - runs.size();
+    requireNonNull(active).releaseTable();
+    active = null;
+    restoreRuns(newRuns);
+  }
+
   /** Moves the runs into memory, below the active entries, if they are hot values and fit. */
   void loadIfHot() {
     if (!resident && active != null && frozen == null && !drain.hasStarted()) {
@@ -225,15 +242,16 @@ final class Layers {
     }
   }
 
-  /** Ends a flush, and takes over the reference to the base of {@code output}. */
-  void installFlush(FlushTask.Output output) {
+  /** Ends a flush, and takes over the reference to {@code base}, which holds its entries. */
+  void installFlush(List<Run> flushed, @Nullable MemoryTable base) {
     drain.closeCursor();
-    setRuns(output.runs());
+    setRuns(Stream.concat(listAdjacentSpills().stream(), flushed.stream()).toList());
+    newerRunCount = 0;
     requireNonNull(frozen).releaseTable();
     frozen = null;
     resident = runs.isEmpty();
-    if (output.base() != null) {
-      rebaseActive(output.base());
+    if (base != null) {
+      rebaseActive(base);
     }
   }
 
@@ -315,13 +333,16 @@ final class Layers {
     if (activeAddress != MemoryTable.NO_ENTRY) {
       merger.addOlderEntry(reads.viewEntry(activeAddress));
     }
+    if (newerRunCount > 0) {
+      openLookup().mergeEntries(key, 0, newerRunCount, merger);
+    }
     long frozenAddress =
         frozen != null && merger.needsOlderEntries() ? frozen.findEntry(key) : MemoryTable.NO_ENTRY;
     if (frozenAddress != MemoryTable.NO_ENTRY) {
       merger.addOlderEntry(reads.viewEntry(frozenAddress));
     }
     if (!resident && merger.needsOlderEntries()) {
-      openLookup().mergeEntries(key, merger);
+      openLookup().mergeEntries(key, newerRunCount, runs.size(), merger);
     }
     boolean found = merger.copyValue(maxListLength, value);
     reads.finishLookup();

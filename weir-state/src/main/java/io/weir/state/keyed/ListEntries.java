@@ -1,9 +1,9 @@
 package io.weir.state.keyed;
 
-import io.weir.api.io.ByteWriter;
 import io.weir.state.StateKey;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.MemoryTable;
+import io.weir.state.memory.NativeLists;
 
 /**
  * Appends to the lists of a memory table. It drops the oldest elements whenever a list outgrows its
@@ -23,15 +23,11 @@ final class ListEntries {
       return table.writeEntry(address, key, Entry.APPEND, 0, array, offset, length);
     }
     int kind = MemoryTable.getKind(address) == Entry.APPEND ? Entry.APPEND : Entry.PUT;
-    int keptLength = MemoryTable.getValueLength(address);
     if (needsTrimming(address, length)) {
-      var list = new ByteWriter(keptLength);
-      MemoryTable.copyValue(address, list);
-      int start = Entry.findListStart(list.getArray(), 0, keptLength, maxListLength);
-      keptLength -= start;
-      table.writeEntry(address, key, kind, 0, list.getArray(), start, keptLength);
+      NativeLists.trimList(address, maxListLength);
     }
-    return table.writeEntry(address, key, kind, keptLength, array, offset, length);
+    return table.writeEntry(
+        address, key, kind, MemoryTable.getValueLength(address), array, offset, length);
   }
 
   boolean needsTrimming(long address, int addedLength) {

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * runs and deltas.
  */
 public record Manifest(List<NamespaceRuns> namespaces) {
-  /** Version 1 is a subset, without packed sections. */
-  private static final byte FORMAT_VERSION = 2;
+  /** Version 2 is a subset without lists in parts, and version 1 also lacks packed sections. */
+  private static final byte FORMAT_VERSION = 3;
 
   /**
    * One namespace.

@@ -3,13 +3,14 @@ package io.weir.state.keyed;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.state.StateKey;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Merges sorted layers into one entry for each key. */
+/** Merges sorted layers into one entry for each key, or for each part of a long list. */
 final class MergingCursor implements EntryCursor {
   private final List<EntryCursor> layers;
   private final @Nullable Entry[] heads;
@@ -19,12 +20,25 @@ final class MergingCursor implements EntryCursor {
   private final ValueMerger merger = new ValueMerger();
   private final ByteWriter buffer = new ByteWriter();
   private final Entry merged = new Entry();
+  private final int partBytes;
+  private final ByteWriter keyBytes = new ByteWriter(0);
+  private final StateKey listKey = new StateKey();
+
+  /** The elements that the further parts of the current list may have, or 0 between keys. */
+  private int remainingLength;
 
   /**
    * Merges {@code layers}, newest first. If they include the oldest, deletions have nothing to hide
    * and are dropped.
    */
   MergingCursor(List<EntryCursor> layers, int maxListLength, boolean includesOldest) {
+    this(layers, maxListLength, includesOldest, Integer.MAX_VALUE);
+  }
+
+  /** Returns a list above {@code partBytes} in parts, newest first. */
+  MergingCursor(
+      List<EntryCursor> layers, int maxListLength, boolean includesOldest, int partBytes) {
+    this.partBytes = partBytes;
     this.layers = layers;
     this.heads = new Entry[layers.size()];
     this.consumed = new boolean[layers.size()];
@@ -43,6 +57,9 @@ final class MergingCursor implements EntryCursor {
   }
 
   private @Nullable Entry mergeNextKey() {
+    if (remainingLength > 0) {
+      return mergeListPart();
+    }
     Entry newest = null;
     for (int layer = 0; layer < heads.length; layer++) {
       Entry head = consumed[layer] ? layers.get(layer).readEntry() : heads[layer];
@@ -58,15 +75,50 @@ final class MergingCursor implements EntryCursor {
     if (newest == null || maxListLength == KeyedStore.NO_LIST) {
       return newest;
     }
+    keyBytes.setPosition(0);
+    keyBytes.writeBytes(newest.key.array, newest.key.offset, newest.key.length);
+    listKey.wrapRange(newest.key.hash, keyBytes.getArray(), 0, newest.key.length);
+    remainingLength = maxListLength;
+    return mergeListPart();
+  }
+
+  private Entry mergeListPart() {
     merger.startKey();
-    for (int layer = 0; layer < heads.length && merger.needsOlderEntries(); layer++) {
-      if (consumed[layer]) {
-        merger.addOlderEntry(requireNonNull(heads[layer]));
-      }
+    int layer = findListLayer(0);
+    while (layer < heads.length
+        && merger.needsOlderEntries()
+        && merger.getByteCount() < partBytes) {
+      merger.addOlderEntry(requireNonNull(heads[layer]));
+      layer = advanceList(layer);
     }
     buffer.setPosition(0);
-    merger.writeEntry(newest.key, maxListLength, buffer);
+    merger.writeEntry(listKey, remainingLength, buffer);
     merged.wrapEntry(buffer.getArray(), 0);
+    remainingLength =
+        layer < heads.length && merger.needsOlderEntries()
+            ? remainingLength
+                - Entry.countElements(
+                    buffer.getArray(), merged.getValueOffset(), buffer.getPosition())
+            : 0;
+    while (remainingLength == 0 && layer < heads.length) {
+      layer = advanceList(layer);
+    }
     return merged;
+  }
+
+  /** Reads past the head of {@code layer}, and returns the layer with the list's next entry. */
+  private int advanceList(int layer) {
+    Entry head = layers.get(layer).readEntry();
+    heads[layer] = head;
+    consumed[layer] = head != null && Entry.compareKeys(head.key, listKey) == 0;
+    return findListLayer(layer);
+  }
+
+  private int findListLayer(int start) {
+    int layer = start;
+    while (layer < heads.length && !consumed[layer]) {
+      layer++;
+    }
+    return layer;
   }
 }

@@ -7,6 +7,7 @@ import io.weir.state.StateKey;
 import io.weir.state.file.Run;
 import io.weir.state.file.StoredKey;
 import io.weir.state.memory.Entry;
+import io.weir.state.memory.EntryCursor;
 import io.weir.state.memory.MemoryTable;
 import io.weir.state.memory.UndoLog;
 import org.agrona.collections.LongArrayList;
@@ -26,6 +27,9 @@ final class Namespace {
   private LongArrayList changedAddresses = new LongArrayList();
   private ByteWriter appendLog = new ByteWriter(0);
   private boolean changed;
+
+  /** The interval in which a cursor was opened, or 0 if a write has followed. */
+  private int cursorEpoch;
 
   /** True from the first change on. */
   private boolean established;
@@ -50,6 +54,7 @@ final class Namespace {
 
   /** Puts or deletes. */
   void writeValue(StateKey key, int kind, byte[] array, int offset, int length) {
+    prepareWrite();
     MemoryTable table = layers.openActive();
     long address = table.findEntry(key);
     markChanged();
@@ -57,7 +62,9 @@ final class Namespace {
     if (undoLog != null) {
       undoLog.recordEntry(address, key);
     }
-    trackEntry(table.writeEntry(address, key, kind, 0, array, offset, length));
+    long written = table.writeEntry(address, key, kind, 0, array, offset, length);
+    trackEntry(written);
+    countAllocation(address, written);
   }
 
   void removeEntry(StateKey key) {
@@ -68,11 +75,14 @@ final class Namespace {
 
   /** Appends encoded elements, and logs only them. */
   void appendElements(StateKey key, byte[] array, int offset, int length) {
+    prepareWrite();
     MemoryTable table = layers.openActive();
     long address = table.findEntry(key);
     markChanged();
     if (isTracked(address)) {
-      trackEntry(layers.lists.appendElements(table, address, key, array, offset, length));
+      long written = layers.lists.appendElements(table, address, key, array, offset, length);
+      trackEntry(written);
+      countAllocation(address, written);
     } else {
       UndoLog undoLog = openUndoLog();
       if (undoLog != null && layers.lists.needsTrimming(address, length)) {
@@ -80,7 +90,8 @@ final class Namespace {
       } else if (undoLog != null) {
         undoLog.recordLength(address, key);
       }
-      layers.lists.appendElements(table, address, key, array, offset, length);
+      countAllocation(
+          address, layers.lists.appendElements(table, address, key, array, offset, length));
       int capacity = appendLog.getArray().length;
       Entry.writeEntry(key, Entry.APPEND, array, offset, length, appendLog);
       if (appendLog.getArray().length > capacity) {
@@ -99,6 +110,24 @@ final class Namespace {
       writeAppends();
     }
     appendLog = new ByteWriter(0);
+  }
+
+  /** Writes the changes so far, after which the active table may leave memory. */
+  void writeChangesEarly() {
+    releaseAppendBuffer();
+    writeEntries(null);
+    changedAddresses = new LongArrayList();
+  }
+
+  /** See {@link StateTable#openCursor(long, StateKey, int)}. */
+  EntryCursor openCursor(@Nullable StateKey previousKey, int cursorCount) {
+    cursorEpoch = directory.getEpoch();
+    return layers.createCursor(previousKey, cursorCount);
+  }
+
+  /** Returns true if a cursor may still read the tables. */
+  boolean hasCursor() {
+    return cursorEpoch == directory.getEpoch() || layers.drain.hasStarted();
   }
 
   /** Returns the next entry of the drain, or null at its end. */
@@ -213,6 +242,7 @@ final class Namespace {
     long maxUnchangedCount = Math.clamp(loggedEntryCount / 4, changedCount / 8, 3 * changedCount);
     if (table.getEntryCount() - changedCount <= maxUnchangedCount
         && !layers.isFlushing()
+        && layers.listAdjacentSpills().isEmpty()
         && !layers.drain.hasStarted()) {
       changedAddresses.clear();
       table.listEntries(changedAddresses);
@@ -243,6 +273,17 @@ final class Namespace {
    */
   private boolean isTracked(long address) {
     return address != MemoryTable.NO_ENTRY && MemoryTable.getEpoch(address) == directory.getEpoch();
+  }
+
+  private void prepareWrite() {
+    cursorEpoch = 0;
+    directory.spillIfWriterCannotPause();
+  }
+
+  private void countAllocation(long previousAddress, long address) {
+    if (address != previousAddress) {
+      directory.addEntryBytes(MemoryTable.getEntryLength(address));
+    }
   }
 
   private void trackEntry(long address) {

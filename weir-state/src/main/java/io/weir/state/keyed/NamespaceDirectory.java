@@ -2,6 +2,7 @@ package io.weir.state.keyed;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.state.memory.NativeMemory;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** One store's tables and namespaces, and which of them changed in the current interval. */
 final class NamespaceDirectory implements AutoCloseable {
   private static final long LARGE_BYTES = 64 * 1024;
+  private static final long MIN_EXCESS_LIMIT_BYTES = 1024 * 1024;
 
   final StateResources resources;
   final DeltaLog log;
@@ -29,6 +31,11 @@ final class NamespaceDirectory implements AutoCloseable {
   private final Set<Namespace> appending = new LinkedHashSet<>();
 
   private long appendBufferBytes;
+
+  /** What this interval has added to the tables while the worker was over its budget. */
+  private long excessBytes;
+
+  private Runnable spillAction = () -> {};
   private int epoch = 1;
 
   /** The interval in which the drain of a large namespace last ended. */
@@ -83,6 +90,36 @@ final class NamespaceDirectory implements AutoCloseable {
   boolean isSignificant(long memoryBytes) {
     int storeCount = resources.memory().getHeapBudget().getStoreCount();
     return memoryBytes > resources.memory().getBudgetBytes() / Math.max(256, 2 * storeCount);
+  }
+
+  void setSpillAction(Runnable action) {
+    spillAction = action;
+  }
+
+  /** Accounts for an entry that a write has allocated. */
+  void addEntryBytes(int byteCount) {
+    if (resources.memory().getUsedBytes() > resources.memory().getBudgetBytes()) {
+      excessBytes += byteCount;
+    }
+  }
+
+  /** Precedes a write. A task can pause only between calls, and one call may write any amount. */
+  void spillIfWriterCannotPause() {
+    NativeMemory memory = resources.memory();
+    if (excessBytes > MIN_EXCESS_LIMIT_BYTES
+        && excessBytes > memory.getBudgetBytes() / 32 / memory.getHeapBudget().getStoreCount()) {
+      spillAction.run();
+      excessBytes = 0;
+    }
+  }
+
+  /** Logs the changes of the namespaces that no cursor reads, and returns those namespaces. */
+  List<Namespace> prepareSpill() {
+    discardHistory();
+    List<Namespace> spilled = changed.stream().filter(namespace -> !namespace.hasCursor()).toList();
+    spilled.forEach(Namespace::writeChangesEarly);
+    log.trimBuffer();
+    return spilled;
   }
 
   /** Accounts for the growth of a buffer. Beyond the store's share, all buffers go to the log. */

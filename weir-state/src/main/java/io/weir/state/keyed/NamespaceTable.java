@@ -95,7 +95,7 @@ final class NamespaceTable implements StateTable {
   @Override
   public EntryCursor openCursor(long namespace, @Nullable StateKey previousKey, int cursorCount) {
     Namespace found = lookUpNamespace(namespace);
-    return found == null ? () -> null : found.layers.createCursor(previousKey, cursorCount);
+    return found == null ? () -> null : found.openCursor(previousKey, cursorCount);
   }
 
   @Override

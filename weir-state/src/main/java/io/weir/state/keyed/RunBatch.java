@@ -4,6 +4,7 @@ import io.weir.protocol.job.KeyGroupRange;
 import io.weir.state.file.Run;
 import io.weir.state.file.RunFileWriter;
 import io.weir.state.file.StateFiles;
+import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -100,7 +101,17 @@ final class RunBatch {
   private @Nullable Run writeRun(Source source, RunFileWriter writer, BooleanSupplier abandoned)
       throws IOException {
     int maxListLength = source.id().maxListLength();
-    var merged = new MergingCursor(source.layers().get(), maxListLength, source.includesOldest());
+    // Expiry in a newer part would change the element at which a maximum length cuts the list.
+    boolean needsWholeLists =
+        source.expiryTime().isPresent()
+            && source.includesOldest()
+            && maxListLength != Integer.MAX_VALUE;
+    var merged =
+        new MergingCursor(
+            source.layers().get(),
+            maxListLength,
+            source.includesOldest(),
+            needsWholeLists ? Integer.MAX_VALUE : Entry.LIST_PART_BYTES);
     EntryCursor entries = () -> abandoned.getAsBoolean() ? null : merged.readEntry();
     if (source.expiryTime().isEmpty() || !source.includesOldest()) {
       return writer.writeRun(entries, range);

@@ -23,17 +23,23 @@ final class RunLookup {
             .toArray(RunReader[]::new);
   }
 
-  /** Adds the entries of {@code key} to {@code merger}. Blocks. */
-  void mergeEntries(StateKey key, ValueMerger merger) {
+  /**
+   * Adds the entries of {@code key} in the runs from {@code start} up to {@code end} to {@code
+   * merger}. Blocks.
+   */
+  void mergeEntries(StateKey key, int start, int end, ValueMerger merger) {
     if (!opened) {
       opened = true;
       for (RunReader reader : readers) {
         reader.requestEntry(key.hash, null);
       }
     }
-    for (int index = 0; index < readers.length && merger.needsOlderEntries(); index++) {
+    for (int index = start; index < end && merger.needsOlderEntries(); index++) {
       Entry entry = readers[index].findEntry(key);
       if (entry != null) {
+        merger.addOlderEntry(entry);
+      }
+      while (merger.needsOlderEntries() && (entry = readers[index].findContinuation(key)) != null) {
         merger.addOlderEntry(entry);
       }
       readers[index].finishLookup();

@@ -41,6 +41,15 @@ final class RunMaintenance implements AutoCloseable {
     this.spills = new SpilledRuns(directory.resources, range);
   }
 
+  /** Moves the changed tables to local disk in the middle of an interval. Blocks. */
+  void spillChanges() {
+    spills.spillTables(directory.prepareSpill());
+    // A flush may still read the files of a namespace that has been dropped.
+    if (flush == null) {
+      spills.deleteUnusedFiles(List.of(directory));
+    }
+  }
+
   /** Runs between two intervals. Returns true if it has frozen the tables for a flush. */
   boolean advanceTasks(long checkpointId) {
     policy.classifyNamespaces();
@@ -143,19 +152,22 @@ final class RunMaintenance implements AutoCloseable {
     var bases = new HashMap<Namespace, MemoryTable>();
     for (Namespace namespace : flushed) {
       MemoryTable base = requireNonNull(completed.getOutputs().get(namespace.id)).base();
-      if (base != null) {
+      if (base != null && namespace.layers.listAdjacentSpills().isEmpty()) {
         bases.put(namespace, base);
+      } else if (base != null) {
+        base.releaseTable();
       }
     }
     directory.history.rebaseChanges(bases);
     for (Namespace namespace : flushed) {
-      namespace.layers.installFlush(requireNonNull(completed.getOutputs().remove(namespace.id)));
+      namespace.layers.installFlush(
+          requireNonNull(completed.getOutputs().remove(namespace.id)).runs(), bases.get(namespace));
       compactionCandidates.add(namespace);
     }
     // What remains belongs to namespaces that were dropped during the flush.
     completed.abandonFlush();
     flush = null;
-    spills.close();
+    spills.deleteUnusedFiles(List.of(directory));
   }
 
   /** A flush lists the runs that it started with, so a result is installed only between two. */

@@ -3,6 +3,7 @@ package io.weir.state.keyed;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.state.file.Run;
 import io.weir.state.file.RunFileWriter;
+import io.weir.state.memory.Entry;
 import io.weir.state.memory.MemoryTable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,8 +13,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The local files that hold one store's replayed deltas while memory is short. No checkpoint refers
- * to them: the deltas stay in the log until the first flush, which merges these runs into its own.
+ * The local files that hold one store's changes while memory is short and the store cannot wait for
+ * a flush: during a restore, and during a long call. No checkpoint refers to them: the deltas stay
+ * in the log until the first flush, which merges these runs into its own.
  */
 final class SpilledRuns implements AutoCloseable {
   /** A run joins the merge unless it is this many times larger than all newer entries. */
@@ -28,12 +30,12 @@ final class SpilledRuns implements AutoCloseable {
     this.range = range;
   }
 
-  /** Moves the active tables of {@code directory} into one new file. Blocks. */
-  void spillTables(NamespaceDirectory directory) {
+  /** Moves the active tables of {@code namespaces} into one new file. Blocks. */
+  void spillTables(List<Namespace> namespaces) {
     try {
       RunFileWriter writer = resources.files().createSpillFile();
       files.add(writer.getName());
-      for (Namespace namespace : directory.listNamespaces()) {
+      for (Namespace namespace : namespaces) {
         MemoryTable active = namespace.layers.getActive();
         if (active != null) {
           spillTable(namespace, active, writer);
@@ -41,7 +43,7 @@ final class SpilledRuns implements AutoCloseable {
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(
-          "cannot spill restored state to " + resources.files().getDirectory(), exception);
+          "cannot spill state to " + resources.files().getDirectory(), exception);
     }
   }
 
@@ -49,7 +51,7 @@ final class SpilledRuns implements AutoCloseable {
   void deleteUnusedFiles(List<NamespaceDirectory> directories) {
     var unused = new HashSet<>(files);
     directories.stream()
-        .flatMap(directory -> directory.listNamespaces().stream())
+        .flatMap(directory -> directory.listRetainedNamespaces().stream())
         .flatMap(namespace -> namespace.layers.getRuns().stream())
         .forEach(run -> unused.remove(run.file()));
     unused.forEach(resources.files()::deleteSpillFile);
@@ -67,7 +69,7 @@ final class SpilledRuns implements AutoCloseable {
     List<Run> runs = namespace.layers.getRuns();
     int mergedCount = 0;
     long newerBytes = active.getSizeBytes() / 2;
-    for (Run run : Run.listSpilled(runs)) {
+    for (Run run : namespace.layers.listAdjacentSpills()) {
       if (run.dataBytes() > MERGE_RATIO * newerBytes) {
         break;
       }
@@ -77,15 +79,15 @@ final class SpilledRuns implements AutoCloseable {
     Run spilled =
         writer.writeRun(
             new MergingCursor(
-                resources.openCursors(active, runs.subList(0, mergedCount)),
+                resources.openCursors(namespace.id, active, runs.subList(0, mergedCount)),
                 namespace.id.maxListLength(),
-                false),
+                false,
+                Entry.LIST_PART_BYTES),
             range);
     var result = new ArrayList<>(runs.subList(mergedCount, runs.size()));
     if (spilled != null) {
       result.addFirst(spilled);
     }
-    namespace.layers.releaseTables();
-    namespace.layers.restoreRuns(result);
+    namespace.layers.installSpill(result);
   }
 }

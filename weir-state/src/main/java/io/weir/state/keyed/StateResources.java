@@ -7,6 +7,7 @@ import io.weir.state.file.Run;
 import io.weir.state.file.RunReader;
 import io.weir.state.file.StateFiles;
 import io.weir.state.memory.EntryCursor;
+import io.weir.state.memory.ListParts;
 import io.weir.state.memory.MemoryTable;
 import io.weir.state.memory.NativeMemory;
 import java.util.ArrayList;
@@ -42,10 +43,13 @@ public record StateResources(
   }
 
   /** Returns cursors over {@code table}, if there is one, and then over the older {@code runs}. */
-  List<EntryCursor> openCursors(@Nullable MemoryTable table, List<Run> runs) {
+  List<EntryCursor> openCursors(
+      Manifest.NamespaceId id, @Nullable MemoryTable table, List<Run> runs) {
     var cursors = new ArrayList<>(openCursors(runs, 0, null, divideScanBytes(runs.size())));
     if (table != null) {
-      cursors.addFirst(table.createCursor(0));
+      cursors.addFirst(
+          table.createCursor(
+              id.maxListLength() == KeyedStore.NO_LIST ? ListParts.WHOLE : ListParts.NEWEST_FIRST));
     }
     return cursors;
   }

@@ -7,6 +7,7 @@ import io.weir.state.KeyedSnapshot;
 import io.weir.state.file.Run;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;
+import io.weir.state.memory.ListParts;
 import io.weir.state.memory.MemoryTable;
 import io.weir.state.memory.NativeMemory;
 import java.util.ArrayList;
@@ -143,7 +144,7 @@ final class StoreRestorer {
   private void spillIfMemoryIsShort(NamespaceDirectory part, long requiredBytes) {
     NativeMemory memory = resources.memory();
     if (memory.getUsedBytes() + requiredBytes > memory.getBudgetBytes() && part.holdsMemory()) {
-      spills.spillTables(part);
+      spills.spillTables(part.listNamespaces());
       spills.deleteUnusedFiles(List.of(target, part));
     }
   }
@@ -186,12 +187,22 @@ final class StoreRestorer {
   }
 
   private void logRecentEntries(Namespace namespace) {
-    var cursor =
+    int maxListLength = namespace.id.maxListLength();
+    List<Run> spilled = Run.listSpilled(namespace.layers.getRuns());
+    logEntries(
+        namespace,
         new MergingCursor(
-            resources.openCursors(
-                namespace.layers.getActive(), Run.listSpilled(namespace.layers.getRuns())),
-            namespace.id.maxListLength(),
-            false);
+            resources.openCursors(namespace.id, null, spilled), maxListLength, false));
+    MemoryTable active = namespace.layers.getActive();
+    if (active != null) {
+      logEntries(
+          namespace,
+          active.createCursor(
+              maxListLength == KeyedStore.NO_LIST ? ListParts.WHOLE : ListParts.OLDEST_FIRST));
+    }
+  }
+
+  private void logEntries(Namespace namespace, EntryCursor cursor) {
     DeltaLog log = target.log;
     for (Entry entry = cursor.readEntry(); entry != null; log.finishSection()) {
       ByteWriter section = log.startSection(new DeltaSection(namespace.id, false, null), null);

@@ -8,11 +8,15 @@ import io.weir.state.memory.Entry;
 /** Combines the entries that one key has in several layers, from the newest to the oldest. */
 final class ValueMerger {
   private ByteWriter merged = new ByteWriter();
+
+  /** The value lies from here to the end of the array, so that older elements can precede it. */
+  private int valueStart;
+
   private int kind;
 
   void startKey() {
     merged = ScratchBuffers.recycleBuffer(merged);
-    merged.setPosition(0);
+    valueStart = merged.getArray().length;
     kind = Entry.ABSENT;
   }
 
@@ -21,30 +25,42 @@ final class ValueMerger {
     return kind == Entry.ABSENT || kind == Entry.APPEND;
   }
 
+  int getByteCount() {
+    return merged.getArray().length - valueStart;
+  }
+
   void addOlderEntry(Entry entry) {
-    int newerLength = merged.getPosition();
-    byte[] array = merged.reserveBytes(entry.valueLength);
-    System.arraycopy(array, 0, array, entry.valueLength, newerLength);
-    System.arraycopy(entry.key.array, entry.getValueOffset(), array, 0, entry.valueLength);
-    merged.setPosition(newerLength + entry.valueLength);
+    if (entry.valueLength > valueStart) {
+      int byteCount = getByteCount();
+      var grown =
+          new ByteWriter(Math.addExact(byteCount, Math.max(byteCount / 2, entry.valueLength)));
+      int grownStart = grown.getArray().length - byteCount;
+      System.arraycopy(merged.getArray(), valueStart, grown.getArray(), grownStart, byteCount);
+      merged = grown;
+      valueStart = grownStart;
+    }
+    valueStart -= entry.valueLength;
+    System.arraycopy(
+        entry.key.array, entry.getValueOffset(), merged.getArray(), valueStart, entry.valueLength);
     kind = kind == Entry.APPEND && entry.kind == Entry.DELETE ? Entry.PUT : entry.kind;
   }
 
   /** Appends the value, and returns false if there is none. */
   boolean copyValue(int maxListLength, ByteWriter output) {
     int start = findStart(maxListLength);
-    output.writeBytes(merged.getArray(), start, merged.getPosition() - start);
+    output.writeBytes(merged.getArray(), start, merged.getArray().length - start);
     return kind == Entry.PUT || kind == Entry.APPEND;
   }
 
   void writeEntry(StateKey key, int maxListLength, ByteWriter output) {
     int start = findStart(maxListLength);
-    Entry.writeEntry(key, kind, merged.getArray(), start, merged.getPosition() - start, output);
+    Entry.writeEntry(key, kind, merged.getArray(), start, merged.getArray().length - start, output);
   }
 
   private int findStart(int maxListLength) {
     return maxListLength == KeyedStore.NO_LIST
-        ? 0
-        : Entry.findListStart(merged.getArray(), 0, merged.getPosition(), maxListLength);
+        ? valueStart
+        : Entry.findListStart(
+            merged.getArray(), valueStart, merged.getArray().length, maxListLength);
   }
 }

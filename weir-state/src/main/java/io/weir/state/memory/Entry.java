@@ -28,6 +28,12 @@ public final class Entry {
   /** Never stored: no layer has an entry for the key. */
   public static final int ABSENT = 3;
 
+  /**
+   * A run holds a longer list as consecutive entries of one key, newest first. All but the last
+   * have at least this size, and end a segment.
+   */
+  public static final int LIST_PART_BYTES = 256 * 1024;
+
   public static final int HEADER_BYTES = 16;
   static final int VALUE_LENGTH = 8;
   static final int KEY_LENGTH = 12;
@@ -77,14 +83,20 @@ public final class Entry {
       return start;
     }
     var input = new ByteReader().wrapRange(array, start, end - start);
+    for (int count = countElements(array, start, end); count > maxLength; count--) {
+      input.skipBytes(input.readVarInt());
+    }
+    return input.getPosition();
+  }
+
+  /** Returns the number of list elements in a range of {@code array}. */
+  public static int countElements(byte[] array, int start, int end) {
+    var input = new ByteReader().wrapRange(array, start, end - start);
     int count = 0;
     for (; input.getRemaining() > 0; count++) {
       input.skipBytes(input.readVarInt());
     }
-    for (input.wrapRange(array, start, end - start); count > maxLength; count--) {
-      input.skipBytes(input.readVarInt());
-    }
-    return input.getPosition();
+    return count;
   }
 
   /** Points this view at the entry at {@code start}, and returns the index after it. */

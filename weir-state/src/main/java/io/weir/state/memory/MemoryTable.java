@@ -223,7 +223,12 @@ public final class MemoryTable {
 
   /** Returns a cursor that copies about {@code bufferBytes} at a time, and at least one entry. */
   public EntryCursor createCursor(long minOrder, long bufferBytes) {
-    return new TableCursor(this, index, minOrder, bufferBytes);
+    return new TableCursor(this, index, minOrder, bufferBytes, ListParts.WHOLE);
+  }
+
+  /** Returns a cursor over all entries. */
+  public EntryCursor createCursor(ListParts parts) {
+    return new TableCursor(this, index, 0, Long.MAX_VALUE, parts);
   }
 
   public void retainTable() {

@@ -98,9 +98,9 @@ public final class NativeMemory {
     return usedBytes.get() > budgetBytes / 16 * 15;
   }
 
-  /** Accounts for before-images. Returns true if they exceed their share of the budget. */
-  boolean addUndoBytes(long delta) {
-    return undoBytes.addAndGet(delta) > Math.max(MIN_UNDO_LIMIT_BYTES, budgetBytes / 4);
+  /** Accounts for before-images. Returns the ratio of all of them to their share of the budget. */
+  double addUndoBytes(long delta) {
+    return (double) undoBytes.addAndGet(delta) / Math.max(MIN_UNDO_LIMIT_BYTES, budgetBytes / 4);
   }
 
   long allocateBytes(long byteCount) {
@@ -184,8 +184,13 @@ public final class NativeMemory {
     if (UNCHECKED) {
       copyRange(null, source, null, target, length);
     } else {
-      MemorySegment.copy(ADDRESS_SPACE, source, ADDRESS_SPACE, target, length);
+      moveBytes(source, length, target);
     }
+  }
+
+  /** Copies between ranges that may overlap. */
+  static void moveBytes(long source, int length, long target) {
+    MemorySegment.copy(ADDRESS_SPACE, source, ADDRESS_SPACE, target, length);
   }
 
   static void readBytes(long address, int length, ByteWriter output) {

@@ -1,6 +1,7 @@
 package io.weir.state.memory;
 
 import io.weir.api.io.ByteWriter;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a memory table in key order. It copies entries in batches, whose cache misses overlap. */
@@ -10,6 +11,7 @@ final class TableCursor implements EntryCursor {
 
   private final MemoryTable table;
   private final HashIndex index;
+  private final ListParts parts;
   private final int batchBytes;
   private final long[] addresses;
   private final ByteWriter buffer = new ByteWriter();
@@ -19,7 +21,14 @@ final class TableCursor implements EntryCursor {
   private int copiedCount;
   private int bufferPosition;
 
-  TableCursor(MemoryTable table, HashIndex index, long minOrder, long bufferBytes) {
+  /** Set while a list is being copied in parts. */
+  private @Nullable IntArrayList partOffsets;
+
+  private int copiedPartCount;
+
+  TableCursor(
+      MemoryTable table, HashIndex index, long minOrder, long bufferBytes, ListParts parts) {
+    this.parts = parts;
     this.table = table;
     this.index = index;
     slot = index.findSlot(minOrder);
@@ -45,9 +54,27 @@ final class TableCursor implements EntryCursor {
     bufferPosition = 0;
     buffer.setPosition(0);
     while (copiedCount < addressCount && buffer.getPosition() < batchBytes) {
-      MemoryTable.copyEntry(addresses[copiedCount++], buffer);
+      if (parts != ListParts.WHOLE
+          && MemoryTable.getValueLength(addresses[copiedCount]) > Entry.LIST_PART_BYTES) {
+        copyPart(addresses[copiedCount]);
+      } else {
+        MemoryTable.copyEntry(addresses[copiedCount++], buffer);
+      }
     }
     return buffer.getPosition() > 0;
+  }
+
+  private void copyPart(long address) {
+    IntArrayList offsets = partOffsets == null ? NativeLists.findPartOffsets(address) : partOffsets;
+    partOffsets = offsets;
+    int partCount = offsets.size() - 1;
+    int part = parts == ListParts.OLDEST_FIRST ? copiedPartCount : partCount - 1 - copiedPartCount;
+    NativeLists.copyPart(address, offsets.getInt(part), offsets.getInt(part + 1), buffer);
+    if (++copiedPartCount == partCount) {
+      partOffsets = null;
+      copiedPartCount = 0;
+      copiedCount++;
+    }
   }
 
   /** Skips empty slots without a branch, which would often be mispredicted. */

@@ -18,6 +18,9 @@ public final class UndoLog {
   private static final int MIN_PAGE_BYTES = 128;
   private static final int MAX_PAGE_BYTES = 64 * 1024;
 
+  /** Stores with large logs give up their before-images first. */
+  private static final double SMALL_LOG_LIMIT_RATIO = 1.25;
+
   private final NativeMemory memory;
 
   /** The address, size and end of the records of each page. The last page ends at freeAddress. */
@@ -32,7 +35,7 @@ public final class UndoLog {
     this.memory = memory;
   }
 
-  /** Returns true if this log is large, and grew while the worker had too many before-images. */
+  /** Returns true if this log grew while the worker had too many before-images. */
   public boolean isOverLimit() {
     return overLimit;
   }
@@ -156,7 +159,8 @@ public final class UndoLog {
     freeAddress = memory.allocateBytes(pageBytes);
     pageEnd = freeAddress + pageBytes;
     sizeBytes += pageBytes;
-    overLimit = memory.addUndoBytes(pageBytes) && sizeBytes > MAX_PAGE_BYTES;
+    overLimit =
+        memory.addUndoBytes(pageBytes) > (sizeBytes > MAX_PAGE_BYTES ? 1 : SMALL_LOG_LIMIT_RATIO);
     pages.addLong(freeAddress);
     pages.addLong(pageBytes);
     pages.addLong(freeAddress);

@@ -7,7 +7,7 @@
 **Cause.** Markers were checked a second after the last publication, and the job ended before that. A stop or a cancellation did too.
 
 **Fix.** At the end of its input, and when a request waits for its output, a shard calls `confirmPublication` at once, and counts as published only after that has succeeded.
-A stop or cancellation does not wait for output that only an earlier attempt has published, so that a job whose destination is gone can still be ended; that attempt's successor checks the markers when it opens.
+That includes [what an earlier attempt has left unconfirmed](bug-cancel-after-recovery-hides-output.md).
 
 **Test.** `PublicationConfirmationTest`.
 

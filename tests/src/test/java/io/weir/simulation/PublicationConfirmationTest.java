@@ -28,6 +28,7 @@ final class PublicationConfirmationTest {
   private static final class DeferringSink implements ClaimableSink<String> {
     final Set<Integer> unconfirmedShards = new HashSet<>();
     int publicationCount;
+    boolean confirmationFails;
     private final SimulatedSink delegate;
 
     DeferringSink(SimulatedSink delegate) {
@@ -72,7 +73,10 @@ final class PublicationConfirmationTest {
         }
 
         @Override
-        public void confirmPublication() {
+        public void confirmPublication() throws IOException {
+          if (confirmationFails) {
+            throw new IOException("a partition has no leader");
+          }
           unconfirmedShards.remove(shard);
         }
 
@@ -133,6 +137,24 @@ final class PublicationConfirmationTest {
     var _ = cluster.callLeader(leader -> leader.cancelJob("job", false));
 
     assertConfirmedIn(JobRecord.State.CANCELLED);
+  }
+
+  @SeededTest(seedCount = 4)
+  void refusesToCancelUntilAnEarlierAttemptsOutputIsConfirmed(long seed) {
+    startJob(seed);
+    sink.confirmationFails = true;
+    queue.runUntil(45_000, () -> false);
+    int attempt = cluster.getLastRecord().deployment().attempt();
+    var _ = cluster.callLeader(leader -> leader.updateJob("job", spec -> spec.withParallelism(1)));
+    queue.runUntil(45_000, () -> false);
+    assertThat(cluster.getLastRecord().deployment().attempt()).isGreaterThan(attempt);
+
+    var _ = cluster.callLeader(leader -> leader.cancelJob("job", false));
+    queue.runUntil(20_000, () -> false);
+    assertThat(cluster.getLastRecord().state()).isEqualTo(JobRecord.State.RUNNING);
+
+    sink.confirmationFails = false;
+    assertConfirmedIn(JobRecord.State.FINISHED);
   }
 
   private void startJob(long seed) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.connector.InvalidPositionException;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,14 @@ final class CompactedLogTest {
     assertThatThrownBy(this::readNextValue)
         .isInstanceOf(InvalidPositionException.class)
         .hasMessageContaining("offset=2 now has a later one");
+  }
+
+  @Test
+  @ExpectedFailure("replaced-log-compacted")
+  void refusesALogWithAnotherEarlierRecordBeforeThePosition() {
+    broker.batches = offset -> offset == 3 ? null : createBatch(offset, offset < 2 ? offset : 7);
+
+    assertThatThrownBy(this::readNextValue).isInstanceOf(InvalidPositionException.class);
   }
 
   /** The identity is one of release 0.2.0, whose last batch had the offsets 2 and 3. */

@@ -8,6 +8,7 @@ import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
@@ -46,6 +47,26 @@ final class GroupOffsetsTest {
       TestKafka.waitUntil(
           "the second commit", () -> commitOffset(jobSequence, attempt, offset) == expectedOffset);
     }
+  }
+
+  @Test
+  @ExpectedFailure(value = "paused-worker-rewinds-consumer-group", timingDependent = true)
+  void keepsTheOffsetsThatALaterAttemptCommitsAfterTheRead() throws IOException {
+    TestKafka.waitUntil("the first commit", () -> commitOffset(2, 1, 10) == 10);
+    var context = new ConnectorContext(topic, "id", 2, 1, "source", 1 << 20);
+    var paused = new OffsetCommitter(topic, "weir-" + topic, context);
+    paused.acknowledgeOffsets(Map.of(0, 10L));
+    try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
+      // The first commit connects, so that one poll sends the read of the second.
+      paused.commitLatest(client);
+      client.awaitResponses();
+      paused.commitLatest(client);
+      client.pollResponses(0);
+      TestKafka.waitUntil("the later commit", () -> commitOffset(2, 2, 50) == 50);
+      client.awaitResponses();
+    }
+
+    assertThat(fetchOffset(topic)).isEqualTo(50);
   }
 
   @Test

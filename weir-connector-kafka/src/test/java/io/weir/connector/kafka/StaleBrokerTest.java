@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.fail;
 
 import io.weir.api.connector.SourceReader;
 import io.weir.api.transport.CheckpointLog;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
@@ -97,6 +99,23 @@ final class StaleBrokerTest {
       stale.partitionCount = 2;
       stale.handlers.put(ApiKeys.LIST_PARTITION_REASSIGNMENTS, controller);
       assertThat(count.get()).isEqualTo(2);
+    }
+  }
+
+  /** Brokers 1 to 3 have all lost the controller, and broker 4 has joined since. */
+  @Test
+  @ExpectedFailure("added-partition-on-fenced-broker")
+  void takesNoPartitionCountWhileNoKnownBrokerReachesTheController() throws Exception {
+    for (FakeBroker broker : List.of(stale, leader, follower)) {
+      broker.setMetadata(0, stale, leader, follower);
+      broker.handlers.remove(ApiKeys.LIST_PARTITION_REASSIGNMENTS);
+    }
+
+    try (var reader = new TestReader(source, 0)) {
+      CompletableFuture<Integer> count = reader.reader.fetchPartitionCount();
+      waitUntil(
+          "a cause", () -> count.isDone() || reader.reader.getStallCause().contains("controller"));
+      assertThat(count).isNotDone();
     }
   }
 

@@ -31,6 +31,11 @@ public final class SinkOperator implements Operator {
   /** The disk budget for output that waits for a commit, as in a coordinator outage. */
   private static final long MAX_STAGED_BYTES = 4L << 30;
 
+  private static final String UNCONFIRMED_SECTION = "unconfirmed-publication";
+
+  /** Stored while the destination has not confirmed the published chunks up to {@code sequence}. */
+  record UnconfirmedPublication(long sequence) {}
+
   private final OperatorContext context;
   private final boolean reordered;
   private final ShardIdentity shard;
@@ -40,7 +45,7 @@ public final class SinkOperator implements Operator {
   private final ShardPublisher publisher;
   private final long divertSequence;
 
-  /** The last chunk that an earlier attempt has published. */
+  /** The last chunk that an earlier attempt has published, or 0 if that is unconfirmed. */
   private final long restoredSequence;
 
   private final NavigableMap<Long, Long> sequenceByCheckpoint = new TreeMap<>();
@@ -52,6 +57,7 @@ public final class SinkOperator implements Operator {
   private long conflictCheckpointId = Long.MAX_VALUE;
 
   private @Nullable ShardState snapshotState;
+  private boolean snapshotUnconfirmed;
   private long committedSequence;
 
   /** The last chunk of the latest publication. */
@@ -90,13 +96,16 @@ public final class SinkOperator implements Operator {
     headers = new ChunkHeaders(context);
     ShardState state = ShardState.restoreState(context);
     ownership = state.ownership();
+    boolean unconfirmed = inheritsUnconfirmedPublication(context);
     boolean needsWriter =
-        context.deployment().mode() != Deployment.Mode.PUBLISH || !state.packs().isEmpty();
+        unconfirmed
+            || context.deployment().mode() != Deployment.Mode.PUBLISH
+            || !state.packs().isEmpty();
     if (needsWriter && !ownership.conflict().isEmpty()) {
       throw createConflictError();
     }
     divertSequence = state.divertSequence();
-    restoredSequence = state.releasedSequence();
+    restoredSequence = unconfirmed ? 0 : state.releasedSequence();
     state.packs().forEach(pack -> pack.blob().retainBlob());
     staged =
         new StagedChunks(
@@ -169,6 +178,7 @@ public final class SinkOperator implements Operator {
         || snapshotState == null
         || staged.getLastSequence() != snapshotState.getLastSequence()
         || staged.getReleasedSequence() != snapshotState.releasedSequence()
+        || snapshotUnconfirmed != hasUnconfirmedPublication()
         || !ownership.equals(snapshotState.ownership());
   }
 
@@ -182,6 +192,13 @@ public final class SinkOperator implements Operator {
         new ShardState(
             staged.getReleasedSequence(), staged.takeSnapshot(), ownership, divertSequence);
     snapshotState.writeTo(snapshot);
+    snapshotUnconfirmed = hasUnconfirmedPublication();
+    if (snapshotUnconfirmed) {
+      snapshot.putSection(
+          UNCONFIRMED_SECTION,
+          UnconfirmedPublication.class,
+          new UnconfirmedPublication(staged.getReleasedSequence()));
+    }
     publisher.getLimit().writeTo(snapshot, staged.getLastSequence());
     if (!ownership.conflict().isEmpty()) {
       conflictCheckpointId = Math.min(conflictCheckpointId, snapshot.getCheckpointId());
@@ -212,10 +229,7 @@ public final class SinkOperator implements Operator {
     }
   }
 
-  /**
-   * Runs {@code listener} once all that has been committed so far is published, and confirmed if
-   * this attempt has published any of it.
-   */
+  /** Runs {@code listener} once all that has been committed so far is published and confirmed. */
   public void notifyWhenPublished(Runnable listener) {
     long sequence = committedSequence;
     backlogListener =
@@ -367,6 +381,25 @@ public final class SinkOperator implements Operator {
     if (backlogListener != null) {
       backlogListener.run();
     }
+  }
+
+  /** A stop or an update that has waited for the output has also confirmed it. */
+  private static boolean inheritsUnconfirmedPublication(OperatorContext context) {
+    Deployment.Base base = context.deployment().base();
+    return base != null
+        && base.unpublished()
+        && !context.deployment().startsFromSavepoint()
+        && !context
+            .restored()
+            .readSections(UNCONFIRMED_SECTION, UnconfirmedPublication.class)
+            .isEmpty();
+  }
+
+  /** After a conflict, the shard has no writer that could confirm anything. */
+  private boolean hasUnconfirmedPublication() {
+    return ownership.conflict().isEmpty()
+        && staged.getReleasedSequence()
+            > Math.max(restoredSequence, publisher.getConfirmedSequence());
   }
 
   private boolean isVisible(long sequence) {

@@ -4,17 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.store.ObjectInfo;
+import io.weir.api.store.ObjectStore;
+import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
+import io.weir.protocol.job.StoreLayout;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A confirmed savepoint restores its own job. */
 final class SavepointSafetyTest {
@@ -61,5 +69,98 @@ final class SavepointSafetyTest {
         spec.withParameters(Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true"));
     assertThat(second.callLeader(leader -> leader.restoreJob(repeating, location, null)).jobId())
         .isNotEqualTo(jobId);
+  }
+
+  @Test
+  void recordsThatAJobContinuedIfItStopsDuringTheSavepoint() {
+    var scenario = new RescueScenario(1, directory);
+    ObjectStore location =
+        createSlowLocation(() -> scenario.callLeader(leader -> leader.stopJob("job")));
+    assertThat(scenario.callLeader(leader -> leader.createSavepoint("job", location)).jobStopped())
+        .isFalse();
+    assertThat(scenario.getView().record().state()).isEqualTo(JobRecord.State.STOPPED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deleteObjects", "putIfAbsent"})
+  void writesOneSavepointToALocationThatRefuses(String methodName) throws IOException {
+    var scenario = new RescueScenario(1, directory);
+    ObjectStore location =
+        createLocation(
+            methodName,
+            () -> {
+              throw new IOException("injected denial");
+            });
+    scenario.callLeader(leader -> leader.checkSavepointLocation(location));
+    Savepoint confirmed = scenario.callLeader(leader -> leader.createSavepoint("job", location));
+
+    assertThatThrownBy(() -> scenario.callLeader(leader -> leader.createSavepoint("job", location)))
+        .hasMessageContaining("not empty");
+    assertThat(Savepoint.readFrom(location)).isEqualTo(confirmed);
+  }
+
+  @Test
+  void confirmsOneOfTwoConcurrentSavepointsWithoutConditionalWrites() throws IOException {
+    var north = new RescueScenario(1, directory.resolve("north"));
+    var south = new RescueScenario(2, directory.resolve("south"));
+    var actions = new ArrayDeque<Runnable>();
+    ObjectStore location =
+        createLocation(
+            "putIfAbsent",
+            () -> {
+              Optional.ofNullable(actions.poll()).ifPresent(Runnable::run);
+              throw new IOException("injected denial");
+            });
+    north.callLeader(leader -> leader.stopJob("job"));
+    actions.add(() -> north.callLeader(leader -> leader.createSavepoint("job", location)));
+
+    assertThatThrownBy(() -> south.callLeader(leader -> leader.createSavepoint("job", location)))
+        .hasMessageContaining("not empty");
+    assertThat(Savepoint.readFrom(location).jobStopped()).isTrue();
+  }
+
+  @Test
+  void keepsAPinThatADeposedLeaderListsLate() throws IOException {
+    var cluster = new ScriptedCluster(1);
+    String jobId = cluster.submitJob("job");
+    String prefix = StoreLayout.getPinPrefix(jobId);
+    cluster.store.putIfAbsent(StoreLayout.getPinObject(jobId, 1, 1, 1), new byte[0]);
+    cluster.store.listingErrorFilter =
+        listedPrefix -> {
+          if (listedPrefix.equals(prefix)) {
+            cluster.raft.loseMajority();
+          }
+          return false;
+        };
+    cluster.changeLeader();
+    assertThat(cluster.store.listObjects(prefix, "")).hasSize(1);
+
+    cluster.store.listingErrorFilter = _ -> false;
+    cluster.changeLeader();
+    assertThat(cluster.store.listObjects(prefix, "")).isEmpty();
+  }
+
+  /** Returns a location whose first write lasts until {@code action} has returned. */
+  static ObjectStore createSlowLocation(Runnable action) {
+    var started = new AtomicBoolean();
+    return createLocation(
+        "putIfAbsent",
+        () -> {
+          if (!started.getAndSet(true)) {
+            action.run();
+          }
+        });
+  }
+
+  private static ObjectStore createLocation(String methodName, MemoryStore.FaultInjector fault) {
+    return new MemoryStore(
+        () -> {
+          // The simulator's clock can advance within a call, so only the direct caller counts.
+          if (StackWalker.getInstance()
+              .walk(frames -> frames.skip(1).findFirst().orElseThrow().getMethodName())
+              .equals(methodName)) {
+            fault.injectFault();
+          }
+        });
   }
 }

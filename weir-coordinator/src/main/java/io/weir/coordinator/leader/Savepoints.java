@@ -2,13 +2,13 @@ package io.weir.coordinator.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.JobStore;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Savepoint;
-import io.weir.protocol.job.SavepointClaim;
 import io.weir.protocol.job.SavepointLink;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.CheckpointCopy;
@@ -19,21 +19,21 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Copies checkpoints between jobs and savepoints. Results complete in the mailbox. */
 final class Savepoints {
-  private static final String OCCUPIED_MESSAGE = "the savepoint's location is not empty";
   private static final int PARALLEL_COPY_COUNT = 8;
 
   /** The objects of one job in one store. */
   private record Location(ObjectStore store, String jobId) {}
+
+  /** A region at the time of its pin. The job accepts other requests from then on. */
+  private record PinnedRegion(JobRecord record, Deployment.Base base) {}
 
   private final LeaderContext context;
   private final JobPlanning planning;
@@ -52,22 +52,36 @@ final class Savepoints {
   }
 
   void releaseEarlierPins(String jobId) {
-    cleanup =
-        CompletableFuture.allOf(
-            cleanup, context.runInStore(() -> jobStore.deletePins(jobId)).exceptionally(_ -> null));
+    ObjectStore store = jobStore.getObjectStore();
+    CompletableFuture<?> deleted =
+        context
+            .callStore(() -> store.listObjects(StoreLayout.getPinPrefix(jobId), ""))
+            // A deposed leader's listing may have the pins of its successor.
+            .thenCompose(pins -> context.confirmPeriod().thenApply(_ -> pins))
+            .thenApply(pins -> pins.stream().map(ObjectInfo::name).toList())
+            .thenCompose(names -> context.runInStore(() -> store.deleteObjects(names)));
+    cleanup = CompletableFuture.allOf(cleanup, deleted.exceptionally(_ -> null));
   }
 
   /** Writes a savepoint of {@code job} to the empty store {@code target}. */
   CompletableFuture<Savepoint> createSavepoint(RegionGroup job, ObjectStore target, long pinId) {
     var regionIds = new ArrayList<String>();
-    return CompletableFuture.allOf(cleanup, context.runInStore(() -> checkEmpty(target)))
+    return CompletableFuture.allOf(
+            cleanup, context.runInStore(new SavepointTarget(target)::checkEmpty))
         .thenComposeAsync(
             _ -> {
               job.listRegions().forEach(region -> regionIds.add(region.getRecord().getJobId()));
               return job.requestHalt(new HaltRequest.Pin(pinId), JointRequest.Cut.PREFERRED);
             },
             context)
-        .thenCompose(pins -> exportUnderClaim(job, pins, target))
+        .thenApply(
+            pins ->
+                job.listRegions().stream()
+                    .map(
+                        region ->
+                            new PinnedRegion(region.getRecord(), requireNonNull(pins.get(region))))
+                    .toList())
+        .thenCompose(regions -> exportUnderClaim(regions, target))
         .whenCompleteAsync(
             (_, _) -> {
               for (String regionId : regionIds) {
@@ -79,11 +93,7 @@ final class Savepoints {
 
   /** Refuses a {@code target} that {@link #createSavepoint} would refuse now, or cannot write. */
   CompletableFuture<?> checkLocation(ObjectStore target) {
-    return context.runInStore(
-        () -> {
-          checkEmpty(target);
-          acquireLocation(target).releaseClaim();
-        });
+    return context.runInStore(new SavepointTarget(target)::checkWritable);
   }
 
   /** Returns the descriptions by region name. */
@@ -135,12 +145,13 @@ final class Savepoints {
    * A write that has failed may still take effect, so only success and refusal release the claim.
    */
   private CompletableFuture<Savepoint> exportUnderClaim(
-      RegionGroup job, Map<JobSupervisor, Deployment.Base> pins, ObjectStore target) {
+      List<PinnedRegion> regions, ObjectStore target) {
+    var claim = new SavepointTarget(target);
     return context
-        .callStore(() -> acquireLocation(target))
+        .runInStore(claim::acquireLocation)
         .thenComposeAsync(
-            claim -> {
-              CompletableFuture<Savepoint> exported = exportRegions(job, pins, target);
+            _ -> {
+              CompletableFuture<Savepoint> exported = exportRegions(regions, target);
               return exported
                   .handle(
                       (_, failure) ->
@@ -151,7 +162,7 @@ final class Savepoints {
                               .runInStore(
                                   () -> {
                                     if (settled) {
-                                      claim.releaseClaim();
+                                      claim.releaseLocation();
                                     }
                                   })
                               .handle((_, _) -> settled))
@@ -162,22 +173,19 @@ final class Savepoints {
 
   /** The main region is the last, since its description completes the savepoint. */
   private CompletableFuture<Savepoint> exportRegions(
-      RegionGroup job, Map<JobSupervisor, Deployment.Base> pins, ObjectStore target) {
-    List<JobSupervisor> declared = job.listRegions().stream().skip(1).toList();
-    List<String> names = declared.stream().map(region -> region.getRole().name()).toList();
+      List<PinnedRegion> regions, ObjectStore target) {
+    List<PinnedRegion> declared = regions.subList(1, regions.size());
+    List<String> names =
+        declared.stream()
+            .map(region -> region.record().deployment().job().region().name())
+            .toList();
     CompletableFuture<?> exported =
         CompletableFuture.allOf(
             declared.stream()
-                .map(
-                    region ->
-                        exportCheckpoint(
-                            region.getRecord(),
-                            requireNonNull(pins.get(region)),
-                            target,
-                            List.of()))
+                .map(region -> exportCheckpoint(region.record(), region.base(), target, List.of()))
                 .toArray(CompletableFuture<?>[]::new));
-    JobRecord record = job.getMainRegion().getRecord();
-    Deployment.Base base = requireNonNull(pins.get(job.getMainRegion()));
+    JobRecord record = regions.getFirst().record();
+    Deployment.Base base = regions.getFirst().base();
     // A savepoint does not depend on a worker.
     return planning
         .describePlan(base.plan(), record.deployment())
@@ -317,34 +325,5 @@ final class Savepoints {
   private static RefusalException createRefusal(Deployment.Base base, NoSuchFileException cause) {
     return new RefusalException(
         "checkpoint=" + base.checkpointId() + " lacks the object " + cause.getFile());
-  }
-
-  private static SavepointClaim acquireLocation(ObjectStore target) throws IOException {
-    var claim = new SavepointClaim(target, UUID.randomUUID().toString());
-    if (!claim.tryAcquire()) {
-      throw new RefusalException(OCCUPIED_MESSAGE);
-    }
-    try {
-      checkObjectCount(target, 1);
-    } catch (RefusalException refusal) {
-      claim.releaseClaim();
-      throw refusal;
-    }
-    return claim;
-  }
-
-  private static void checkEmpty(ObjectStore target) throws IOException {
-    checkObjectCount(target, 0);
-  }
-
-  private static void checkObjectCount(ObjectStore target, int maxCount) throws IOException {
-    var objectCount = new AtomicInteger();
-    target.scanObjects(
-        "",
-        _ -> {
-          if (objectCount.incrementAndGet() > maxCount) {
-            throw new RefusalException(OCCUPIED_MESSAGE);
-          }
-        });
   }
 }

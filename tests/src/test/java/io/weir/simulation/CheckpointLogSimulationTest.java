@@ -11,6 +11,7 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.simulation.SimulatedCheckpointLogs.Loss;
+import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs jobs whose declared regions append their checkpoints to a log. */
@@ -112,6 +114,10 @@ final class CheckpointLogSimulationTest {
   @SeededTest(seedCount = 4)
   void reportsTheCommitInTheLogAfterTheCoordinatorsLoseTheirDisks(long seed) {
     startJob(seed);
+    checkReportedCommitAfterLossOfDisks();
+  }
+
+  private void checkReportedCommitAfterLossOfDisks() {
     cluster.workerIds.forEach(id -> cluster.restartNode(id, 600_000));
     long committedId = fetchView().regions().get(1).committedCheckpointId();
     SimulatedCluster.COORDINATOR_IDS.forEach(id -> cluster.restartNode(id, 10));
@@ -132,6 +138,14 @@ final class CheckpointLogSimulationTest {
 
     queue.runUntil(2000, () -> false);
     assertThat(fetchView().stallCause()).contains("a broker's error");
+  }
+
+  @Test
+  @ExpectedFailure("reported-checkpoint-without-log")
+  void reportsTheCommitInAnUnreachableLogAfterTheCoordinatorsLoseTheirDisks() {
+    startJob(1);
+    cluster.checkpointLogs.startErrors(60_000, 1);
+    checkReportedCommitAfterLossOfDisks();
   }
 
   private JobView fetchView() {

@@ -3,6 +3,7 @@ package io.weir.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.coordinator.leader.Leader;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
 import java.nio.file.Path;
@@ -162,6 +163,35 @@ final class FaultDetectionTest {
                         leader.setDrained(Set.of("worker-0"), true)
                             == leader.setDrained(Set.of("worker-1"), true)))
         .hasMessageContaining("no other worker can take the tasks of worker-1");
+  }
+
+  @Test
+  void ignoresADrainThatArrivesAfterAnElection() {
+    var cluster = new ScriptedCluster(2);
+    String formerId = cluster.raft.getLeaderId();
+    cluster
+        .nodes
+        .get(formerId)
+        .cutUntilNanos
+        .put("worker-0", cluster.queue.getNanos() + TimeUnit.SECONDS.toNanos(2));
+    assertThat(cluster.<Boolean>queryLeader(leader -> leader.setDrained(Set.of("worker-0"), true)))
+        .isFalse();
+    while (cluster.raft.getLeaderId().equals(formerId)) {
+      cluster.raft.electLeader();
+    }
+    cluster.advanceClock(10_000);
+    assertThat(cluster.queryLeader(Leader::listExclusions)).isEmpty();
+  }
+
+  @Test
+  void acceptsAJobIfAnotherWorkerEndsDuringItsPlanning() {
+    var cluster = new ScriptedCluster(2);
+    cluster.submitJob("earlier");
+    cluster.nodes.get("worker-0").pausedUntilNanos =
+        cluster.queue.getNanos() + TimeUnit.MILLISECONDS.toNanos(1500);
+    cluster.queue.scheduleAfterMillis(300, cluster.nodes.get("worker-1")::killNode);
+    cluster.submitJob("job");
+    assertThat(listMemberIds(cluster)).containsExactly("worker-0");
   }
 
   private static List<String> listMemberIds(ScriptedCluster cluster) {

@@ -131,4 +131,19 @@ final class JobIsolationTest {
         .isEqualTo(committedId);
     scenario.finishJob();
   }
+
+  @Test
+  void keepsAJobThatIsNewerThanTheBackupOfTheStore() throws IOException {
+    var cluster = new ScriptedCluster(2);
+    Runnable restoreBackup = cluster.store.createBackup();
+    String jobId = cluster.submitJob("job");
+    cluster.commitCheckpoint(jobId, 1);
+    restoreBackup.run();
+    cluster.changeLeader();
+    cluster.nodes.get("worker-1").killNode();
+    cluster.advanceClock(5000);
+
+    assertThat(cluster.listActiveIds()).containsExactly(jobId);
+    assertThat(cluster.getJob(jobId).stallCause()).contains("lacks the committed checkpoint=1");
+  }
 }

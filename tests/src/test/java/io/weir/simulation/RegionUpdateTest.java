@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.Aggregation;
 import io.weir.api.Windows;
+import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.Repair;
+import io.weir.protocol.job.Savepoint;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -112,6 +115,15 @@ final class RegionUpdateTest {
 
   @SeededTest(seedCount = 8)
   void rollsBackAnUpgradeWhoseNewRegionFailsBeforeItsFirstCheckpoint(long seed) {
+    checkRollback(seed, 0);
+  }
+
+  @SeededTest(seedCount = 4)
+  void rollsBackAnUpgradeWithAFailingRegionAfterElections(long seed) {
+    checkRollback(seed, 2);
+  }
+
+  private void checkRollback(long seed, int electionCount) {
     UpdateScenario scenario = createScenario(seed);
     scenario.submitJob(Map.of());
     scenario.appendReading(0);
@@ -123,6 +135,10 @@ final class RegionUpdateTest {
       scenario.cluster.workerIds.forEach(id -> scenario.cluster.restartNode(id, 100));
     }
     scenario.advanceClock(scenario.queue.random.nextInt(5000, 40_000));
+    for (int index = 0; index < electionCount; index++) {
+      scenario.cluster.raft.electLeader();
+      scenario.advanceClock(3000);
+    }
 
     assertThat(scenario.updateJob(Map.of())).isCompleted();
 
@@ -130,6 +146,21 @@ final class RegionUpdateTest {
     scenario.checkReadings("plain");
     scenario.checkReadings("counted");
     assertThat(scenario.readColumn("counted", "count")).containsExactly(1, 2, 3);
+  }
+
+  @SeededTest(seedCount = 3)
+  void savesARegionThatAnUpdateRemovesDuringTheSavepoint(long seed) throws IOException {
+    UpdateScenario scenario = createScenario(seed);
+    scenario.submitJob(Map.of(REGION_PARAMETER, "counted"));
+    scenario.appendReading(0);
+    scenario.checkReadings("counted");
+    ObjectStore location =
+        SavepointSafetyTest.createSlowLocation(
+            () -> assertThat(scenario.updateJob(Map.of())).isCompleted());
+
+    assertThat(scenario.callLeader(leader -> leader.createSavepoint("job", location)))
+        .isCompleted();
+    assertThat(Savepoint.readRegions(location)).containsKey(REGION_NAME);
   }
 
   private UpdateScenario startWithFailingRegion(long seed, String sinkIds) {

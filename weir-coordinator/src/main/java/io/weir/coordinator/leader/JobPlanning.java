@@ -80,7 +80,8 @@ final class JobPlanning {
   }
 
   CompletableFuture<PlannedJob> planJob(JobSpec spec, @Nullable JobPlan previousPlan) {
-    List<NodeAddress> workers = context.listAvailableWorkers();
+    long totalHeapBytes =
+        context.listAvailableWorkers().stream().mapToLong(context.workers::getHeapBytes).sum();
     return callAnyWorker(
             requestId ->
                 new ControlMessage.PlanRequest(requestId, spec, countThreads(), previousPlan),
@@ -89,10 +90,7 @@ final class JobPlanning {
         .thenApply(
             planned -> {
               Placer.checkTransports(planned.plan(), context.listAvailableWorkers());
-              HeapEstimate.checkPlan(
-                  planned.plan(),
-                  previousPlan,
-                  workers.stream().mapToLong(context.workers::getHeapBytes).sum());
+              HeapEstimate.checkPlan(planned.plan(), previousPlan, totalHeapBytes);
               return planned;
             });
   }

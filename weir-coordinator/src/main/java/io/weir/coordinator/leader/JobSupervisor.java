@@ -121,17 +121,9 @@ final class JobSupervisor {
         : readHistory().getStatePlan();
   }
 
-  /** Returns true if the last checkpoint is the base, with empty channels and at equal offsets. */
-  boolean isAtCut() {
-    Deployment.Base base = record.deployment().base();
-    return base != null
-        && !base.unaligned()
-        && !base.unequalOffsets()
-        && readHistory().getReportedCheckpointId() <= base.checkpointId();
-  }
-
+  /** Returns true if the attempt has a complete checkpoint, and is not being replaced. */
   boolean hasProposed() {
-    return root.hasProposed();
+    return !inTransition && root.hasProposed();
   }
 
   /** Returns true if the job should commit and has not for several seconds. */
@@ -551,7 +543,7 @@ final class JobSupervisor {
     }
   }
 
-  private RegionHistory readHistory() {
+  RegionHistory readHistory() {
     return new RegionHistory(
         record, failure, getState().committedCheckpointId(), durableCheckpointId);
   }

@@ -161,6 +161,7 @@ public final class Leader {
   }
 
   void handleHeartbeat(NodeAddress sender, ControlMessage.Heartbeat heartbeat) {
+    WorkerDraining.announceTerm(context, sender);
     for (ControlMessage.AttemptStatus status : heartbeat.attempts()) {
       JobSupervisor job = jobs.findRegion(status.jobId());
       if (job != null) {

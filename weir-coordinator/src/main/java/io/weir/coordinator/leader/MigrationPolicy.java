@@ -179,7 +179,8 @@ final class MigrationPolicy {
           "worker={} runs the tasks of job={} at less than a third of its peers' speed, so they move",
           slow.id(),
           deployment.job().name());
-      context.sendMessage(slow, new ControlMessage.Exclude(Exclusion.SLOW).encodeMessage());
+      context.sendMessage(
+          slow, new ControlMessage.Exclude(Exclusion.SLOW, context.term).encodeMessage());
     }
   }
 

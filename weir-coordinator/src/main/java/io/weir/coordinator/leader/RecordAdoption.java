@@ -10,10 +10,12 @@ import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class RecordAdoption {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordAdoption.class);
   private static final int MAX_LISTING_TRY_COUNT = 8;
+  private static final long UNKNOWN_ID = -1;
 
   /**
    * An adopted record.
@@ -58,7 +61,7 @@ final class RecordAdoption {
   }
 
   private static CompletableFuture<Long> findDurableCheckpoint(
-      LeaderContext context, JobRecord record) {
+      LeaderContext context, JobRecord record, boolean atTransfer) {
     if (record.state() != JobRecord.State.RUNNING) {
       return CompletableFuture.completedFuture(0L);
     }
@@ -71,12 +74,14 @@ final class RecordAdoption {
     // An ordinary election does not wait for the checkpoint log.
     return storedId.thenCompose(
         id ->
-            CheckpointLogs.isUsed(record.deployment()) && (lostEntries || id > committedId + 1)
-                ? findLoggedCheckpoint(context, record.deployment(), id)
+            CheckpointLogs.isUsed(record.deployment())
+                    && (atTransfer || lostEntries || id > committedId + 1)
+                ? findLoggedCheckpoint(context, record.deployment(), Math.max(0, id))
+                    // The next transition reports an unreadable log.
+                    .exceptionally(_ -> id > 0 ? id : UNKNOWN_ID)
                 : storedId);
   }
 
-  /** Returns {@code storedId} if the log is unreadable, which the next transition reports. */
   private static CompletableFuture<Long> findLoggedCheckpoint(
       LeaderContext context, Deployment deployment, long storedId) {
     return new LogRecovery(context, deployment)
@@ -85,12 +90,12 @@ final class RecordAdoption {
             base ->
                 base.map(Deployment.Base::checkpointId)
                     .filter(id -> CheckpointIds.getAttempt(id) == deployment.attempt())
-                    .orElse(storedId))
-        .exceptionally(_ -> storedId);
+                    .orElse(storedId));
   }
 
   /**
-   * Returns 0 if the store fails for this job alone, whose next transition then reports the cause.
+   * Returns {@link #UNKNOWN_ID} if the store fails for this job alone, whose next transition then
+   * reports the cause.
    */
   private static long listDurableCheckpoint(JobStore store, JobRecord record, long committedId)
       throws IOException {
@@ -103,7 +108,7 @@ final class RecordAdoption {
         var _ = store.getObjectStore().listObjects(ClusterIdentity.OBJECT_NAME, "");
       }
     }
-    return 0;
+    return UNKNOWN_ID;
   }
 
   private static Stream<CompletableFuture<Adopted>> adoptJob(
@@ -124,12 +129,45 @@ final class RecordAdoption {
                         ? record.withVersion(version).withDeployment(markRollbackBase(record))
                         : record)
             .toList();
+    boolean atTransfer = isAtTransferInLog(context, stored);
     CompletableFuture<?> saved = saveRegions(context, regions);
-    return regions.stream()
-        .map(
-            record ->
-                saved.thenCombine(
-                    findDurableCheckpoint(context, record), (_, id) -> new Adopted(record, id)));
+    List<CompletableFuture<Long>> durableIds =
+        regions.stream().map(record -> findDurableCheckpoint(context, record, atTransfer)).toList();
+    // No region commits before all have a checkpoint, so the log cannot have lost such a commit.
+    CompletableFuture<Boolean> uncommitted =
+        saved.thenCombine(
+            CompletableFuture.allOf(durableIds.toArray(CompletableFuture<?>[]::new)),
+            (_, _) ->
+                atTransfer
+                    && IntStream.range(0, regions.size())
+                        .anyMatch(
+                            index ->
+                                regions.get(index).state() == JobRecord.State.RUNNING
+                                    && durableIds.get(index).join() == 0));
+    return IntStream.range(0, regions.size())
+        .mapToObj(
+            index ->
+                uncommitted.thenApply(
+                    ignored ->
+                        new Adopted(
+                            regions.get(index),
+                            ignored ? 0 : Math.max(0, durableIds.get(index).join()))));
+  }
+
+  /** Returns true if the log has the {@code stored} records, and no commit since a transfer. */
+  private static boolean isAtTransferInLog(LeaderContext context, List<JobRecord> stored) {
+    var histories = new ArrayList<RegionHistory>();
+    for (JobRecord record : stored) {
+      ReplicatedState.Job known = context.services.state().getJob(record.getJobId());
+      // The store can be one version ahead, since it is written first.
+      if (known == null || known.record().version() < record.version() - 1) {
+        return false;
+      }
+      if (!record.isRemovedRegion()) {
+        histories.add(new RegionHistory(record, null, known.committedCheckpointId(), 0));
+      }
+    }
+    return RegionHistory.isAtTransfer(histories);
   }
 
   /**

@@ -1,9 +1,6 @@
 package io.weir.coordinator.leader;
 
-import static java.util.Objects.requireNonNull;
-
 import io.weir.coordinator.state.JobRecord;
-import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.RegionRole;
@@ -156,12 +153,8 @@ final class RegionGroup {
    * Only then can a rollback move them back without a new cut.
    */
   boolean isAtTransfer() {
-    List<JobSupervisor> regions = listRegions();
-    return regions.size() > 1
-        && regions.stream().allMatch(JobSupervisor::isAtCut)
-        && regions.stream()
-            .map(region -> requireNonNull(region.getRecord().deployment().base()))
-            .anyMatch(base -> CheckpointIds.isAssembled(base.checkpointId()) && !base.savepoint());
+    return RegionHistory.isAtTransfer(
+        listRegions().stream().map(JobSupervisor::readHistory).toList());
   }
 
   /** Returns a region for whose first checkpoint after a transfer all commits wait, or null. */

@@ -1,5 +1,7 @@
 package io.weir.coordinator.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
@@ -34,6 +36,24 @@ record RegionHistory(
       return deployment.plan();
     }
     return base == null ? null : base.plan();
+  }
+
+  /** See {@link RegionGroup#isAtTransfer}. */
+  static boolean isAtTransfer(List<RegionHistory> regions) {
+    return regions.size() > 1
+        && regions.stream().allMatch(RegionHistory::isAtCut)
+        && regions.stream()
+            .map(region -> requireNonNull(region.record.deployment().base()))
+            .anyMatch(base -> CheckpointIds.isAssembled(base.checkpointId()) && !base.savepoint());
+  }
+
+  /** Returns true if the last checkpoint is the base, with empty channels and at equal offsets. */
+  private boolean isAtCut() {
+    Deployment.Base base = record.deployment().base();
+    return base != null
+        && !base.unaligned()
+        && !base.unequalOffsets()
+        && getReportedCheckpointId() <= base.checkpointId();
   }
 
   /** Returns true if the job's code has failed since the base, and nothing has committed since. */

@@ -83,6 +83,9 @@ final class RootSession {
         getCommittedId(),
         proposal.checkpointId(),
         () -> {
+          if (group.findAwaitedRegion() != null) {
+            return; // That region is returning to the cut.
+          }
           commitProposal(proposal, progress, listener);
           CommitProposal latest = requireNonNull(latestProposal);
           if (latest.checkpointId() > proposedCheckpointId) {

@@ -2,6 +2,7 @@ package io.weir.coordinator.leader;
 
 import io.weir.coordinator.session.ControlMessage;
 import io.weir.coordinator.session.Exclusion;
+import io.weir.protocol.net.NodeAddress;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -12,6 +13,15 @@ final class WorkerDraining {
   private static final long REQUEST_LIFETIME_MILLIS = 10_000;
 
   private WorkerDraining() {}
+
+  /** Makes a worker ignore the requests of earlier leaders. */
+  static void announceTerm(LeaderContext context, NodeAddress address) {
+    WorkerTable.Worker worker = context.workers.getWorker(address);
+    if (worker != null && worker.announcedTerm < context.term) {
+      worker.announcedTerm = context.term;
+      context.sendMessage(address, new ControlMessage.AnnounceTerm(context.term).encodeMessage());
+    }
+  }
 
   /** Implements {@link Leader#setDrained}. */
   static boolean setDrained(LeaderContext context, Set<String> workerIds, boolean drained) {
@@ -45,7 +55,8 @@ final class WorkerDraining {
     }
     for (WorkerTable.Worker worker : pending) {
       worker.drainRequestEndMillis = drained ? nowMillis + REQUEST_LIFETIME_MILLIS : Long.MIN_VALUE;
-      context.sendMessage(worker.address, new ControlMessage.Exclude(exclusion).encodeMessage());
+      context.sendMessage(
+          worker.address, new ControlMessage.Exclude(exclusion, context.term).encodeMessage());
     }
     return pending.isEmpty()
         && (!drained

@@ -57,6 +57,7 @@ public final class WorkerTable {
     long regularSinceMillis;
 
     long exclusionChangeMillis;
+    long announcedTerm;
     int missedProbeCount;
     long quarantineEndMillis = Long.MIN_VALUE;
     long refutedEndMillis = Long.MIN_VALUE;

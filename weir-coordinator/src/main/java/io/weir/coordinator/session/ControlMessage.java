@@ -64,7 +64,11 @@ public sealed interface ControlMessage {
 
   record Stop(String jobId, int attempt) implements ControlMessage {}
 
-  record Exclude(Exclusion exclusion) implements ControlMessage {}
+  /** Ignored by a worker that knows a later {@code term}, since a link can delay it for minutes. */
+  record Exclude(Exclusion exclusion, long term) implements ControlMessage {}
+
+  /** A new leader's first message to each worker. */
+  record AnnounceTerm(long term) implements ControlMessage {}
 
   /** Sent to a root. If {@code halt} is false, no request up to {@code requestId} is in force. */
   record Directive(

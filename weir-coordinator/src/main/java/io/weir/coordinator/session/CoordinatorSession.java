@@ -81,6 +81,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
   private final Map<NodeAddress, TimedSuspicion> suspicions = new LinkedHashMap<>();
   private @Nullable JobHost host;
   private @Nullable String leaderId;
+  private long leaderTerm;
 
   /** The heartbeat periods since the last report. */
   private int reportPhase;
@@ -203,7 +204,13 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
     switch (ControlMessage.decodeMessage(message)) {
       case ControlMessage.Deploy(Deployment deployment) ->
           deployAttempt(jobHost, deployment, message);
-      case ControlMessage.Exclude(Exclusion requested) -> changeExclusion(requested);
+      case ControlMessage.AnnounceTerm(long term) -> leaderTerm = Math.max(leaderTerm, term);
+      case ControlMessage.Exclude(Exclusion requested, long term) -> {
+        if (term >= leaderTerm) {
+          leaderTerm = term;
+          changeExclusion(requested);
+        }
+      }
       case ControlMessage.Stop stop -> {
         if (lastAttempts.merge(stop.jobId(), stop.attempt(), Math::max) == stop.attempt()) {
           attempts.remove(stop.jobId());

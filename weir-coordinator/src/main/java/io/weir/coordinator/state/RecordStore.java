@@ -75,6 +75,8 @@ final class RecordStore {
         listVersions(parseJobId(name) + "/")
             .forEach(version -> latestNames.put(parseJobId(version), version));
       }
+      // A store from a backup lacks the later jobs.
+      latestNames.putIfAbsent(parseJobId(name), name);
     }
     var jobs = new StoredJobs(new ArrayList<>(), new ArrayList<>(), reservedIds, new TreeMap<>());
     for (String name : latestNames.values()) {

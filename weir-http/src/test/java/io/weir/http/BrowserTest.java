@@ -163,6 +163,28 @@ class BrowserTest {
   }
 
   @Test
+  void showsThePresentCauseBeforeTheLastFailure() throws IOException {
+    job.running = false;
+    job.stallCause = "no worker is available";
+    job.errors.add(
+        new JobRecord.Failure(1, 0, new JobError("worker-1 is lost", "", "", "", false)));
+    openJob();
+    waitForText(".title", "restarting stalled");
+    waitForText("#findings > :first-child", job.stallCause);
+  }
+
+  @Test
+  void showsNoOvercomeFailureDuringALaterStart() throws IOException {
+    job.running = false;
+    job.attempt = 3;
+    job.errors.add(
+        new JobRecord.Failure(1, 0, new JobError("worker-1 is lost", "", "", "", false)));
+    openJob();
+    waitForText(".title .badge", "starting");
+    assertThat(browser.findElement(By.id("findings")).getText()).doesNotContain("is lost");
+  }
+
+  @Test
   void showsNodesThatAreDown() throws IOException {
     control.idleWorkers = List.of(new NodeAddress("spare", 1, "host", Map.of()));
     browser.get(url + "/#token=" + token);

@@ -41,6 +41,7 @@ final class SampleJob {
   final List<JobRecord.Failure> errors = new CopyOnWriteArrayList<>();
   final Map<String, String> parameters = new ConcurrentHashMap<>(Map.of("db.password", PASSWORD));
   volatile int attempt = 1;
+  volatile boolean running = true;
   volatile String stallCause;
   volatile JobRecord.State state = JobRecord.State.RUNNING;
   volatile long watermark = Long.MIN_VALUE;
@@ -101,7 +102,7 @@ final class SampleJob {
             .toList();
     return new JobView(
         new JobRecord(1, state, deployment, List.copyOf(errors)),
-        true,
+        running,
         checkpointId,
         silent ? null : Long.valueOf(250),
         stallCause,

@@ -2,8 +2,6 @@ package io.weir.cli;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.StreamTokenizer;
-import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommandArguments {
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
+  /** As in a shell, a backslash escapes only a quote or a backslash within double quotes. */
+  private static final Pattern TOKEN =
+      Pattern.compile("'([^']*)'?|\"((?:\\\\.|[^\"])*+)\"?|[^\\x00- '\"]+");
+
   private static final Pattern OPTION_NAME = Pattern.compile("--[a-z-]+(=|$)");
 
   private final List<String> arguments = new ArrayList<>();
@@ -103,17 +106,15 @@ final class CommandArguments {
   }
 
   /** An unquoted argument that starts with {@code #} begins a comment. */
-  private static List<String> splitLine(String line) throws IOException {
-    var tokenizer = new StreamTokenizer(new StringReader(line));
-    tokenizer.resetSyntax();
-    tokenizer.wordChars(' ' + 1, 255);
-    tokenizer.whitespaceChars(0, ' ');
-    tokenizer.quoteChar('"');
-    tokenizer.quoteChar('\'');
+  private static List<String> splitLine(String line) {
     var tokens = new ArrayList<String>();
-    while (tokenizer.nextToken() != StreamTokenizer.TT_EOF
-        && !(tokenizer.ttype == StreamTokenizer.TT_WORD && tokenizer.sval.startsWith("#"))) {
-      tokens.add(tokenizer.sval);
+    for (Matcher token = TOKEN.matcher(line); token.find() && !token.group().startsWith("#"); ) {
+      tokens.add(
+          switch (token.group().charAt(0)) {
+            case '\'' -> token.group(1);
+            case '"' -> token.group(2).replaceAll("\\\\([\"\\\\])", "$1");
+            default -> token.group();
+          });
     }
     return tokens;
   }

@@ -28,6 +28,14 @@ class CommandArgumentsTest {
   }
 
   @Test
+  void keepsBackslashesLikeAShell() throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("arguments"), "'\\d+ \\\\n' \"\\d \\t \\\"a\\\\\" \\d");
+    assertThat(new CommandArguments("@" + file).toArray())
+        .containsExactly("\\d+ \\\\n", "\\d \\t \"a\\", "\\d");
+  }
+
+  @Test
   void expandsNestedFilesAndEscapes() throws IOException {
     Path inner = Files.writeString(directory.resolve("inner"), "'a b' '#c' @@d");
     Path outer = Files.writeString(directory.resolve("outer"), "1 @" + inner + " @" + inner);

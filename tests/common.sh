@@ -8,8 +8,8 @@ trap 'rm -rf "$work_directory"' EXIT
 cp -r "$weir_root/weir-cli/target/lib" "$work_directory"
 printf 'handlers=java.util.logging.ConsoleHandler\n.level=%s\n' "${SIMULATION_LOG_LEVEL:-OFF}" >"$work_directory/logging.properties"
 class_path="$work_directory/classes:$work_directory/lib/*"
-grep -LZ 'import.* org\.\(junit\|assertj\)' "$weir_root"/tests/src/test/java/io/weir/simulation/*.java |
-  xargs -0 "$JAVA_HOME/bin/javac" -nowarn -proc:none -cp "$class_path" -d "$work_directory/classes"
+"$JAVA_HOME/bin/javac" -nowarn -proc:none -cp "$class_path" -d "$work_directory/classes" \
+  -sourcepath "$weir_root/tests/src/test/java" "$weir_root/tests/src/test/java/io/weir/simulation/SeedRunner.java"
 
 # run_seeds CLASS_DIRECTORY FIRST_SEED SEED_COUNT MAX_FAILURE_COUNT, where the directory's classes take precedence.
 run_seeds() {

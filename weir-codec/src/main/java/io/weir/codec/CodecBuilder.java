@@ -197,23 +197,30 @@ final class CodecBuilder {
       Shape stored, @Nullable Shape target, String path) {
     int storedCount = stored.names().size();
     var readers = new MethodHandle[storedCount];
-    MethodHandle constructor =
-        target == null
-            ? MethodHandles.zero(Object.class)
-            : RecordType.of(target.getType()).findConstructor();
     List<String> targetNames = target == null ? List.of() : target.names();
     for (int index = 0; index < storedCount; index++) {
       int targetIndex = targetNames.indexOf(stored.names().get(index));
-      MethodHandle reader =
+      readers[index] =
           createNullableReader(
               stored.children().get(index),
               target == null || targetIndex < 0 ? null : target.children().get(targetIndex),
               path + "." + stored.names().get(index));
-      readers[index] =
-          targetIndex < 0
-              ? reader
-              : reader.asType(
-                  READER.changeReturnType(constructor.type().parameterType(targetIndex)));
+    }
+    if (target != null && WideRecordReader.isWide(target.getType())) {
+      return WideRecordReader.createReader(
+          stored, target, List.of(readers), index -> createDefaultSupplier(target, index));
+    }
+    MethodHandle constructor =
+        target == null
+            ? MethodHandles.zero(Object.class)
+            : RecordType.of(target.getType()).findConstructor();
+    for (int index = 0; index < storedCount; index++) {
+      int targetIndex = targetNames.indexOf(stored.names().get(index));
+      if (targetIndex >= 0) {
+        readers[index] =
+            readers[index].asType(
+                READER.changeReturnType(constructor.type().parameterType(targetIndex)));
+      }
     }
     for (int index = targetNames.size() - 1; index >= 0; index--) {
       if (!stored.names().contains(targetNames.get(index))) {

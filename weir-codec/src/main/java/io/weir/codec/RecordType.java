@@ -2,7 +2,9 @@ package io.weir.codec;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,12 +49,26 @@ public record RecordType(Class<?> type, List<RecordComponent> components) {
     }
   }
 
+  /** Calls the constructor by reflection, which accepts more parameters than a method handle. */
+  Object createInstance(@Nullable Object[] arguments) throws Throwable {
+    Constructor<?> constructor = getConstructor();
+    constructor.setAccessible(true);
+    try {
+      return constructor.newInstance(arguments);
+    } catch (InvocationTargetException exception) {
+      throw exception.getTargetException();
+    }
+  }
+
+  private Constructor<?> getConstructor() throws NoSuchMethodException {
+    return type.getDeclaredConstructor(
+        components.stream().map(RecordComponent::getType).toArray(Class<?>[]::new));
+  }
+
   public MethodHandle findConstructor() {
     try {
-      Class<?>[] parameterTypes =
-          components.stream().map(RecordComponent::getType).toArray(Class<?>[]::new);
       return MethodHandles.privateLookupIn(type, MethodHandles.lookup())
-          .unreflectConstructor(type.getDeclaredConstructor(parameterTypes));
+          .unreflectConstructor(getConstructor());
     } catch (ReflectiveOperationException exception) {
       throw new IllegalArgumentException(
           "cannot access the constructor of " + type.getName(), exception);

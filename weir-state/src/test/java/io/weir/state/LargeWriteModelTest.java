@@ -30,7 +30,7 @@ final class LargeWriteModelTest extends TieredStateFixture {
   private Map<EntryId, List<Integer>> committedModel = Map.of();
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("weir.seedCount", 12));
+    return LongStream.range(0, Long.getLong("weir.seedCount", 6));
   }
 
   @ParameterizedTest

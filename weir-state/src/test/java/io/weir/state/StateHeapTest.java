@@ -142,6 +142,18 @@ final class StateHeapTest extends TieredStateFixture {
     assertThat(value.getPosition()).isEqualTo(40_000 * 1002);
   }
 
+  /** A flush writes such a run above an older one, which a compaction may then remove whole. */
+  @Test
+  void reclaimsAnOldestRunWithoutAMeanExpiryTime() throws IOException {
+    startWorker(AMPLE_CACHE_BYTES);
+    writeKeys(0);
+    writeCheckpoints(8);
+    table.enableExpiry();
+    store.advanceTime(KEY_COUNT);
+    writeCheckpoints(140);
+    assertThat(Manifest.readFrom(snapshot.manifest().readBytes()).listFiles()).isEmpty();
+  }
+
   private void openStores(int storeCount) {
     for (int index = 0; index < storeCount; index++) {
       stores.add(storage.openKeyedStore(KeyGroupRange.ALL, List.of(), "task-" + index));

@@ -1,5 +1,6 @@
 package io.weir.protocol.concurrent;
 
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,8 +25,16 @@ import org.jspecify.annotations.Nullable;
 public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private static final long MAX_CHECK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long SHRINK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long REPLACEMENT_DELAY_NANOS_PER_BYTE = 64;
   private static final long IDLE_TIMEOUT_SECONDS = 10;
+
+  /**
+   * Only {@code threadCount} actions that have allocated more are replaced before {@link
+   * #LARGE_OVERRUN_NANOS}. Otherwise each further thread would start a similar action, until the
+   * heap is exhausted.
+   */
+  private static final long LARGE_ACTION_BYTES = 4 * 1024 * 1024;
+
+  private static final long LARGE_OVERRUN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The serial queue is for a load below one busy thread in this many. */
   private static final int ELAPSED_TIME_PER_SERIAL_TIME = 10;
@@ -95,18 +104,6 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     timer =
         new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name(name + "-timer").factory(), discardAfterClose);
-  }
-
-  /**
-   * Delays the replacement of the current thread, whose action holds copies of {@code byteCount}
-   * bytes. Otherwise each further thread would start a similar action, until the heap is exhausted.
-   */
-  public static void delayReplacement(int byteCount) {
-    long delayNanos = byteCount * REPLACEMENT_DELAY_NANOS_PER_BYTE;
-    if (Thread.currentThread() instanceof LoopThread thread
-        && delayNanos > thread.replacementDelayNanos) {
-      thread.replacementDelayNanos = delayNanos;
-    }
   }
 
   @Override
@@ -201,13 +198,16 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     long nowNanos = System.nanoTime();
     int requiredCount = threadCount;
     boolean anyBusy = false;
-    boolean hasOverrun = false;
+    int largeCount = 0;
     for (LoopThread thread : loopThreads) {
+      long actionBytes = thread.measureActionBytes();
       if (thread.busy) {
         anyBusy = true;
-        long overrunNanos = nowNanos - thread.actionStartNanos - OVERRUN_NANOS;
-        hasOverrun |= overrunNanos >= 0;
-        requiredCount += overrunNanos >= thread.replacementDelayNanos ? 1 : 0;
+        long durationNanos = nowNanos - thread.actionStartNanos;
+        if (durationNanos >= OVERRUN_NANOS) {
+          boolean isLarge = actionBytes > LARGE_ACTION_BYTES && durationNanos < LARGE_OVERRUN_NANOS;
+          requiredCount += !isLarge || ++largeCount <= threadCount ? 1 : 0;
+        }
       }
     }
     // After a collector pause every action seems to overrun, and more threads would not help.
@@ -215,7 +215,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     if (!skippedCheck) {
       resizeLoopPool(requiredCount, nowNanos);
     }
-    updateLoad(nowNanos, !skippedCheck && hasOverrun);
+    updateLoad(nowNanos, !skippedCheck && requiredCount > threadCount);
     if (anyBusy) {
       scheduleOverrunCheck();
     }
@@ -257,9 +257,10 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     final AtomicLong busyNanos = new AtomicLong();
 
     volatile long actionStartNanos;
-    volatile long replacementDelayNanos;
     volatile boolean busy;
     long countedCpuNanos;
+    long checkedAllocatedBytes;
+    long baselineAllocatedBytes;
     @Nullable Runnable continuation;
 
     /** A continuation would wait for the burst's other actions, which may block. */
@@ -272,11 +273,18 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
     void startAction() {
       actionStartNanos = System.nanoTime();
-      if (replacementDelayNanos != 0) {
-        replacementDelayNanos = 0;
-      }
       busy = true;
       scheduleOverrunCheck();
+    }
+
+    /** Returns what the thread has allocated since the last check before its current action. */
+    long measureActionBytes() {
+      if (actionStartNanos - lastCheckNanos >= 0) {
+        baselineAllocatedBytes = checkedAllocatedBytes;
+      }
+      checkedAllocatedBytes =
+          ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getThreadAllocatedBytes(threadId());
+      return checkedAllocatedBytes - baselineAllocatedBytes;
     }
 
     void runSerially(Runnable action) {

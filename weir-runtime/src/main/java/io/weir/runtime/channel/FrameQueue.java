@@ -9,7 +9,7 @@ import java.util.List;
 /** A FIFO queue of frames that spills what exceeds a memory limit to local disk. */
 final class FrameQueue implements Iterable<QueuedFrame> {
   private static final int MEMORY_LIMIT_BYTES = 1024 * 1024;
-  static final int LARGE_FRAME_BYTES = 64 * 1024;
+  private static final int LARGE_FRAME_BYTES = 64 * 1024;
 
   private final ArrayDeque<QueuedFrame> frames = new ArrayDeque<>(2);
   private final JobStorage storage;

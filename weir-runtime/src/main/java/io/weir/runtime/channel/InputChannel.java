@@ -3,7 +3,6 @@ package io.weir.runtime.channel;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
-import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Times;
@@ -172,7 +171,6 @@ public final class InputChannel {
       fragments.spillBeyondWindow(queued, fragments.getByteCount(), share.getWindowBytes());
       return;
     }
-    ThreadScheduler.delayReplacement(totalLength);
     var frame = new ByteWriter(totalLength);
     while (!fragments.isEmpty()) {
       byte[] part = fragments.takeFirst();

@@ -2,7 +2,6 @@ package io.weir.runtime.channel;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
-import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.runtime.record.Times;
 import io.weir.state.Blob;
 import java.util.ArrayList;
@@ -187,9 +186,6 @@ public final class OutputChannel {
   /** Queues the batch, with or without credit. */
   public void flushBatch(long time) {
     int recordsEnd = batch.getPosition();
-    if (recordsEnd > FrameQueue.LARGE_FRAME_BYTES) {
-      ThreadScheduler.delayReplacement(recordsEnd);
-    }
     if (frontierChanged) {
       batch.writeBytes(frontier);
       frontierChanged = false;
@@ -241,7 +237,6 @@ public final class OutputChannel {
   }
 
   private void splitFirstFrame() {
-    ThreadScheduler.delayReplacement(unsent.getFirst().length);
     int maxLength = windowBytes / 2 - Frames.OVERHEAD_BYTES;
     List<byte[]> fragments = Frames.splitFrame(context.id(), unsent.takeFirst(), maxLength);
     for (int index = fragments.size() - 1; index >= 0; index--) {

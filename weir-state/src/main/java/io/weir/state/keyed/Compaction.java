@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -86,11 +87,17 @@ final class Compaction {
     return compaction;
   }
 
-  /** Returns true if about half of the oldest run can be removed. */
+  /**
+   * Returns true if about half of the oldest run can be removed, or if its expiry times are unknown
+   * since an older run existed when it was written.
+   */
   static boolean hasExpiredValues(Namespace namespace, Expiry expiry) {
-    return !namespace.layers.getRuns().isEmpty()
-        && namespace.layers.getRuns().getLast().meanExpiryTime()
-            < expiry.getRemovalTime(namespace.id.table()).orElse(Long.MIN_VALUE);
+    List<Run> runs = namespace.layers.getRuns();
+    OptionalLong removalTime = expiry.getRemovalTime(namespace.id.table());
+    return !runs.isEmpty()
+        && removalTime.isPresent()
+        && (runs.getLast().meanExpiryTime() == Run.NO_EXPIRY
+            || runs.getLast().meanExpiryTime() < removalTime.getAsLong());
   }
 
   List<String> getFiles() {

@@ -41,7 +41,9 @@ final class ExpiryCursor implements EntryCursor {
   }
 
   long getMeanExpiryTime() {
-    return valueCount == 0 ? Run.NO_EXPIRY : Math.max(time, (long) (expirySum / valueCount));
+    return valueCount == 0
+        ? Run.NO_EXPIRY
+        : Math.min(Run.NO_EXPIRY - 1, Math.max(time, (long) (expirySum / valueCount)));
   }
 
   private @Nullable Entry filterValue(Entry entry) {

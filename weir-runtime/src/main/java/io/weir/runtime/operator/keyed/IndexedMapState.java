@@ -91,8 +91,11 @@ final class IndexedMapState<M, V> implements MapState<M, V> {
   @Override
   public void clear() {
     for (int index = size() - 1; index >= 0; index--) {
-      remove(getKeyAt(index));
+      M key = getKeyAt(index);
+      access.table.removeEntry(namespace, createEntryKey(key));
+      access.table.removeEntry(namespace, createIndexKey(index));
     }
+    putSize(0);
   }
 
   private M getKeyAt(int index) {

@@ -98,6 +98,22 @@ final class CheckpointLogSimulationTest {
             },
             "weir job repair reset-sink job");
 
+    resetSinks();
+  }
+
+  @SeededTest(seedCount = 6)
+  @ExpectedFailure(value = "lost-checkpoint-log-repeats-output", timingDependent = true)
+  void publishesEachRecordOnceAfterTheLossOfALogAndItsWorkers(long seed) {
+    startJob(seed);
+    cluster.checkpointLogs.loseRecords(Loss.DELETION);
+    restartWorkers();
+    queue.runUntil(10_000, () -> false);
+
+    resetSinks();
+    finishJob();
+  }
+
+  private void resetSinks() {
     List<String> sinkIds =
         getRegion().plan().vertices().stream()
             .filter(vertex -> vertex.kind() == JobPlan.VertexKind.SINK)

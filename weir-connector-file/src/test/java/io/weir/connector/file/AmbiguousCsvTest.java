@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.connector.SourceReader;
 import io.weir.codec.json.JsonName;
+import io.weir.testing.ExpectedFailure;
 import io.weir.testing.connector.RecordingOutput;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -56,6 +57,13 @@ class AmbiguousCsvTest {
     assertThat(output.listValues())
         .containsExactly(new Order("Oslo", 1.5, null), new Order("Oslo", 2.5, "paid"));
     assertThat(output.errors).singleElement().asString().contains("the header has 3");
+  }
+
+  /** The reader of a followed file may see this row before the later ones that would expose it. */
+  @Test
+  @ExpectedFailure("csv-extra-cell-accepted")
+  void rejectsAnOnlyRowWithMoreCellsThanTheHeader() throws IOException {
+    assertThat(readText("shop,amount,note\nTurku,1,234.50,\n", Order.class).listValues()).isEmpty();
   }
 
   @Test

@@ -61,7 +61,15 @@ final class Database {
     if (Driver.parseURL(url, defaults) == null) {
       throw new IllegalArgumentException("the PostgreSQL URL is malformed");
     }
-    Connection connection = requireNonNull(new Driver().connect(url, defaults));
+    Connection connection;
+    try {
+      connection = requireNonNull(new Driver().connect(url, defaults));
+    } catch (SQLException exception) {
+      // ALLOW_CONNECTIONS false has the SQLSTATE of permanent errors in statements.
+      throw getState(exception).equals("55000")
+          ? new SQLException(exception.getMessage(), "08004", exception)
+          : exception;
+    }
     try {
       return new Session(connection);
     } catch (SQLException | RuntimeException exception) {

@@ -39,7 +39,9 @@ record TableCatalog(
         UNION
         SELECT c.oid, c.relkind, c.relpersistence, c.relhastriggers FROM walk w, pg_class c
         WHERE c.oid = ANY (CASE
-          WHEN w.relkind = 'p' THEN ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = w.oid)
+          WHEN w.relkind = 'p' OR w.relkind = 'r'
+            AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = w.oid AND NOT tgisinternal)
+            THEN ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = w.oid)
           WHEN w.relkind = 'v' AND NOT w.relhastriggers THEN ARRAY(
             SELECT refobjid FROM pg_rewrite r JOIN pg_depend ON objid = r.oid
             WHERE ev_class = w.oid AND classid = 'pg_rewrite'::regclass

@@ -51,9 +51,8 @@ final class TableCheck {
       SELECT attname, format_type(atttypid, atttypmod) FROM types JOIN pg_attribute ON attrelid = typrelid
       WHERE attnum > 0 AND NOT attisdropped ORDER BY attnum""";
 
-  /** A range or a geometric type parses a list's text, but only with its own element count. */
-  private static final String FIND_TUPLE_TYPE =
-      "SELECT typname FROM pg_type WHERE oid = ?::regtype AND typcategory IN ('R', 'G')";
+  private static final String FIND_CATEGORY =
+      "SELECT typcategory FROM pg_type WHERE oid = ?::regtype";
 
   /** Invalid text representation, invalid datetime format, and datetime field overflow. */
   private static final List<String> SYNTAX_STATES = List.of("22P02", "22007", "22008");
@@ -96,18 +95,32 @@ final class TableCheck {
         requireNonNull(statements.mapping().getComponentsByColumn().get(attribute.name()))
             .getGenericType();
     checkFields(session, attribute.name(), attribute.type(), type);
+    checkSamples(
+        session,
+        attribute.name(),
+        attribute.type(),
+        type,
+        statements.createRelation("json_build_array(json_build_object(?::text, ?::json))"),
+        attribute.name());
+  }
+
+  /** The parameters of {@code relation} are {@code key} and a JSON value. */
+  private static void checkSamples(
+      Session session, String path, String sqlType, Type type, String relation, String key)
+      throws SQLException {
     List<String> samples = createSamples(type);
+    // An enum takes only its labels, and a range or geometric type only lists of its own length.
     if (samples.isEmpty()
-        || attribute.outputFunction().equals("enum_out")
-        || (samples.getFirst().startsWith("[")
-            && !session.executeSql(FIND_TUPLE_TYPE, attribute.type()).isEmpty())) {
+        || session
+            .executeSql(FIND_CATEGORY, sqlType)
+            .getFirst()
+            .getFirst()
+            .matches(samples.getFirst().startsWith("[") ? "[ERG]" : "E")) {
       return;
     }
-    String relation =
-        statements.createRelation("json_build_array(json_build_object(?::text, ?::json))");
     for (String sample : samples) {
       try {
-        session.executeTransaction("SELECT * FROM " + relation, attribute.name(), sample);
+        session.executeTransaction("SELECT * FROM " + relation, key, sample);
         return;
       } catch (SQLException exception) {
         if (!Database.isRowRefusal(exception)) {
@@ -120,7 +133,7 @@ final class TableCheck {
     }
     throw new SQLException(
         "column=%s of type=%s cannot take a component of type=%s"
-            .formatted(attribute.name(), attribute.type(), type.getTypeName()),
+            .formatted(path, sqlType, type.getTypeName()),
         "42804");
   }
 
@@ -146,11 +159,16 @@ final class TableCheck {
                   .formatted(path, sqlType, fieldTypes.keySet(), components.keySet()),
               "42804");
         }
-        checkFields(
+        String fieldPath = path + "." + component.getKey();
+        Type componentType = component.getValue().getGenericType();
+        checkFields(session, fieldPath, fieldType, componentType);
+        checkSamples(
             session,
-            path + "." + component.getKey(),
+            fieldPath,
             fieldType,
-            component.getValue().getGenericType());
+            componentType,
+            "json_to_record(json_build_object(?::text, ?::json)) AS input(field " + fieldType + ")",
+            "field");
       }
     }
   }

@@ -1,6 +1,9 @@
 package io.weir.connector.postgres;
 
 import io.weir.connector.postgres.TableCatalog.Attribute;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -8,9 +11,9 @@ import java.util.Set;
  *
  * @param componentType {@code Object} if only an earlier record type has the component
  */
-record TableColumn(Attribute attribute, Class<?> componentType, boolean key) {
-  private static final Set<Class<?>> LONG_TYPES = Set.of(long.class, Long.class);
-  private static final Set<Class<?>> INT_TYPES = Set.of(int.class, Integer.class);
+record TableColumn(Attribute attribute, Type componentType, boolean key) {
+  private static final Set<Type> LONG_TYPES = Set.of(long.class, Long.class);
+  private static final Set<Type> INT_TYPES = Set.of(int.class, Integer.class);
 
   /** Days and the rest are added separately, since an interval is multiplied as a float8. */
   private static final String TIME_CONVERSION =
@@ -30,6 +33,9 @@ record TableColumn(Attribute attribute, Class<?> componentType, boolean key) {
 
   /** Returns the type as which the JSON value is read. */
   String getInputType() {
+    if (takesJsonTextList()) {
+      return "text[]";
+    }
     return takesEpochMillis() || takesJsonText() ? "json" : attribute.type();
   }
 
@@ -40,6 +46,9 @@ record TableColumn(Attribute attribute, Class<?> componentType, boolean key) {
   String createConversion() {
     if (takesEpochMillis()) {
       return TIME_CONVERSION.formatted(getQuotedName(), attribute.type());
+    }
+    if (takesJsonTextList()) {
+      return getQuotedName() + "::" + attribute.type();
     }
     return takesJsonText()
         ? "(%s #>> '{}')::%s".formatted(getQuotedName(), attribute.type())
@@ -59,7 +68,7 @@ record TableColumn(Attribute attribute, Class<?> componentType, boolean key) {
     if (componentType == boolean.class || componentType == Boolean.class) {
       return text || type.equals("boolean");
     }
-    return text && (componentType == String.class || componentType.isEnum());
+    return text && (componentType == String.class || isEnum(componentType));
   }
 
   private boolean takesEpochMillis() {
@@ -67,7 +76,21 @@ record TableColumn(Attribute attribute, Class<?> componentType, boolean key) {
         && !INT_TYPES.contains(componentType);
   }
 
+  private static boolean isEnum(Type type) {
+    return type instanceof Class<?> raw && raw.isEnum();
+  }
+
+  private boolean takesJsonTextList() {
+    Type element = componentType;
+    while (element instanceof ParameterizedType generic && generic.getRawType() == List.class) {
+      element = generic.getActualTypeArguments()[0];
+    }
+    return attribute.type().matches("jsonb?\\[]")
+        && !element.equals(componentType)
+        && element.equals(String.class);
+  }
+
   private boolean takesJsonText() {
-    return attribute.outputFunction().matches("jsonb?_out") && !componentType.isEnum();
+    return attribute.outputFunction().matches("jsonb?_out") && !isEnum(componentType);
   }
 }

@@ -67,7 +67,7 @@ record TableStatements(TableCatalog catalog, TableMapping mapping, List<TableCol
       columns.add(
           new TableColumn(
               attribute,
-              component == null ? Object.class : component.getType(),
+              component == null ? Object.class : component.getGenericType(),
               mapping.keyColumns().contains(name)));
     }
     return new TableStatements(catalog, mapping, columns);

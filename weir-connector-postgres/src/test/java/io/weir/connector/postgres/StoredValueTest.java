@@ -260,6 +260,22 @@ class StoredValueTest extends TableTest {
   }
 
   @Test
+  void parsesTheStringsOfAListForAJsonArray() throws Exception {
+    record Documents(List<String> texts, List<Thread.State> states, List<Reading> readings) {}
+    server.executeSql("CREATE TABLE target (texts jsonb[], states jsonb[], readings json[])");
+
+    publishRecords(
+        createAppendSink(Documents.class),
+        new Documents(
+            List.of("{\"a\": 1}"), List.of(Thread.State.NEW), List.of(new Reading("m", 7, 0.5))));
+
+    assertThat(
+            server.executeSql(
+                "SELECT concat(texts[1] -> 'a', jsonb_typeof(states[1]), readings[1] ->> 'meter') FROM target"))
+        .containsExactly("1stringm");
+  }
+
+  @Test
   void stopsPublishingWhileTheTableIsUnlogged() throws Exception {
     server.executeSql(CREATE_TABLE);
     Sink<Reading> sink = createAppendSink(Reading.class);

@@ -121,6 +121,36 @@ class TableErrorTest extends TableTest {
   }
 
   @Test
+  void refusesACompositeFieldThatItsComponentNeverFits() throws Exception {
+    server.executeSql(
+        """
+        CREATE TYPE reading AS (meter text, time timestamptz, energy float8);
+        CREATE TABLE target (latest reading, earlier jsonb)""");
+
+    assertThatThrownBy(createAppendSink(History.class)::fetchPartitionCount)
+        .hasMessageContaining("column=latest.time of type=timestamp with time zone");
+  }
+
+  @Test
+  void refusesAnUnloggedChildTableOnlyIfATriggerCanRouteRowsToIt() throws Exception {
+    server.executeSql(CREATE_TABLE + "CREATE UNLOGGED TABLE child () INHERITS (target)");
+    Sink<Reading> sink = createAppendSink(Reading.class);
+    assertThat(sink.fetchPartitionCount()).isOne();
+
+    server.executeSql(CREATE_TRIGGER.formatted("INSERT INTO child VALUES (NEW.*); RETURN NULL"));
+    assertThatThrownBy(sink::fetchPartitionCount).hasMessageContaining("table=child is UNLOGGED");
+  }
+
+  @Test
+  void retriesADatabaseThatAcceptsNoConnections() throws Exception {
+    server.executeSql("CREATE DATABASE closed ALLOW_CONNECTIONS false");
+    String url = server.getUrl().replace("/postgres?", "/closed?");
+
+    assertThatThrownBy(() -> openWriter(PostgresSink.ofAppend(url, "target", Reading.class)))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
   void acceptsAConcurrentCreationOfTheProgressTable() throws Exception {
     server.executeSql(CREATE_TABLE);
     Sink<Reading> sink = createAppendSink(Reading.class);

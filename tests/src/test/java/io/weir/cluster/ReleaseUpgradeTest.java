@@ -3,7 +3,6 @@ package io.weir.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.http.JsonFormat;
-import io.weir.http.Polling;
 import io.weir.testing.server.PostgresServer;
 import io.weir.testing.server.TestPorts;
 import java.io.IOException;
@@ -91,7 +90,7 @@ final class ReleaseUpgradeTest {
         cluster.runWeir("job stop " + name).requireSuccess();
         workload.verifyOutput(name, VERIFIED_END_TIME);
       }
-      var _ =
+      var secondRestore =
           cluster.runWeir(
               "job submit %1$s/job.jar --name second --savepoint %1$s/savepoint --param destination=saved%2$s"
                   .formatted(
@@ -99,10 +98,8 @@ final class ReleaseUpgradeTest {
                       release.endsWith(ReleaseFixtureWriter.REGIONS_SUFFIX)
                           ? " --allow-dropped-state"
                           : ""));
-      Polling.waitUntil(
-          TestCluster.TIMEOUT,
-          "the second job of the savepoint is not refused",
-          () -> cluster.getJobStatus("second").toString().contains("would repeat output"));
+      assertThat(secondRestore.exitCode()).isNotZero();
+      assertThat(secondRestore.toString()).contains("would repeat output");
       workload.verifyOutput("saved", VERIFIED_END_TIME);
     }
     assertPrivateFiles(directory.resolve("cluster/store"));

@@ -15,6 +15,7 @@ import java.net.URLEncoder;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -138,9 +139,18 @@ public record PinnedCheckpoints(List<PinnedCheckpoint> checkpoints) {
     if (pinned.getHashCount() > 0) {
       store.putObject(tombstone, ObjectContent.wrapBytes(new byte[0]));
     }
+    var hasPinnedObject = new AtomicBoolean();
     ObjectSweeper.deleteMatching(
-        store, jobPrefix, name -> !name.equals(tombstone) && !pinned.containsName(name));
-    if (pinned.getHashCount() == 0) {
+        store,
+        jobPrefix,
+        name -> {
+          if (pinned.containsName(name)) {
+            hasPinnedObject.set(true);
+            return false;
+          }
+          return !name.equals(tombstone);
+        });
+    if (!hasPinnedObject.get()) {
       store.deleteObjects(List.of(tombstone));
     }
   }

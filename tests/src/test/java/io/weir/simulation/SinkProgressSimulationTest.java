@@ -19,6 +19,7 @@ import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.Retention;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.store.MemoryStore;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -332,6 +333,28 @@ final class SinkProgressSimulationTest {
     assertStopped("beyond the job's committedSequence", RESET_COMMAND);
     repairSink(Repair.Action.RESET_SINK);
     assertExactOutput();
+  }
+
+  @SeededTest(seedCount = 4)
+  @ExpectedFailure(value = "savepoint-drops-publication-limit", timingDependent = true)
+  void refusesASavepointWhoseChunksWereStagedBeforeTheProgressCheck(long seed) throws IOException {
+    startJob(seed, true);
+    callLeader(leader -> leader.stopJob("job"));
+    job.sink.available = false;
+    updateJob(Map.of());
+    runFor(3000);
+    JobSpec spec = cluster.getLastRecord().deployment().job();
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    var otherHistory = new ConnectorContext("job", spec.id(), spec.sequence(), 1, "sink", 0);
+    job.sink.available = true;
+    for (int shard = 0; shard < job.sink.getShardCount(); shard++) {
+      job.sink.claimShard(otherHistory, shard, (current, _) -> current.sequence() + 1).close();
+    }
+    job.source.clearAcknowledgments();
+    job.commits.restartAfter(savepointCheckpointId);
+
+    assertRefused(savepoint, "--allow-repeated-output");
   }
 
   @SeededTest(seedCount = 4)

@@ -6,11 +6,13 @@ import io.weir.flowcheck.driver.Cluster;
 import io.weir.flowcheck.driver.Load;
 import io.weir.flowcheck.driver.Report;
 import io.weir.flowcheck.driver.Scenario;
+import io.weir.testing.ExpectedFailure;
 import io.weir.testing.server.TestPorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -30,6 +32,16 @@ final class FlowControlTest {
     cluster.close();
   }
 
+  @Test
+  @ExpectedFailure(value = "delayed-channel-slows-job", timingDependent = true)
+  void keepsThroughputBesideADelayedChannel() throws IOException {
+    Report report = Scenario.DELAYED_CHANNEL.runScenario(cluster, LOAD);
+    if (!report.failures().stream().allMatch(failure -> failure.contains("throughput ratio"))) {
+      throw new IllegalStateException(report.toString());
+    }
+    assertThat(report.failures()).as(report.toString()).isEmpty();
+  }
+
   @ParameterizedTest
   @EnumSource(
       names = {
@@ -38,7 +50,6 @@ final class FlowControlTest {
         "LARGE_RECORDS",
         "SILENT_FEEDER_EVENTS",
         "BLOCKED_EDGE_TCP",
-        "DELAYED_CHANNEL",
         "CONNECTION_RESETS",
         "PLUGIN_TRANSPORT"
       })

@@ -194,12 +194,18 @@ class ClusterCommandTest {
         () ->
             Files.readString(directory.resolve("a/logs/coordinator-1.log"))
                     .contains("ignoring node id=worker-1")
-                && !runWeir("a", "worker list").requireSuccess().contains("worker-1"));
+                && !isWorkerAvailable());
 
     killNode("a", 1);
     Files.writeString(settingsFile, settings);
     runWeir("a", "cluster start").requireSuccess();
-    assertThat(runWeir("a", "worker list").requireSuccess()).contains("worker-1");
+    assertThat(isWorkerAvailable()).isTrue();
+  }
+
+  /** A worker that is down stays in the list. */
+  private boolean isWorkerAvailable() throws IOException {
+    String workers = runWeir("a", "worker list --json").requireSuccess();
+    return JsonFormat.MAPPER.readTree(workers).path(0).path("available").asBoolean();
   }
 
   private Result startCluster(String name, String moreArguments) throws IOException {

@@ -51,8 +51,21 @@ final class RegionUpdateTest {
 
   @SeededTest(seedCount = 3)
   void keepsTheStateThatARegionGainsWhileAnUpdateIsPlanned(long seed) {
-    UpdateScenario scenario = startWithFailingRegion(seed, "counted");
-    Map<String, String> parameters = Map.of(REGION_PARAMETER, "counted", "fix", "1");
+    checkStateGainedWhilePlanning(seed, Map.of(REGION_PARAMETER, "counted", "fix", "1"));
+  }
+
+  @SeededTest(seedCount = 3)
+  void keepsTheWindowsThatARegionGainsWhileAnUpdateWithoutACutIsPlanned(long seed) {
+    UpdateScenario scenario = checkStateGainedWhilePlanning(seed, CORRECTION);
+    scenario.advanceClock(2000);
+    scenario.appendReading(0);
+    scenario.appendReading(1);
+    scenario.waitUntil(() -> scenario.readRows("windows").size() >= 3);
+    assertThat(scenario.readColumn("windows", "id")).containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  private UpdateScenario checkStateGainedWhilePlanning(long seed, Map<String, String> parameters) {
+    UpdateScenario scenario = startWithFailingRegion(seed, parameters.get(REGION_PARAMETER));
     scenario.cluster.planning.delayMillis = 15_000;
     CompletableFuture<?> update =
         scenario.cluster.callLeader(
@@ -67,6 +80,7 @@ final class RegionUpdateTest {
     scenario.appendReading(0);
     scenario.checkReadings("counted");
     assertThat(scenario.readColumn("counted", "count")).containsExactly(1, 2, 3);
+    return scenario;
   }
 
   @SeededTest(seedCount = 3)

@@ -7,12 +7,18 @@ import static io.weir.testing.job.OperatorUpdateTest.keyByValue;
 import static io.weir.testing.job.OperatorUpdateTest.readSources;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.DataStream;
 import io.weir.api.Job;
 import io.weir.api.Windows;
 import io.weir.api.state.ValueSpec;
 import io.weir.codec.DefaultFor;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.Retention;
+import io.weir.protocol.job.Savepoint;
+import io.weir.store.MemoryStore;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -143,6 +149,41 @@ final class StateUpdateTest {
       driver.finishInput();
       assertThat(driver.readOutput("output", String.class)).endsWith("Weighted[count=2, weight=1]");
     }
+  }
+
+  /** The plan of an earlier release lacks the type of the held records, so the task checks it. */
+  @Test
+  void failsInsteadOfErasingAComponentOfAHeldRecordOfAnEarlierRelease() throws IOException {
+    var store = new MemoryStore(() -> {});
+    try (var driver = new JobTestDriver(joinRecords(Total.class), Map.of())) {
+      pipeJump(driver);
+      driver.stopWithSavepoint(store);
+    }
+    Savepoint savepoint = Savepoint.readFrom(store);
+    List<JobPlan.Vertex> vertices =
+        savepoint.plan().vertices().stream()
+            .map(
+                vertex ->
+                    vertex.withStates(
+                        vertex.states().stream().filter(each -> !Retention.isEntry(each)).toList()))
+            .toList();
+    store.deleteObjects(List.of(Savepoint.JOB_ID));
+    savepoint.withPlan(savepoint.plan().withVertices(vertices)).writeTo(store);
+
+    try (var driver = new JobTestDriver(joinRecords(Renamed.class), Map.of(), Map.of(), store)) {
+      assertThatThrownBy(() -> driver.readOutput("output", String.class))
+          .hasMessageContainingAll("partition=0 holds", "[totalWh]", "--allow-dropped-state");
+    }
+    try (var driver = new JobTestDriver(joinRecords(Total.class), Map.of(), Map.of(), store)) {
+      pipeJump(driver);
+      driver.finishInput();
+      assertThat(driver.readOutput("output", String.class)).endsWith("Total[count=2, totalWh=400]");
+    }
+  }
+
+  private static void pipeJump(JobTestDriver driver) {
+    driver.pipeInputAt("input", 0, 1, new Total(1, 1));
+    driver.pipeInputAt("input", 0, Duration.ofDays(365).toMillis(), new Total(2, 400));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.weir.state.file;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.store.ObjectContent;
 import io.weir.protocol.job.KeyGroupRange;
+import io.weir.state.StateKey;
 import io.weir.state.cache.DiskCache;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;
@@ -38,6 +39,7 @@ public final class RunFileWriter implements Closeable, ObjectContent {
   private final ByteWriter blocks = new ByteWriter();
   private final LongArrayList hashes = new LongArrayList();
   private final CRC32C fileChecksum = new CRC32C();
+  private final Entry writtenEntry = new Entry();
   private @Nullable Entry nextEntry;
   private long sizeBytes;
 
@@ -64,8 +66,9 @@ public final class RunFileWriter implements Closeable, ObjectContent {
       segment.setPosition(0);
       blocks.setPosition(0);
       hashes.clear();
-      while (nextEntry != null && segment.getPosition() < segmentBytes) {
-        appendBlock(nextEntry, entries);
+      boolean continuesList = false;
+      while (nextEntry != null && !continuesList && segment.getPosition() < segmentBytes) {
+        continuesList = appendBlock(nextEntry, entries);
       }
       byte[] summary = SegmentSummary.encodeSummary(blocks, hashes);
       segments.add(
@@ -130,27 +133,37 @@ public final class RunFileWriter implements Closeable, ObjectContent {
     Files.deleteIfExists(localFile);
   }
 
-  /** Entries of equal order stay in one block, which only a part of a list ends earlier. */
-  private void appendBlock(Entry first, EntryCursor entries) {
+  /**
+   * Keeps entries of equal order in one block, unless they are parts of one list. Returns true if
+   * the next entry is such a part, which must start a segment.
+   */
+  private boolean appendBlock(Entry first, EntryCursor entries) {
     int start = segment.getPosition();
     int limit = start + Math.min(BLOCK_BYTES, segmentBytes / 4);
     long firstOrder = Entry.toOrder(first.key.hash);
     Entry entry = first;
     long order;
-    boolean isListPart;
+    boolean continuesList;
     do {
       order = Entry.toOrder(entry.key.hash);
       hashes.addLong(entry.key.hash);
-      isListPart = entry.kind == Entry.APPEND && entry.valueLength >= Entry.LIST_PART_BYTES;
+      int entryStart = segment.getPosition();
       entry.copyEntry(segment);
       entry = entries.readEntry();
+      continuesList = entry != null && hasKeyAt(entryStart, entry.key);
     } while (entry != null
-        && !isListPart
+        && !continuesList
         && (segment.getPosition() < limit || Entry.toOrder(entry.key.hash) == order));
     nextEntry = entry;
     int end = segment.getPosition();
     SegmentSummary.writeBlock(
         firstOrder, end, Checksums.computeChecksum(segment.getArray(), start, end - start), blocks);
+    return continuesList;
+  }
+
+  private boolean hasKeyAt(int entryStart, StateKey key) {
+    writtenEntry.wrapEntry(segment.getArray(), entryStart);
+    return Entry.compareKeys(writtenEntry.key, key) == 0;
   }
 
   private Extent writeExtent(byte[] array, int length) throws IOException {

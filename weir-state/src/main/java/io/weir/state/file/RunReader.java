@@ -49,6 +49,9 @@ public final class RunReader implements EntryCursor {
   private long lastOrder;
   private int ascendingCount;
 
+  /** True if {@code entry} is the last result of the current lookup. */
+  private boolean isEntryFound;
+
   /**
    * Creates a reader without reading.
    *
@@ -66,6 +69,7 @@ public final class RunReader implements EntryCursor {
 
   /** Returns the entry of {@code key}, valid until the next call, or null. */
   public @Nullable Entry findEntry(StateKey key) {
+    isEntryFound = false;
     if (!run.isVisible(key)) {
       return null;
     }
@@ -94,8 +98,14 @@ public final class RunReader implements EntryCursor {
         : null;
   }
 
-  /** Follows {@link #findEntry}, and returns the key's entry in a further segment, or null. */
+  /** Follows {@link #findEntry}, and returns the key's next entry, or null. */
   public @Nullable Entry findContinuation(StateKey key) {
+    // A stored run can have several parts of a list in one block.
+    if (isEntryFound
+        && searchEntries(entry.key.array, entry.getValueOffset() + entry.valueLength, key)
+            != null) {
+      return entry;
+    }
     while (run.isVisible(key)
         && segment + 1 < getIndex().segments().size()
         && getIndex().segments().get(segment + 1).firstOrder() - 1 == Entry.toOrder(key.hash)) {
@@ -175,11 +185,13 @@ public final class RunReader implements EntryCursor {
   }
 
   private @Nullable Entry searchEntries(byte[] array, int start, StateKey key) {
+    isEntryFound = false;
     for (int next = start; next < array.length; ) {
       next = entry.wrapEntry(array, next);
       int comparison = Entry.compareKeys(entry.key, key);
       if (comparison >= 0) {
-        return comparison == 0 ? entry : null;
+        isEntryFound = comparison == 0;
+        return isEntryFound ? entry : null;
       }
     }
     return null;

@@ -101,17 +101,9 @@ final class RunBatch {
   private @Nullable Run writeRun(Source source, RunFileWriter writer, BooleanSupplier abandoned)
       throws IOException {
     int maxListLength = source.id().maxListLength();
-    // Expiry in a newer part would change the element at which a maximum length cuts the list.
-    boolean needsWholeLists =
-        source.expiryTime().isPresent()
-            && source.includesOldest()
-            && maxListLength != Integer.MAX_VALUE;
     var merged =
         new MergingCursor(
-            source.layers().get(),
-            maxListLength,
-            source.includesOldest(),
-            needsWholeLists ? Integer.MAX_VALUE : Entry.LIST_PART_BYTES);
+            source.layers().get(), maxListLength, source.includesOldest(), Entry.LIST_PART_BYTES);
     EntryCursor entries = () -> abandoned.getAsBoolean() ? null : merged.readEntry();
     if (source.expiryTime().isEmpty() || !source.includesOldest()) {
       return writer.writeRun(entries, range);

@@ -29,7 +29,8 @@ public interface StateTable {
 
   /**
    * Declares that each value and each list element starts with a {@code long} expiry time. It may
-   * be removed at any moment after {@link KeyedStore#advanceTime} has reached that time.
+   * be removed at any moment after {@link KeyedStore#advanceTime} has reached that time. A list
+   * element may also be replaced by one that has only an expiry time of {@link Long#MIN_VALUE}.
    */
   void enableExpiry();
 

@@ -29,8 +29,8 @@ public final class Entry {
   public static final int ABSENT = 3;
 
   /**
-   * A run holds a longer list as consecutive entries of one key, newest first. All but the last
-   * have at least this size, and end a segment.
+   * A run holds a longer list as consecutive entries of one key, newest first. All but the last end
+   * a segment, and have at least this size until their elements expire.
    */
   public static final int LIST_PART_BYTES = 256 * 1024;
 

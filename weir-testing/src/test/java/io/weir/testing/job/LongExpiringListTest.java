@@ -10,7 +10,6 @@ import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.Manifest;
 import io.weir.state.keyed.StateTable;
 import io.weir.store.MemoryStore;
-import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 final class LongExpiringListTest {
   /** A flush holds a whole segment on the heap, and the index has over 32 bytes for each. */
   @Test
-  @ExpectedFailure("large-list-heap")
   void flushesSegmentsOfBoundedSize(@TempDir Path directory) throws Exception {
     try (var scheduler = new ThreadScheduler("test", 1);
         KeyedStore store =

@@ -64,7 +64,7 @@ public final class BulkLoader implements AutoCloseable {
             sources.add(
                 createSource(
                     id,
-                    () -> List.of(table.createCursor(0)),
+                    () -> resources.openCursors(id, table, List.of()),
                     table.getSizeBytes(),
                     !runsById.containsKey(id))));
     writeRuns(sources)

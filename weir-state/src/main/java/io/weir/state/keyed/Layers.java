@@ -8,6 +8,7 @@ import io.weir.state.file.Run;
 import io.weir.state.file.RunPrefetch;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;
+import io.weir.state.memory.ListParts;
 import io.weir.state.memory.MemoryTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,13 +95,14 @@ final class Layers {
     long minOrder = skippedThrough == null ? 0 : Entry.toOrder(skippedThrough.hash);
     var cursors =
         new ArrayList<>(resources.openCursors(scanned, minOrder, reads.readAheads, bufferBytes));
+    ListParts parts = id.selectParts(ListParts.NEWEST_FIRST);
     if (frozen != null) {
-      cursors.add(newerRunCount, frozen.createCursor(minOrder, bufferBytes));
+      cursors.add(newerRunCount, frozen.createCursor(minOrder, bufferBytes, parts));
     }
     if (active != null) {
-      cursors.addFirst(active.createCursor(minOrder, bufferBytes));
+      cursors.addFirst(active.createCursor(minOrder, bufferBytes, parts));
     }
-    var merged = new MergingCursor(cursors, maxListLength, true);
+    var merged = new MergingCursor(cursors, id);
     return () -> {
       Entry entry = merged.readEntry();
       while (entry != null
@@ -329,9 +331,10 @@ final class Layers {
 
   private boolean mergeLayers(long activeAddress, StateKey key, ByteWriter value) {
     ValueMerger merger = reads.merger;
-    merger.startKey();
+    merger.startRead(id);
+    boolean isList = maxListLength != KeyedStore.NO_LIST;
     if (activeAddress != MemoryTable.NO_ENTRY) {
-      merger.addOlderEntry(reads.viewEntry(activeAddress));
+      reads.mergeEntry(activeAddress, isList);
     }
     if (newerRunCount > 0) {
       openLookup().mergeEntries(key, 0, newerRunCount, merger);
@@ -339,7 +342,7 @@ final class Layers {
     long frozenAddress =
         frozen != null && merger.needsOlderEntries() ? frozen.findEntry(key) : MemoryTable.NO_ENTRY;
     if (frozenAddress != MemoryTable.NO_ENTRY) {
-      merger.addOlderEntry(reads.viewEntry(frozenAddress));
+      reads.mergeEntry(frozenAddress, isList);
     }
     if (!resident && merger.needsOlderEntries()) {
       openLookup().mergeEntries(key, newerRunCount, runs.size(), merger);

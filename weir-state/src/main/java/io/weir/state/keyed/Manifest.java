@@ -5,6 +5,7 @@ import io.weir.api.io.ByteWriter;
 import io.weir.codec.Codecs;
 import io.weir.state.file.Run;
 import io.weir.state.file.StoredKey;
+import io.weir.state.memory.ListParts;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,7 +33,12 @@ public record Manifest(List<NamespaceRuns> namespaces) {
   public record NamespaceRuns(NamespaceId id, List<Run> runs, @Nullable StoredKey drainedThrough) {}
 
   /** Identifies a namespace within a store. */
-  public record NamespaceId(String table, int maxListLength, long namespace) {}
+  public record NamespaceId(String table, int maxListLength, long namespace) {
+    /** Returns {@code listOrder} for a table of lists. Values have no parts. */
+    ListParts selectParts(ListParts listOrder) {
+      return maxListLength == KeyedStore.NO_LIST ? ListParts.WHOLE : listOrder;
+    }
+  }
 
   public static Manifest readFrom(byte[] bytes) {
     var input = new ByteReader(bytes);

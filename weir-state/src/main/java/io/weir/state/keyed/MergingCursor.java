@@ -20,7 +20,10 @@ final class MergingCursor implements EntryCursor {
   private final ValueMerger merger = new ValueMerger();
   private final ByteWriter buffer = new ByteWriter();
   private final Entry merged = new Entry();
-  private final int partBytes;
+
+  /** The namespace whose lists are returned whole, or null if they are returned in parts. */
+  private final Manifest.@Nullable NamespaceId readId;
+
   private final ByteWriter keyBytes = new ByteWriter(0);
   private final StateKey listKey = new StateKey();
 
@@ -29,16 +32,23 @@ final class MergingCursor implements EntryCursor {
 
   /**
    * Merges {@code layers}, newest first. If they include the oldest, deletions have nothing to hide
-   * and are dropped.
+   * and are dropped. Returns a list above {@link Entry#LIST_PART_BYTES} in parts, newest first.
    */
   MergingCursor(List<EntryCursor> layers, int maxListLength, boolean includesOldest) {
-    this(layers, maxListLength, includesOldest, Integer.MAX_VALUE);
+    this(layers, maxListLength, includesOldest, null);
   }
 
-  /** Returns a list above {@code partBytes} in parts, newest first. */
-  MergingCursor(
-      List<EntryCursor> layers, int maxListLength, boolean includesOldest, int partBytes) {
-    this.partBytes = partBytes;
+  /** Merges all layers of {@code readId}, and returns each list whole. */
+  MergingCursor(List<EntryCursor> layers, Manifest.NamespaceId readId) {
+    this(layers, readId.maxListLength(), true, readId);
+  }
+
+  private MergingCursor(
+      List<EntryCursor> layers,
+      int maxListLength,
+      boolean includesOldest,
+      Manifest.@Nullable NamespaceId readId) {
+    this.readId = readId;
     this.layers = layers;
     this.heads = new Entry[layers.size()];
     this.consumed = new boolean[layers.size()];
@@ -54,6 +64,11 @@ final class MergingCursor implements EntryCursor {
       entry = mergeNextKey();
     } while (entry != null && includesOldest && entry.kind == Entry.DELETE);
     return entry;
+  }
+
+  /** Returns true if the next entry is a further part of the last one's list. */
+  boolean hasOlderPart() {
+    return remainingLength > 0;
   }
 
   private @Nullable Entry mergeNextKey() {
@@ -83,11 +98,15 @@ final class MergingCursor implements EntryCursor {
   }
 
   private Entry mergeListPart() {
-    merger.startKey();
+    if (readId == null) {
+      merger.startKey();
+    } else {
+      merger.startRead(readId);
+    }
     int layer = findListLayer(0);
     while (layer < heads.length
         && merger.needsOlderEntries()
-        && merger.getByteCount() < partBytes) {
+        && (readId != null || merger.getByteCount() < Entry.LIST_PART_BYTES)) {
       merger.addOlderEntry(requireNonNull(heads[layer]));
       layer = advanceList(layer);
     }
@@ -102,6 +121,9 @@ final class MergingCursor implements EntryCursor {
             : 0;
     while (remainingLength == 0 && layer < heads.length) {
       layer = advanceList(layer);
+    }
+    if (merger.getByteCount() > 4 * Entry.LIST_PART_BYTES) {
+      merger.startKey();
     }
     return merged;
   }

@@ -79,6 +79,9 @@ final class Namespace {
     MemoryTable table = layers.openActive();
     long address = table.findEntry(key);
     markChanged();
+    if (isTracked(address) && MemoryTable.getValueLength(address) > Entry.LIST_PART_BYTES) {
+      writeReplacedList(address);
+    }
     if (isTracked(address)) {
       long written = layers.lists.appendElements(table, address, key, array, offset, length);
       trackEntry(written);
@@ -212,6 +215,19 @@ final class Namespace {
         .writeBytes(appendLog.getArray(), 0, appendLog.getPosition());
     appendLog.setPosition(0);
     directory.log.finishSection();
+  }
+
+  /**
+   * Logs a list that has been replaced in this interval, so that further elements are logged as
+   * appends and no section has all of a long list.
+   */
+  private void writeReplacedList(long address) {
+    if (appendLog.getPosition() > 0) {
+      writeAppends();
+    }
+    MemoryTable.copyEntry(address, startSection(null, null));
+    directory.log.finishSection();
+    MemoryTable.setEpoch(address, 0);
   }
 
   private void writeEntries(DeltaLog.@Nullable Owner owner) {

@@ -5,10 +5,12 @@ import io.weir.state.ScratchBuffers;
 import io.weir.state.file.PendingReads;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.MemoryTable;
+import io.weir.state.memory.NativeLists;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
+import org.agrona.collections.IntArrayList;
 
 /** The buffers and downloads that the reads of one store's namespaces share. */
 final class ReadContext {
@@ -23,12 +25,24 @@ final class ReadContext {
   private final Entry entry = new Entry();
   private final Set<String> usedTables = new HashSet<>();
 
-  /** Returns a copy of a memory table's entry, valid until the next call. */
-  Entry viewEntry(long address) {
-    entryBytes.setPosition(0);
-    MemoryTable.copyEntry(address, entryBytes);
+  /** Adds a memory table's entry to {@code merger}, in parts if it is a long list. */
+  void mergeEntry(long address, boolean isList) {
+    if (!isList || MemoryTable.getValueLength(address) <= Entry.LIST_PART_BYTES) {
+      MemoryTable.copyEntry(address, entryBytes);
+      mergeCopy();
+      return;
+    }
+    IntArrayList offsets = NativeLists.findPartOffsets(address);
+    for (int end = offsets.size() - 1; end > 0 && merger.needsOlderEntries(); end--) {
+      NativeLists.copyPart(address, offsets.getInt(end - 1), offsets.getInt(end), entryBytes);
+      mergeCopy();
+    }
+  }
+
+  private void mergeCopy() {
     entry.wrapEntry(entryBytes.getArray(), 0);
-    return entry;
+    entryBytes.setPosition(0);
+    merger.addOlderEntry(entry);
   }
 
   /** Frees the copies of a large value. */

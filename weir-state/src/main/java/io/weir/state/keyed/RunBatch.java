@@ -4,7 +4,6 @@ import io.weir.protocol.job.KeyGroupRange;
 import io.weir.state.file.Run;
 import io.weir.state.file.RunFileWriter;
 import io.weir.state.file.StateFiles;
-import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -101,9 +100,7 @@ final class RunBatch {
   private @Nullable Run writeRun(Source source, RunFileWriter writer, BooleanSupplier abandoned)
       throws IOException {
     int maxListLength = source.id().maxListLength();
-    var merged =
-        new MergingCursor(
-            source.layers().get(), maxListLength, source.includesOldest(), Entry.LIST_PART_BYTES);
+    var merged = new MergingCursor(source.layers().get(), maxListLength, source.includesOldest());
     EntryCursor entries = () -> abandoned.getAsBoolean() ? null : merged.readEntry();
     if (source.expiryTime().isEmpty() || !source.includesOldest()) {
       return writer.writeRun(entries, range);

@@ -3,7 +3,6 @@ package io.weir.state.keyed;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.state.file.Run;
 import io.weir.state.file.RunFileWriter;
-import io.weir.state.memory.Entry;
 import io.weir.state.memory.MemoryTable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -81,8 +80,7 @@ final class SpilledRuns implements AutoCloseable {
             new MergingCursor(
                 resources.openCursors(namespace.id, active, runs.subList(0, mergedCount)),
                 namespace.id.maxListLength(),
-                false,
-                Entry.LIST_PART_BYTES),
+                false),
             range);
     var result = new ArrayList<>(runs.subList(mergedCount, runs.size()));
     if (spilled != null) {

@@ -47,9 +47,7 @@ public record StateResources(
       Manifest.NamespaceId id, @Nullable MemoryTable table, List<Run> runs) {
     var cursors = new ArrayList<>(openCursors(runs, 0, null, divideScanBytes(runs.size())));
     if (table != null) {
-      cursors.addFirst(
-          table.createCursor(
-              id.maxListLength() == KeyedStore.NO_LIST ? ListParts.WHOLE : ListParts.NEWEST_FIRST));
+      cursors.addFirst(table.createCursor(id.selectParts(ListParts.NEWEST_FIRST)));
     }
     return cursors;
   }

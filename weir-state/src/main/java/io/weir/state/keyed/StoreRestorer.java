@@ -176,7 +176,7 @@ final class StoreRestorer {
     if (active != null) {
       MemoryTable combined = layers.openActive();
       combined.reserveEntries(combined.getEntryCount() + active.getEntryCount());
-      EntryCursor cursor = active.createCursor(0);
+      EntryCursor cursor = active.createCursor(source.id.selectParts(ListParts.OLDEST_FIRST));
       for (Entry entry = cursor.readEntry(); entry != null; entry = cursor.readEntry()) {
         if (!drain.coversKey(entry.key)) {
           layers.applyEntry(entry);
@@ -189,16 +189,14 @@ final class StoreRestorer {
   private void logRecentEntries(Namespace namespace) {
     int maxListLength = namespace.id.maxListLength();
     List<Run> spilled = Run.listSpilled(namespace.layers.getRuns());
-    logEntries(
-        namespace,
-        new MergingCursor(
-            resources.openCursors(namespace.id, null, spilled), maxListLength, false));
+    var merged =
+        new MergingCursor(resources.openCursors(namespace.id, null, spilled), maxListLength, false);
+    try (var cursor = new OldestFirstCursor(merged, resources)) {
+      logEntries(namespace, cursor);
+    }
     MemoryTable active = namespace.layers.getActive();
     if (active != null) {
-      logEntries(
-          namespace,
-          active.createCursor(
-              maxListLength == KeyedStore.NO_LIST ? ListParts.WHOLE : ListParts.OLDEST_FIRST));
+      logEntries(namespace, active.createCursor(namespace.id.selectParts(ListParts.OLDEST_FIRST)));
     }
   }
 

@@ -4,9 +4,17 @@ import io.weir.api.io.ByteWriter;
 import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 import io.weir.state.memory.Entry;
+import org.jspecify.annotations.Nullable;
 
 /** Combines the entries that one key has in several layers, from the newest to the oldest. */
 final class ValueMerger {
+  /** A read copies a list twice, and its caller decodes it. */
+  private static final long MAX_READ_BYTES =
+      Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8);
+
+  /** What an element counts toward that limit beside its encoding, since it becomes an object. */
+  private static final int ELEMENT_OVERHEAD_BYTES = 12;
+
   private ByteWriter merged = new ByteWriter();
 
   /** The value lies from here to the end of the array, so that older elements can precede it. */
@@ -14,10 +22,27 @@ final class ValueMerger {
 
   private int kind;
 
+  /** The namespace of a list that is read whole, or null. */
+  private Manifest.@Nullable NamespaceId listId;
+
+  /** The bytes at the end of the value that {@code elementCount} covers. */
+  private int countedBytes;
+
+  private int elementCount;
+
   void startKey() {
     merged = ScratchBuffers.recycleBuffer(merged);
     valueStart = merged.getArray().length;
     kind = Entry.ABSENT;
+    listId = null;
+  }
+
+  /** Starts a key of {@code id} whose whole value is needed, and must fit the heap. */
+  void startRead(Manifest.NamespaceId id) {
+    startKey();
+    listId = id.maxListLength() == KeyedStore.NO_LIST ? null : id;
+    countedBytes = 0;
+    elementCount = 0;
   }
 
   /** Returns true while an older entry can still contribute. */
@@ -43,6 +68,9 @@ final class ValueMerger {
     System.arraycopy(
         entry.key.array, entry.getValueOffset(), merged.getArray(), valueStart, entry.valueLength);
     kind = kind == Entry.APPEND && entry.kind == Entry.DELETE ? Entry.PUT : entry.kind;
+    if (listId != null && getByteCount() > Entry.LIST_PART_BYTES) {
+      limitList(listId);
+    }
   }
 
   /** Appends the value, and returns false if there is none. */
@@ -55,6 +83,25 @@ final class ValueMerger {
   void writeEntry(StateKey key, int maxListLength, ByteWriter output) {
     int start = findStart(maxListLength);
     Entry.writeEntry(key, kind, merged.getArray(), start, merged.getArray().length - start, output);
+  }
+
+  /** Ends the merge at the maximum length, and fails before the list can exhaust the heap. */
+  private void limitList(Manifest.NamespaceId id) {
+    byte[] array = merged.getArray();
+    elementCount += Entry.countElements(array, valueStart, array.length - countedBytes);
+    if (elementCount >= id.maxListLength()) {
+      valueStart = findStart(id.maxListLength());
+      elementCount = id.maxListLength();
+      kind = Entry.PUT;
+    }
+    countedBytes = getByteCount();
+    if (countedBytes + (long) ELEMENT_OVERHEAD_BYTES * elementCount > MAX_READ_BYTES) {
+      startKey();
+      throw new IllegalStateException(
+          "cannot read a list of table=%s with at least elementCount=%d and sizeBytes=%d: with %d bytes more for each element, it exceeds maxReadBytes=%d, an eighth of the heap up to 1 GiB; raise --worker-memory, or update the job to read shorter lists"
+              .formatted(
+                  id.table(), elementCount, countedBytes, ELEMENT_OVERHEAD_BYTES, MAX_READ_BYTES));
+    }
   }
 
   private int findStart(int maxListLength) {

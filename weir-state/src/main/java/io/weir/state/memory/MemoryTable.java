@@ -218,12 +218,12 @@ public final class MemoryTable {
 
   /** Returns a cursor from {@code minOrder} on. The table must not change while it is in use. */
   public EntryCursor createCursor(long minOrder) {
-    return createCursor(minOrder, Long.MAX_VALUE);
+    return createCursor(minOrder, Long.MAX_VALUE, ListParts.WHOLE);
   }
 
   /** Returns a cursor that copies about {@code bufferBytes} at a time, and at least one entry. */
-  public EntryCursor createCursor(long minOrder, long bufferBytes) {
-    return new TableCursor(this, index, minOrder, bufferBytes, ListParts.WHOLE);
+  public EntryCursor createCursor(long minOrder, long bufferBytes, ListParts parts) {
+    return new TableCursor(this, index, minOrder, bufferBytes, parts);
   }
 
   /** Returns a cursor over all entries. */

@@ -25,7 +25,7 @@ public final class NativeLists {
   }
 
   /** Returns the offsets in the value at which its parts start, and then its length. */
-  static IntArrayList findPartOffsets(long address) {
+  public static IntArrayList findPartOffsets(long address) {
     long start = getValueAddress(address);
     int length = MemoryTable.getValueLength(address);
     var offsets = new IntArrayList();
@@ -39,7 +39,7 @@ public final class NativeLists {
   }
 
   /** Writes an entry with the elements between two offsets in the value. */
-  static void copyPart(long address, int startOffset, int endOffset, ByteWriter output) {
+  public static void copyPart(long address, int startOffset, int endOffset, ByteWriter output) {
     long value = getValueAddress(address);
     int position = output.getPosition();
     NativeMemory.readBytes(address, (int) (value - address), output);

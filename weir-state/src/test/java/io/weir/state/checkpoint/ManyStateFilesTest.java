@@ -1,6 +1,5 @@
 package io.weir.state.checkpoint;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -11,6 +10,7 @@ import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.KeyedSnapshot;
+import io.weir.state.SmallHeapProcess;
 import io.weir.state.TaskSnapshot;
 import io.weir.state.file.Extent;
 import io.weir.state.file.Run;
@@ -90,19 +90,7 @@ final class ManyStateFilesTest {
 
   @Test
   void handlesTheFilesOfTwoTerabytesInASmallHeap() throws IOException, InterruptedException {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx64m",
-                "-XX:+UseSerialGC",
-                "-cp",
-                System.getProperty("java.class.path"),
-                ManyStateFilesTest.class.getName(),
-                directory.toString())
-            .redirectErrorStream(true)
-            .start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertThat(process.waitFor()).as(output).isZero();
+    SmallHeapProcess.runMain(ManyStateFilesTest.class, 64, directory);
   }
 
   @Test

@@ -8,6 +8,7 @@
 
 **Fix.** If the store shows that Raft has lost entries, the leader also reads the checkpoint log before it answers. An ordinary election does not, so that it never waits for Kafka.
 The value can still be lower while Kafka is unreachable, or after old disks that lack only the commits since the store's last checkpoint.
+Only the log then has it, and waiting for Kafka would leave all jobs without a leader. `reportsTheCommitInAnUnreachableLogAfterTheCoordinatorsLoseTheirDisks` is an expected failure.
 
 **Test.** `CheckpointLogSimulationTest.reportsTheCommitInTheLogAfterTheCoordinatorsLoseTheirDisks`.
 

@@ -63,6 +63,14 @@ final class RescueScenario {
     assertThat(countUnpublishedLines(unreliableOutput)).isPositive();
   }
 
+  /** Gives the jobs that are planned later another destination, which has no progress. */
+  void setDestination(String destination) {
+    var job = (TwoSinkJob) cluster.job;
+    job.healthySink.destination = destination;
+    job.unreliableSink.destination = destination;
+    job.progressResets.forEach(Runnable::run);
+  }
+
   /** Returns once the job has failed twice. */
   void startFailing() {
     operatorThrows = true;
@@ -122,6 +130,7 @@ final class RescueScenario {
   private final class TwoSinkJob extends CheckedJob {
     private final SimulatedSink healthySink;
     private final SimulatedSink unreliableSink;
+    private final List<Runnable> progressResets;
 
     TwoSinkJob(CommitHistory commits) {
       var nextId = new AtomicLong();
@@ -150,6 +159,7 @@ final class RescueScenario {
                   throw new IOException("injected outage");
                 }
               });
+      progressResets = List.of(healthySink.createBackup(), unreliableSink.createBackup());
     }
 
     @Override

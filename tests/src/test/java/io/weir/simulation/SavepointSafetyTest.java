@@ -11,6 +11,7 @@ import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.store.MemoryStore;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -150,6 +151,31 @@ final class SavepointSafetyTest {
             action.run();
           }
         });
+  }
+
+  @Test
+  @ExpectedFailure("savepoint-copy-restored-in-second-cluster")
+  void refusesASecondRestoreFromAnEarlierCopyOfTheSavepoint() throws IOException {
+    var first = new RescueScenario(1, directory.resolve("first"));
+    var location = new MemoryStore(() -> {});
+    first.callLeader(leader -> leader.stopJob("job"));
+    first.callLeader(leader -> leader.createSavepoint("job", location));
+    first.callLeader(leader -> leader.cancelJob("job", false));
+    var copy = new MemoryStore(() -> {});
+    for (ObjectInfo object : location.listObjects("", "")) {
+      copy.copyObject(location, object, object.name());
+    }
+    JobSpec spec = RescueScenario.createSpec(3);
+    first.setDestination("log=moved");
+    first.callLeader(leader -> leader.restoreJob(spec, location, null));
+
+    // Its sinks have the first cluster's destinations, without that cluster's progress.
+    var second = new RescueScenario(2, directory.resolve("second"));
+    second.callLeader(leader -> leader.cancelJob("job", false));
+    second.cluster.acceptsLostCommits = true;
+    second.setDestination("log=moved");
+    assertThatThrownBy(() -> second.callLeader(leader -> leader.restoreJob(spec, copy, null)))
+        .hasMessageContaining("--allow-repeated-output");
   }
 
   private static ObjectStore createLocation(String methodName, MemoryStore.FaultInjector fault) {

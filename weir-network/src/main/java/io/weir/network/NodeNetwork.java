@@ -65,6 +65,7 @@ public final class NodeNetwork implements Network, Closeable {
       new HashMap<>();
   private final Map<String, Transport> transports = new LinkedHashMap<>();
   private final List<StreamListener> streamListeners = new ArrayList<>();
+  private final List<SelectionKey> acceptKeys = new ArrayList<>();
   private final Map<LinkKey, OutboundLink> links = new ConcurrentHashMap<>();
   private final Map<Byte, MessageReceiver> receivers = new ConcurrentHashMap<>();
   private final List<PeerListener> peerListeners = new CopyOnWriteArrayList<>();
@@ -123,10 +124,11 @@ public final class NodeNetwork implements Network, Closeable {
       }
       streamListeners.add(listener);
       endpoints.put(transport.getName(), listener.getEndpoint());
-      loop.registerChannel(
-          listener.getChannel(),
-          SelectionKey.OP_ACCEPT,
-          () -> acceptStreams(transport.getName(), listener));
+      acceptKeys.add(
+          loop.registerChannel(
+              listener.getChannel(),
+              SelectionKey.OP_ACCEPT,
+              () -> acceptStreams(transport.getName(), listener)));
     }
     localAddress =
         new NodeAddress(
@@ -280,12 +282,17 @@ public final class NodeNetwork implements Network, Closeable {
       }
     } catch (IOException exception) {
       LOGGER.warn("cannot accept a {} connection: {}", transportName, exception.toString());
+      // Without a free file descriptor the channel stays ready, so it waits for the next tick.
+      acceptKeys.get(streamListeners.indexOf(listener)).interestOps(0);
     }
   }
 
   private void handleTick() {
     loop.setPauseNanos(
         !worker && inboundConnections.size() >= BATCHING_CONNECTION_COUNT ? BATCHING_NANOS : 0);
+    acceptKeys.stream()
+        .filter(SelectionKey::isValid)
+        .forEach(key -> key.interestOps(SelectionKey.OP_ACCEPT));
     pingBudget.startTick(links.size());
     links.values().forEach(OutboundLink::handleTick);
     List.copyOf(inboundConnections).forEach(InboundConnection::handleTick);

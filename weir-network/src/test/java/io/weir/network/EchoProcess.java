@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 
 /** A child JVM whose node returns each message to its sender. */
@@ -24,9 +25,17 @@ final class EchoProcess implements AutoCloseable {
    * transport}.
    */
   EchoProcess(String transport, int port) throws IOException {
+    this(transport, port, "");
+  }
+
+  /** Runs {@code shellPrefix} in the shell that the process replaces. */
+  EchoProcess(String transport, int port, String shellPrefix) throws IOException {
     String launcher = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     process =
         new ProcessBuilder(
+                "sh",
+                "-c",
+                shellPrefix + "exec \"$0\" \"$@\"",
                 launcher,
                 "-Xmx64m",
                 "-cp",
@@ -67,6 +76,10 @@ final class EchoProcess implements AutoCloseable {
                 .start()
                 .waitFor())
         .isZero();
+  }
+
+  Duration getCpuTime() {
+    return process.info().totalCpuDuration().orElseThrow();
   }
 
   void killProcess() {

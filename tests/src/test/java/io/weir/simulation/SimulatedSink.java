@@ -58,6 +58,9 @@ final class SimulatedSink implements ClaimableSink<String> {
   boolean available = true;
   boolean hashConsistent = true;
 
+  /** Makes the destination unavailable after its next publication, whose response is lost. */
+  boolean failsAfterPublication;
+
   /** Makes each upstream task fail at its start. */
   boolean encoderFails;
 
@@ -230,6 +233,8 @@ final class SimulatedSink implements ClaimableSink<String> {
                 .forEach(SimulatedSink.this::checkChunk);
             prepared = List.of();
             shard.recordProgress(context, lastSequence);
+            available &= !failsAfterPublication;
+            checkAvailable();
             faults.injectFault();
           }
 

@@ -19,7 +19,6 @@ import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.Retention;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.store.MemoryStore;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -336,7 +335,6 @@ final class SinkProgressSimulationTest {
   }
 
   @SeededTest(seedCount = 4)
-  @ExpectedFailure(value = "savepoint-drops-publication-limit", timingDependent = true)
   void refusesASavepointWhoseChunksWereStagedBeforeTheProgressCheck(long seed) throws IOException {
     startJob(seed, true);
     callLeader(leader -> leader.stopJob("job"));
@@ -355,6 +353,52 @@ final class SinkProgressSimulationTest {
     job.commits.restartAfter(savepointCheckpointId);
 
     assertRefused(savepoint, "--allow-repeated-output");
+
+    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
+    restoreJob("job", savepoint);
+    killWorkerSoon();
+    assertExactOutput();
+  }
+
+  /**
+   * The savepoint's checkpoint has a limit, and the job has published beyond it before its stop.
+   * With an odd seed, the savepoint passes through a job that never commits.
+   */
+  @SeededTest(seedCount = 8)
+  void continuesASavepointWhoseLimitWasRemovedAfterItsCheckpoint(long seed) {
+    startJob(seed, seed % 4 < 2);
+    callLeader(leader -> leader.stopJob("job"));
+    job.sink.available = false;
+    updateJob(Map.of());
+    runFor(3000);
+    job.sink.encoderFails = true;
+    cluster.expectedErrors.add("injected failure");
+    restartWorkers();
+    waitForError("injected failure");
+    long lineCount = job.sink.lineCount;
+    job.sink.available = true;
+    job.sink.failsAfterPublication = true;
+    MemoryStore savepoint = stopWithSavepoint();
+    assertThat(job.sink.lineCount).isGreaterThan(lineCount);
+    assertThat(cluster.getLastRecord().deployment().base().unpublished()).isTrue();
+    cancelJob("job");
+    job.sink.failsAfterPublication = false;
+    job.sink.available = true;
+    if (seed % 2 == 1) {
+      restoreJob("job", savepoint);
+      waitForError("injected failure");
+      job.sink.available = false;
+      savepoint = stopWithSavepoint();
+      cancelJob("job");
+      // A worker that has not learned of the cancellation would claim the destination.
+      runFor(2000);
+      job.sink.available = true;
+    }
+    job.sink.encoderFails = false;
+
+    restoreJob("job", savepoint);
+
+    assertExactOutput();
   }
 
   @SeededTest(seedCount = 4)

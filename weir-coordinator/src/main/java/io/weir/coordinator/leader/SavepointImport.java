@@ -4,6 +4,7 @@ import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.LimitRemovals;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.SavepointLink;
 import java.util.ArrayList;
@@ -93,6 +94,12 @@ final class SavepointImport {
             donors.put(name, new StateTransfer.Donor(source, Savepoint.getRegionId(name), base));
           }
         });
+    copies.add(
+        context.runInStore(
+            () ->
+                LimitRemovals.readFrom(source, Savepoint.JOB_ID)
+                    .writeTo(
+                        context.services.store().getObjectStore(), planned.describeJob().jobId())));
     // A saved checkpoint can itself be an assembled one, at the end of its attempt's ids.
     int attempt =
         2

@@ -2,12 +2,14 @@ package io.weir.coordinator.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.JobStore;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.LimitRemovals;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.SavepointLink;
 import io.weir.protocol.job.StoreLayout;
@@ -186,14 +188,40 @@ final class Savepoints {
                 .toArray(CompletableFuture<?>[]::new));
     JobRecord record = regions.getFirst().record();
     Deployment.Base base = regions.getFirst().base();
+    CompletableFuture<?> recorded = context.runInStore(() -> exportLimitRemovals(regions, target));
     // A savepoint does not depend on a worker.
     return planning
         .describePlan(base.plan(), record.deployment())
         .exceptionally(_ -> base.plan())
         .thenCompose(
             plan ->
-                exported.thenCompose(
-                    _ -> exportCheckpoint(record, base.withPlan(plan), target, names)));
+                CompletableFuture.allOf(recorded, exported)
+                    .thenCompose(
+                        _ -> exportCheckpoint(record, base.withPlan(plan), target, names)));
+  }
+
+  /** A region without a checkpoint of its own has the limits of the job's savepoint. */
+  private void exportLimitRemovals(List<PinnedRegion> regions, ObjectStore target)
+      throws IOException {
+    if (regions.stream().noneMatch(region -> region.base().unpublished())) {
+      return;
+    }
+    ObjectStore store = jobStore.getObjectStore();
+    String jobId = regions.getFirst().record().deployment().job().getSubmissionId();
+    int minAttempt =
+        regions.stream()
+            .mapToInt(region -> region.record().deployment().attempt())
+            .min()
+            .orElseThrow();
+    // A worker may still run an earlier attempt.
+    store.putObject(
+        StoreLayout.getLimitFencePrefix(jobId) + minAttempt, ObjectContent.wrapBytes(new byte[0]));
+    var markerNames = new ArrayList<String>();
+    store.scanObjects(StoreLayout.getClaimPrefix(jobId), marker -> markerNames.add(marker.name()));
+    if (regions.stream().anyMatch(region -> region.base().savepoint())) {
+      markerNames.addAll(LimitRemovals.readFrom(store, jobId).markerNames());
+    }
+    new LimitRemovals(markerNames).writeTo(target, Savepoint.JOB_ID);
   }
 
   private CompletableFuture<Savepoint> exportCheckpoint(

@@ -50,11 +50,15 @@ public final class StoreLayout {
     return STATE_FILE_PREFIX + formatId(checkpointId) + "-";
   }
 
+  public static String getClaimPrefix(String jobId) {
+    return getJobPrefix(jobId) + "claims/";
+  }
+
   /** Returns the empty object that ends the publication limit which {@code attempt} has set. */
   public static String getClaimObject(String jobId, String sinkId, int shard, int attempt) {
-    return "%sclaims/%s-%s-%s"
+    return "%s%s-%s-%s"
         .formatted(
-            getJobPrefix(jobId),
+            getClaimPrefix(jobId),
             UUID.nameUUIDFromBytes(sinkId.getBytes(StandardCharsets.UTF_8)),
             shard,
             attempt);
@@ -63,6 +67,19 @@ public final class StoreLayout {
   /** Returns the empty object that {@code attempt} writes before it resets a shard's progress. */
   public static String getResetObject(String jobId, String sinkId, int shard, int attempt) {
     return getClaimObject(jobId, sinkId, shard, attempt) + "-reset";
+  }
+
+  /**
+   * Returns the prefix of the empty objects that keep earlier attempts from removing a publication
+   * limit. Each name ends with "-" and the first attempt that still may. They outlast the job, as a
+   * paused worker can.
+   */
+  public static String getLimitFencePrefix(String jobId) {
+    return "coordinator/limit-fences/" + jobId + "/attempt-";
+  }
+
+  static String getLimitRemovalsObject(String jobId) {
+    return getJobPrefix(jobId) + "limit-removals";
   }
 
   static String getSavepointLinkObject(String jobId) {

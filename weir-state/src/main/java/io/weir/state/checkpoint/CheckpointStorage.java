@@ -8,6 +8,7 @@ import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.KeyGroupRange;
+import io.weir.protocol.job.LimitRemovals;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.Blob;
 import io.weir.state.CheckpointPart;
@@ -172,8 +173,17 @@ public final class CheckpointStorage implements JobStorage {
 
   @Override
   public boolean hasMarker(String objectName) throws IOException {
-    return store.listObjects(objectName, "").stream()
-        .anyMatch(object -> object.name().equals(objectName));
+    return listMarkers(objectName).contains(objectName);
+  }
+
+  @Override
+  public List<String> listMarkers(String prefix) throws IOException {
+    return store.listObjects(prefix, "").stream().map(ObjectInfo::name).toList();
+  }
+
+  @Override
+  public LimitRemovals readLimitRemovals(String submissionId) throws IOException {
+    return LimitRemovals.readFrom(store, submissionId);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.weir.state.checkpoint;
 
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.KeyGroupRange;
+import io.weir.protocol.job.LimitRemovals;
 import io.weir.state.Blob;
 import io.weir.state.CheckpointPart;
 import io.weir.state.KeyedSnapshot;
@@ -83,6 +84,11 @@ public interface JobStorage {
   void putMarker(String objectName) throws IOException;
 
   boolean hasMarker(String objectName) throws IOException;
+
+  List<String> listMarkers(String prefix) throws IOException;
+
+  /** Returns those of the savepoint from which the job {@code submissionId} has started. */
+  LimitRemovals readLimitRemovals(String submissionId) throws IOException;
 
   /** Reads the index of one object. Each call returns new blobs, which load on demand. */
   List<TaskSnapshot> readCheckpoint(long checkpointId, int objectIndex) throws IOException;

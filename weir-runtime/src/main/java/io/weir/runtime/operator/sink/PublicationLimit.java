@@ -1,10 +1,14 @@
 package io.weir.runtime.operator.sink;
 
+import io.weir.api.connector.FencedException;
+import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.snapshot.RestoredState.Section;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
 
 /**
  * The last chunk that the job may have published, until a writer of this attempt has passed its
@@ -40,6 +44,29 @@ final class PublicationLimit {
             .findFirst()
             .orElse(attemptLimit);
     stored = !limit.equals(attemptLimit);
+  }
+
+  /**
+   * Returns the last chunk up to {@code lastSequence} that the savepoint's job {@code originId} may
+   * have published. Blocks if the savepoint has a limit.
+   */
+  static long applySavepointLimit(OperatorContext context, String originId, long lastSequence) {
+    List<Section<Stored>> sections = context.restored().readSections(SECTION, Stored.class);
+    if (sections.isEmpty()) {
+      return lastSequence;
+    }
+    Stored saved = sections.getFirst().value();
+    try {
+      return context
+              .storage()
+              .readLimitRemovals(context.deployment().job().getSubmissionId())
+              .markerNames()
+              .contains(getMarkerName(context, originId, saved))
+          ? lastSequence
+          : Math.min(lastSequence, saved.sequence());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   synchronized long applyLimit(long sequence) {
@@ -84,16 +111,34 @@ final class PublicationLimit {
       current = limit;
     }
     context.storage().putMarker(getMarkerName(current));
+    checkUnfenced();
     synchronized (this) {
       removed = true;
     }
   }
 
+  /**
+   * A savepoint writes its fence and then lists the markers. So it has this attempt's marker, or
+   * this attempt publishes nothing.
+   */
+  private void checkUnfenced() throws IOException {
+    Deployment deployment = context.deployment();
+    String prefix = StoreLayout.getLimitFencePrefix(deployment.job().getSubmissionId());
+    for (String fence : context.storage().listMarkers(prefix)) {
+      if (StoreLayout.parseLastNumber(fence) > deployment.attempt()) {
+        throw new FencedException(
+            "attempt=%d precedes the savepoint of object=%s"
+                .formatted(deployment.attempt(), fence));
+      }
+    }
+  }
+
   private String getMarkerName(Stored subject) {
+    return getMarkerName(context, context.deployment().job().getSubmissionId(), subject);
+  }
+
+  private static String getMarkerName(OperatorContext context, String jobId, Stored subject) {
     return StoreLayout.getClaimObject(
-        context.deployment().job().getSubmissionId(),
-        context.vertex().id(),
-        context.getTaskIndex(),
-        subject.attempt());
+        jobId, context.vertex().id(), context.getTaskIndex(), subject.attempt());
   }
 }

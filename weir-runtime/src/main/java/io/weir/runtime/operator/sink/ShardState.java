@@ -41,7 +41,10 @@ record ShardState(
   /** The stored form of version 1. The chunks are consecutive and end at {@code lastSequence}. */
   record StoredVersion1(long lastSequence, List<Integer> chunkBlobs) {}
 
-  /** Returns the state with which the attempt starts. It holds no references to its blobs. */
+  /**
+   * Returns the state with which the attempt starts. It holds no references to its blobs. May
+   * block.
+   */
   static ShardState restoreState(OperatorContext context) {
     Deployment deployment = context.deployment();
     String jobName = deployment.job().name();
@@ -108,13 +111,16 @@ record ShardState(
       return createEmpty(job.name(), Status.UNRECORDED);
     }
     var predecessors = new ArrayList<>(ownership.listContinuedPredecessors());
+    String originId = origin.jobName() + "-" + origin.jobSequence();
     predecessors.add(
         new Predecessor(
-            origin.jobName() + "-" + origin.jobSequence(),
+            originId,
             origin.jobSequence(),
             origin.attempt(),
             0,
-            getLastSequence()));
+            unpublished
+                ? PublicationLimit.applySavepointLimit(context, originId, getLastSequence())
+                : offset));
     predecessors.replaceAll(predecessor -> predecessor.skipChunks(offset));
     boolean recorded =
         (unpublished || (!repeating && !hasNewDestination(context, origin)))

@@ -1,6 +1,13 @@
-# A delayed channel slows another edge
+# A delayed channel holds back the other inputs of a stateful function
 
-- **Found by** `FlowControlTest`, once it required half of the throughput.
-- **How it showed.** In one run on an overloaded machine, the healthy edge carried 40,185 records/s instead of 4,310,322. The output was exact.
-- **Open.** The cause has not been examined.
-- **Test.** The expected failure `FlowControlTest.keepsThroughputBesideADelayedChannel`. Any other violated condition fails it.
+- **Found by** `FlowControlTest`, once it required half of the throughput (TRANS-7).
+- **How it showed.** With one channel delayed by 2 s, the healthy edge into the same function carried about 45,000 records/s instead of 3 to 4 million. Release 0.2.0 has the same 2%. The output is exact.
+- **Cause.** A stateful function on the way to a keyed sink merges its channels by stamp, so it waits for the slowest one. The credits and markers are not involved:
+  the same job with an unkeyed sink keeps 106% of its throughput (`benchmarks/flow delayed-channel-unkeyed --duration 4 --rate 10000`, one run on a busy machine). The published 109% predated stamps.
+- **No fix keeps both promises.** A keyed sink gets each partition's records in offset order, and each function key's results in emission order, whatever the sink's key is.
+  Let partition S have the records s1 and s2, and partition I the records i1 and i2. Task A owns s2 and i1, and task B owns i2 and s1, whose channel is delayed. All four results have the same sink key.
+  If no healthy channel may be delayed, A processes s2 when it arrives and later i1, and B processes i2 before s1. The sink then needs s1 < s2 < i1 < i2 < s1, which no order satisfies.
+  The planner cannot exclude this case, since the sink's key is known only to its encoder. Weir keeps the order, because output may be late but not wrong.
+- **Rejected.** Spilling the healthy channels instead of pausing them would keep the source reading, but its records would wait just as long, and at this rate it would write 1.4 GB for each 2 s.
+- **Open,** for that graph shape. Its output waits for the delayed marker in any case, so what is lost is throughput.
+- **Test.** The expected failure `FlowControlTest.keepsThroughputBesideADelayedChannel`; any other violated condition fails it. The scenario `DELAYED_CHANNEL_UNKEYED` requires the promise without the merge.

@@ -50,6 +50,7 @@ final class FlowControlTest {
         "LARGE_RECORDS",
         "SILENT_FEEDER_EVENTS",
         "BLOCKED_EDGE_TCP",
+        "DELAYED_CHANNEL_UNKEYED",
         "CONNECTION_RESETS",
         "PLUGIN_TRANSPORT"
       })

@@ -57,12 +57,13 @@ final class IsolationScenarios {
     healthy.finishAndVerify(report);
   }
 
-  void runDelayedChannel() throws IOException {
+  /** With {@code isSinkKeyed}, the delayed channel enters a merge by stamp. */
+  void runDelayedChannel(boolean isSinkKeyed) throws IOException {
     var run =
         new JobRun(
             cluster,
             report.scenario(),
-            Map.of("workload", "sum", "side-rate", load.rate() / 100),
+            Map.of("workload", "sum", "side-rate", load.rate() / 100, "keyed-sink", isSinkKeyed),
             "--transport=side-items->*=" + FaultyTcpTransport.NAME);
     compareThroughput(
         run,

@@ -16,6 +16,7 @@ public enum Scenario {
   BLOCKED_EDGE_SHM(2, 12),
   SLEEPING_FUNCTION(2, 12),
   DELAYED_CHANNEL(2, 12),
+  DELAYED_CHANNEL_UNKEYED(2, 12),
   CONNECTION_RESETS(4, 60),
   PLUGIN_TRANSPORT(2, 0),
   TRANSPORT_COST(1, 8);
@@ -48,7 +49,8 @@ public enum Scenario {
       case BLOCKED_EDGE_TCP -> isolation.runBlockedEdge("tcp", Flag.STOP_TASK);
       case BLOCKED_EDGE_SHM -> isolation.runBlockedEdge("shm", Flag.STOP_TASK);
       case SLEEPING_FUNCTION -> isolation.runBlockedEdge("shm", Flag.SLEEP_IN_CALLS);
-      case DELAYED_CHANNEL -> isolation.runDelayedChannel();
+      case DELAYED_CHANNEL -> isolation.runDelayedChannel(true);
+      case DELAYED_CHANNEL_UNKEYED -> isolation.runDelayedChannel(false);
       case CONNECTION_RESETS -> transports.runConnectionResets();
       case TRANSPORT_COST -> transports.runCostComparison();
       case PLUGIN_TRANSPORT -> transports.runPluginTransport();

@@ -20,7 +20,8 @@ import java.util.stream.IntStream;
  *
  * @param paddingBytes added to each encoded result
  */
-record DigestSink(RunDirectory directory, String name, int paddingBytes) implements Sink<Result> {
+record DigestSink(RunDirectory directory, String name, int paddingBytes, boolean isKeyed)
+    implements Sink<Result> {
   private static final int SHARD_COUNT = 2;
   private static final int RESULT_BYTES = 3 * Long.BYTES;
 

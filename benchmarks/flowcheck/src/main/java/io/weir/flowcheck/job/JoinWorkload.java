@@ -96,8 +96,9 @@ final class JoinWorkload implements Workload {
             EVENT_PARTITION_RATE,
             true,
             !silentReadings);
-    alertSink = new DigestSink(directory, "alerts", parameters.getInt("alert-padding-bytes", 0, 0));
-    windowSink = new DigestSink(directory, "windows", 0);
+    alertSink =
+        new DigestSink(directory, "alerts", parameters.getInt("alert-padding-bytes", 0, 0), true);
+    windowSink = new DigestSink(directory, "windows", 0, true);
     slowTask = directory.createReader(Flag.SLOW_TASK);
     stopTask = directory.createReader(Flag.STOP_TASK);
   }

@@ -43,7 +43,12 @@ final class SumWorkload implements Workload {
   SumWorkload(RunDirectory directory, long startMillis, Parameters parameters) {
     this.directory = directory;
     this.startMillis = startMillis;
-    sink = new DigestSink(directory, "sums", 0);
+    sink =
+        new DigestSink(
+            directory,
+            "sums",
+            0,
+            parameters.getChoice("keyed-sink", "true", "false").equals("true"));
     payload = new byte[parameters.getInt("payload-bytes", 100, 0)];
     addLog("items", parameters.getInt("partitions", 2, 1), parameters.getLong("rate", 0, 0));
     long sideRate = parameters.getLong("side-rate", 0, 0);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * A command's arguments, with each {@code @FILE} replaced by the file's. Picocli's own expansion
  * would end an argument at a {@code #}, and does not tell which arguments may be secret.
  */
-final class CommandArguments {
+public final class CommandArguments {
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
   /** As in a shell, a backslash escapes only a quote or a backslash within double quotes. */
@@ -38,7 +38,7 @@ final class CommandArguments {
   private final Set<Path> openFiles = new HashSet<>();
 
   /** Throws {@link IllegalArgumentException} for an argument that was not decoded whole. */
-  CommandArguments(String... commandLine) throws IOException {
+  public CommandArguments(String... commandLine) throws IOException {
     for (int index = 0; index < commandLine.length; index++) {
       checkDecoded(
           commandLine[index],
@@ -48,7 +48,7 @@ final class CommandArguments {
     }
   }
 
-  String[] toArray() {
+  public String[] toArray() {
     return arguments.toArray(String[]::new);
   }
 

@@ -1,6 +1,7 @@
 package io.weir.cli.cluster;
 
 import io.weir.cli.Main;
+import io.weir.cli.process.ErrorFile;
 import io.weir.cli.process.LogRotation;
 import java.io.File;
 import java.io.IOException;
@@ -67,6 +68,9 @@ record LocalNode(
             getMarker().strip(),
             "-D" + LogRotation.FILE_PROPERTY + "=" + getLogFile()));
     command.addAll(jvmOptions);
+    if (role.equals("worker")) {
+      command.addAll(ErrorFile.getJvmOptions(getDataDirectory()));
+    }
     Pattern.compile("\\s+")
         .splitAsStream(System.getenv().getOrDefault("WEIR_JAVA_OPTIONS", ""))
         .filter(option -> !option.isEmpty())

@@ -2,6 +2,7 @@ package io.weir.cli.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.weir.api.Job;
+import io.weir.api.io.ContextClassLoader;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.leader.RefusalException;
 import io.weir.http.ApiClient;
@@ -103,7 +104,8 @@ public final class SavepointCommand {
     var settings =
         new SavepointBuilder.Settings(
             parallelism, createTemporaryDirectory(), Math.max(1L, sortMemoryGib) << 30);
-    try (ObjectStore store = ObjectStores.openStore(location)) {
+    try (ObjectStore store = ObjectStores.openStore(location);
+        var _ = new ContextClassLoader(job.getClass())) {
       if (partIndex == null) {
         SavepointBuilder.buildSavepoint(job, values.asMap(), store, settings);
       } else {

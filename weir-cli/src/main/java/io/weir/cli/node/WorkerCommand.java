@@ -2,6 +2,7 @@ package io.weir.cli.node;
 
 import io.weir.api.store.ObjectStore;
 import io.weir.cli.job.NodeOperations;
+import io.weir.cli.process.ErrorFile;
 import io.weir.cli.process.LogRotation;
 import io.weir.cli.process.MemoryGuard;
 import io.weir.cli.process.MemoryPlan;
@@ -76,6 +77,7 @@ public final class WorkerCommand {
     int threadCount = threads > 0 ? threads : Runtime.getRuntime().availableProcessors();
     if (options.printJvmOptions) {
       plan.getWorkerOptions(threadCount).forEach(System.out::println);
+      ErrorFile.getJvmOptions(options.dataDirectory).forEach(System.out::println);
       return;
     }
     NodeOptions.prepareProcess();
@@ -111,6 +113,7 @@ public final class WorkerCommand {
     StateBackend backend =
         createBackend(options.dataDirectory, store, plan, diskCacheGib, scheduler);
     MemoryGuard.startGuard(plan, backend.getMemory(), scheduler);
+    CrashReporter.installHandlers(network, options.getCoordinators());
     session.startSession(
         new WorkerRuntime(
             scheduler,

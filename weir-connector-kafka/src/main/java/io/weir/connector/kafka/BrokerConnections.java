@@ -1,5 +1,6 @@
 package io.weir.connector.kafka;
 
+import io.weir.api.io.ContextClassLoader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -102,8 +103,10 @@ final class BrokerConnections implements AutoCloseable {
     requestTimeoutMillis = config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG);
     connectTimeoutMillis =
         config.getLong(AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG);
-    selector = NetworkClients.createSelector(config, metrics, responseBuffers);
-    client = NetworkClients.createClient(config, selector, this::resolveHost);
+    try (var _ = new ContextClassLoader(AdminClientConfig.class)) {
+      selector = NetworkClients.createSelector(config, metrics, responseBuffers);
+      client = NetworkClients.createClient(config, selector, this::resolveHost);
+    }
   }
 
   /**

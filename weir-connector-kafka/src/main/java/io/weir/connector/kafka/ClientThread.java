@@ -51,7 +51,11 @@ final class ClientThread {
   /** Starts the thread, or ends its current or next wait for responses. */
   void wakeUp() {
     if (!started.get() && started.compareAndSet(false, true)) {
-      Thread.ofPlatform().daemon().name(name).start(this::runSessions);
+      Thread.ofPlatform()
+          .daemon()
+          .inheritInheritableThreadLocals(false)
+          .name(name)
+          .start(this::runSessions);
     }
     BrokerClient client = activeClient;
     if (client != null) {

@@ -1,9 +1,11 @@
 package io.weir.connector.kafka;
 
 import io.weir.api.Parameters;
+import io.weir.api.io.ContextClassLoader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.compress.Compression;
 
@@ -78,7 +80,15 @@ public final class KafkaSettings {
 
   /** Resolves config providers, which may read files. */
   AdminClientConfig createConfig() {
-    return new AdminClientConfig(properties);
+    try (var _ = new ContextClassLoader(Admin.class)) {
+      return new AdminClientConfig(properties);
+    }
+  }
+
+  Admin createAdmin() {
+    try (var _ = new ContextClassLoader(Admin.class)) {
+      return Admin.create(createConfig().originals());
+    }
   }
 
   BrokerAddresses getAddresses() {

@@ -71,7 +71,7 @@ final class ProgressTopic {
                   output.getReplicaCount(),
                   corrections);
       LOGGER.warn("{}; applying them", requirement);
-      try (Admin admin = Admin.create(settings.createConfig().originals())) {
+      try (Admin admin = settings.createAdmin()) {
         alterConfiguration(admin, name, corrections);
         addReplicas(admin, progress, output);
       } catch (CompletionException exception) {
@@ -95,7 +95,7 @@ final class ProgressTopic {
       return;
     }
     var correction = Map.of(MIN_COMPACTION_LAG_MS_CONFIG, Long.toString(COMPACTION_LAG_MILLIS));
-    try (Admin admin = Admin.create(settings.createConfig().originals())) {
+    try (Admin admin = settings.createAdmin()) {
       alterConfiguration(admin, progress.name(), correction);
     } catch (CompletionException exception) {
       REFUSED_TOPIC_NAMES.add(progress.name());

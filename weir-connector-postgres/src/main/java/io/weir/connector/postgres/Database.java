@@ -3,6 +3,7 @@ package io.weir.connector.postgres;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.weir.api.io.ContextClassLoader;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -62,7 +63,7 @@ final class Database {
       throw new IllegalArgumentException("the PostgreSQL URL is malformed");
     }
     Connection connection;
-    try {
+    try (var _ = new ContextClassLoader(Driver.class)) {
       connection = requireNonNull(new Driver().connect(url, defaults));
     } catch (SQLException exception) {
       // ALLOW_CONNECTIONS false has the SQLSTATE of permanent errors in statements.

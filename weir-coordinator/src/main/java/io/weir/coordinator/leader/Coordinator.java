@@ -114,6 +114,13 @@ public final class Coordinator {
       withLeader(current -> current.handlePlanResponse(response));
     } else if (message instanceof ControlMessage.StoreReached) {
       withLeader(current -> current.handleStoreReached(sender));
+    } else if (message instanceof ControlMessage.CrashReport report) {
+      CrashHistory.Crash crash = workers.crashes.addCrash(sender, report);
+      withLeader(current -> current.handleCrash(crash));
+      services
+          .network()
+          .getLink(sender, Network.AUTO_TRANSPORT)
+          .sendMessage(new ControlMessage.CrashRecorded().encodeMessage());
     }
   }
 

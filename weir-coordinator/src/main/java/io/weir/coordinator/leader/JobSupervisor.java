@@ -137,6 +137,7 @@ final class JobSupervisor {
     Deployment deployment = record.deployment();
     var reports =
         new TaskReports(deployment.plan(), context.workers.listCurrentReports(deployment));
+    JobError stopError = readHistory().findStopError();
     return new JobView(
         createCurrentRecord(),
         failure == null
@@ -145,7 +146,9 @@ final class JobSupervisor {
             && deployer.isRunningOnAllMembers(),
         readHistory().getReportedCheckpointId(),
         progress.findExactCommitAgeMillis(context.workers.getMillis()),
-        record.state() == JobRecord.State.RUNNING ? findStallCause(reports) : null,
+        record.state() == JobRecord.State.RUNNING
+            ? findStallCause(reports)
+            : stopError == null ? null : stopError.message(),
         reports.reports());
   }
 
@@ -356,7 +359,11 @@ final class JobSupervisor {
       }
       recordFailure(new JobError(loss.cause(), "", "", "", false));
     }
-    if (failure != null) {
+    if (group.findStopError() != null) {
+      if (failure == null || context.workers.getMillis() >= restartMillis) {
+        replaceAttempt(false);
+      }
+    } else if (failure != null) {
       if (context.workers.getMillis() >= restartMillis && migration.hasEnoughWorkers()) {
         replaceAttempt(false);
       }
@@ -485,7 +492,23 @@ final class JobSupervisor {
     restartMillis = context.workers.getMillis() + LogRecovery.RETRY_MILLIS;
   }
 
+  private void saveStop(Deployment.@Nullable Base base, JobError error) {
+    Successor successor = Successor.keepJob(record, () -> {}).withState(JobRecord.State.STOPPED);
+    int attempt = group.getNextAttempt();
+    JobRecord stopped =
+        createRecord(new JointRequest.Outcome(this, successor, base, false), attempt);
+    var stop = new JobRecord.Failure(attempt, context.services.scheduler().getEpochMillis(), error);
+    group.saveRecords(
+        List.of(new RegionHistory(stopped, stop, 0, 0).createCurrentRecord()),
+        successor.listener());
+  }
+
   private void saveOutcome(JointRequest.Outcome outcome) {
+    JobError stopError = group.findStopError();
+    if (stopError != null) {
+      saveStop(outcome.base(), stopError);
+      return;
+    }
     try {
       group.saveRecords(
           List.of(createRecord(outcome, group.getNextAttempt())), outcome.successor().listener());

@@ -30,6 +30,7 @@ public final class Leader {
   private final JobTable jobs;
   private final JobLauncher launcher;
   private final RoutingUpgrade routingUpgrade;
+  private final CrashPolicy crashPolicy;
   private boolean ready;
 
   Leader(LeaderContext context) {
@@ -40,6 +41,7 @@ public final class Leader {
     jobs = new JobTable(context, planning);
     launcher = new JobLauncher(context, planning, savepoints, jobs);
     routingUpgrade = new RoutingUpgrade(context, planning);
+    crashPolicy = new CrashPolicy(context, planning, jobs);
     RecordAdoption.adoptRecords(context, this::startLeading);
   }
 
@@ -108,7 +110,9 @@ public final class Leader {
   public CompletableFuture<JobRecord> stopJob(String nameOrId) {
     RegionGroup job = jobs.findJob(nameOrId);
     JobSupervisor main = job.getMainRegion();
+    // A request confirms the stop of a job that has kept ending workers.
     return main.getRecord().state() == JobRecord.State.STOPPED
+            && main.readHistory().findStopError() == null
         ? CompletableFuture.completedFuture(main.getRecord())
         : job.requestHalt(new HaltRequest.Stop(), JointRequest.Cut.PREFERRED)
             .thenApply(_ -> main.getRecord());
@@ -147,6 +151,11 @@ public final class Leader {
 
   void handleStoreReached(NodeAddress sender) {
     prober.handleReply(sender);
+  }
+
+  void handleCrash(CrashHistory.Crash crash) {
+    crashPolicy.handleCrash(crash);
+    reconcileJobs();
   }
 
   void reconcileJobs() {

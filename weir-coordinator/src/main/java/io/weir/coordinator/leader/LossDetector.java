@@ -190,7 +190,7 @@ final class LossDetector {
   private @Nullable String findDefiniteFault() {
     for (NodeAddress member : members) {
       if (workers.hasEnded(member)) {
-        return "the process of " + member.id() + " has ended";
+        return workers.crashes.describeEnd(member);
       }
       Worker worker = workers.getWorker(member);
       if (worker != null

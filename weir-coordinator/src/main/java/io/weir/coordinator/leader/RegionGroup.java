@@ -2,6 +2,7 @@ package io.weir.coordinator.leader;
 
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.RegionRole;
 import io.weir.protocol.job.SourceDirective;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -35,6 +37,9 @@ final class RegionGroup {
 
   private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
   private @Nullable JointRequest request;
+
+  /** See {@link #findStopError}. */
+  private @Nullable JobError stopError;
 
   RegionGroup(LeaderContext context, JobPlanning planning) {
     this.context = context;
@@ -85,7 +90,31 @@ final class RegionGroup {
     return JobView.combineRegions(listRegions().stream().map(JobSupervisor::createView).toList());
   }
 
+  /** Stops all regions at their last checkpoints, without running any further code of the job. */
+  void stopAfterCrashes(JobError error) {
+    stopError = error;
+  }
+
+  /** Returns why the running regions must stop, or null. An earlier leader may have begun that. */
+  @Nullable JobError findStopError() {
+    List<JobSupervisor> regions = listRegions();
+    if (regions.stream()
+        .noneMatch(region -> region.getRecord().state() == JobRecord.State.RUNNING)) {
+      return null;
+    }
+    return regions.stream()
+        .map(region -> region.readHistory().findStopError())
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(stopError);
+  }
+
   void reconcileRegions() {
+    JobError error = findStopError();
+    JointRequest pending = findRequest();
+    if (error != null && pending != null) {
+      pending.failRequest(new RefusalException("job " + getName() + ": " + error.message()));
+    }
     advanceRequest();
     for (JobSupervisor region : listRegions()) {
       if (!region.getRecord().isActive()) {
@@ -227,6 +256,7 @@ final class RegionGroup {
               addRegion(record, 0);
             }
           }
+          stopError = findStopError();
           listener.run();
         });
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Repair;
 import java.util.List;
@@ -67,6 +68,18 @@ record RegionHistory(
                 error ->
                     error.error().causedByJob()
                         && error.attempt() >= CheckpointIds.getAttempt(baseId));
+  }
+
+  /**
+   * Returns why {@link CrashPolicy} has stopped the region, or null once an operator has acted. No
+   * other error has the attempt of a stopped record, which never runs.
+   */
+  @Nullable JobError findStopError() {
+    return record.state() == JobRecord.State.STOPPED
+            && !record.errors().isEmpty()
+            && record.errors().getLast().attempt() == record.deployment().attempt()
+        ? record.errors().getLast().error()
+        : null;
   }
 
   /** Returns the record with the failure and the repairs' states since it was stored. */

@@ -97,6 +97,8 @@ public final class WorkerTable {
     }
   }
 
+  final CrashHistory crashes = new CrashHistory(this);
+
   private final Scheduler scheduler;
   private final Map<NodeAddress, Worker> workers = new LinkedHashMap<>();
   private final Set<NodeAddress> ended = new HashSet<>();
@@ -286,6 +288,14 @@ public final class WorkerTable {
 
   @Nullable Worker getWorker(NodeAddress address) {
     return workers.get(address);
+  }
+
+  /** Returns the last heard process with this id, or null. */
+  @Nullable Worker findLatest(String workerId) {
+    return workers.values().stream()
+        .filter(worker -> worker.address.id().equals(workerId))
+        .max(Comparator.comparingLong(worker -> worker.lastSeenMillis))
+        .orElse(null);
   }
 
   /** Returns the latest reports of an attempt by worker index, with null where none has arrived. */

@@ -4,6 +4,7 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
 import io.weir.codec.Codecs;
+import io.weir.protocol.job.AttemptId;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
@@ -82,6 +83,21 @@ public sealed interface ControlMessage {
 
   /** Sent to a root whose attempt is about to be replaced. */
   record Suspend(String jobId, int attempt) implements ControlMessage {}
+
+  /**
+   * Says why a worker ends by itself. Each replica answers with {@link CrashRecorded}.
+   *
+   * @param threadAttempt the one that the failed thread worked for, or null if that is unknown
+   */
+  record CrashReport(
+      String workerId,
+      @Nullable AttemptId threadAttempt,
+      boolean outOfMemory,
+      String cause,
+      String stackTrace)
+      implements ControlMessage {}
+
+  record CrashRecorded() implements ControlMessage {}
 
   /** One attempt on the sending worker. */
   record AttemptStatus(

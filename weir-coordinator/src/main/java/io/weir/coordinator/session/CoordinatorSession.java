@@ -261,7 +261,9 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
                   .thenApply(
                       _ -> new PlannedJob(deployment.job().id(), deployment.plan(), List.of())));
       case ControlMessage.ProbeStore _ -> probeStore(sender);
+      case ControlMessage.CrashRecorded _ -> {}
       case ControlMessage.Heartbeat _,
+          ControlMessage.CrashReport _,
           ControlMessage.PlanResponse _,
           ControlMessage.StoreReached _ ->
           throw new IllegalStateException(sender.id() + " sent a worker's message to a worker");

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While the threads are mostly idle, actions pass through a {@link SerialQueue}.
  *
- * <p>An exception from an action goes to the default uncaught exception handler.
+ * <p>An exception from an action goes to the default uncaught exception handler. No thread inherits
+ * the context class loader or the thread-local values of the job whose action has started it.
  */
 public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private static final long MAX_CHECK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -99,11 +100,21 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
             IDLE_TIMEOUT_SECONDS,
             TimeUnit.SECONDS,
             new SynchronousQueue<>(),
-            Thread.ofPlatform().daemon().name(name + "-io-", 0).factory(),
+            Thread.ofPlatform()
+                .daemon()
+                .inheritInheritableThreadLocals(false)
+                .name(name + "-io-", 0)
+                .factory(),
             discardAfterClose);
     timer =
         new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().daemon().name(name + "-timer").factory(), discardAfterClose);
+            1,
+            Thread.ofPlatform()
+                .daemon()
+                .inheritInheritableThreadLocals(false)
+                .name(name + "-timer")
+                .factory(),
+            discardAfterClose);
   }
 
   @Override
@@ -267,7 +278,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     boolean inBurst;
 
     LoopThread(Runnable body, String name) {
-      super(body, name);
+      super(null, body, name, 0, false);
       setDaemon(true);
     }
 

@@ -197,7 +197,7 @@ public final class TaskActor {
       if (task != null) {
         task.close();
       }
-    } catch (RuntimeException exception) {
+    } catch (RuntimeException | Error exception) {
       LOGGER.warn("a task failed to close", exception);
     }
     task = null;

@@ -3,6 +3,7 @@ package io.weir.runtime.worker;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.transport.EdgeLog;
+import io.weir.protocol.job.AttemptId;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
@@ -58,6 +59,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
 
   final Deployment deployment;
   final JobStorage storage;
+  private final JobScope scope;
   private final WorkerServices services;
   private final Executor jobMailbox;
   private final long startNanos;
@@ -75,12 +77,15 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   private volatile boolean stopped;
 
   Attempt(
-      WorkerServices services,
+      WorkerServices shared,
       Executor jobMailbox,
       JobStorage storage,
       Deployment deployment,
       int workerIndex) {
-    this.services = services;
+    scope =
+        new JobScope(
+            shared.scheduler(), new AttemptId(deployment.job().id(), deployment.attempt()));
+    services = shared.withResources(scope, shared.buffers());
     this.jobMailbox = jobMailbox;
     this.deployment = deployment;
     this.storage = storage;
@@ -122,6 +127,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
    * tasks' queues.
    */
   void startTasks(Map<TaskId, CompletableFuture<LocalTaskState>> predecessorStates) {
+    scope.setFailureListener(failure -> reportFailure(Failures.describeFailure(failure, "")));
     long loadingCount =
         slots.keySet().stream()
             .filter(
@@ -145,6 +151,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   /** Returns the states that the tasks leave. */
   Map<TaskId, CompletableFuture<LocalTaskState>> stopTasks() {
     stopped = true;
+    scope.setFailureListener(null);
     services.buffers().removeTasks(slots.size());
     var states = new LinkedHashMap<TaskId, CompletableFuture<LocalTaskState>>();
     slots.forEach((id, slot) -> states.put(id, slot.stopTask()));

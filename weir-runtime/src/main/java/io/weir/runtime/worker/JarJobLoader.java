@@ -1,27 +1,35 @@
 package io.weir.runtime.worker;
 
 import io.weir.api.Job;
+import io.weir.api.io.ContextClassLoader;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.JarObjects;
 import io.weir.protocol.job.JobSpec;
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.sql.Driver;
+import java.sql.DriverManager;
 import java.util.LinkedHashMap;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Loads job JARs from the store. The last few stay loaded, so that their compiled code serves later
  * attempts and jobs.
  */
 public final class JarJobLoader implements JobLoader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JarJobLoader.class);
   private static final String JOB_ATTRIBUTE = "Weir-Job";
   private static final int MAX_LOADED_JARS = 8;
   private static final String UPLOAD_ADVICE = ". Upload the JAR again with job update --jar";
@@ -29,15 +37,19 @@ public final class JarJobLoader implements JobLoader {
   /** Has its own lock, since a download or a job's static initializer can block indefinitely. */
   private final class LoadedJar {
     private final String jarObject;
-    private @Nullable Class<? extends Job> jobClass;
+
+    /** Soft, so that the static fields of a job that no longer runs cannot exhaust the heap. */
+    private SoftReference<Class<? extends Job>> reference = new SoftReference<>(null);
 
     LoadedJar(String jarObject) {
       this.jarObject = jarObject;
     }
 
     synchronized Class<? extends Job> getJobClass() throws IOException {
+      Class<? extends Job> jobClass = reference.get();
       if (jobClass == null) {
         jobClass = loadJobClass(jarObject);
+        reference = new SoftReference<>(jobClass);
       }
       return jobClass;
     }
@@ -63,7 +75,7 @@ public final class JarJobLoader implements JobLoader {
   }
 
   private static Job createJob(Class<? extends Job> jobClass) {
-    try {
+    try (var _ = new ContextClassLoader(jobClass)) {
       return jobClass.getConstructor().newInstance();
     } catch (ReflectiveOperationException exception) {
       throw new IllegalArgumentException(
@@ -126,7 +138,14 @@ public final class JarJobLoader implements JobLoader {
     String className = readJobClassName(file);
     var loader = new OpenJarClassLoader(file);
     try {
-      return Class.forName(className, true, loader).asSubclass(Job.class);
+      Class<? extends Job> jobClass = loader.loadClass(className).asSubclass(Job.class);
+      if (loader.findResource("META-INF/services/java.sql.Driver") != null) {
+        registerDrivers(loader);
+      }
+      try (var _ = new ContextClassLoader(jobClass)) {
+        Class.forName(className, true, loader);
+      }
+      return jobClass;
     } catch (ClassNotFoundException | ClassCastException exception) {
       throw new IllegalArgumentException(
           JOB_ATTRIBUTE
@@ -135,6 +154,16 @@ public final class JarJobLoader implements JobLoader {
               + " is not a class of the JAR that implements "
               + Job.class.getName(),
           exception);
+    }
+  }
+
+  /** DriverManager looks for drivers only once, and only in its first caller's context. */
+  private static void registerDrivers(ClassLoader loader) {
+    try (var _ = new ContextClassLoader(JarJobLoader.class)) {
+      var _ = DriverManager.getDrivers();
+      ServiceLoader.load(Driver.class, loader).forEach(_ -> {});
+    } catch (ServiceConfigurationError | LinkageError failure) {
+      LOGGER.warn("cannot load a JDBC driver of the job's JAR: {}", failure.toString());
     }
   }
 

@@ -9,14 +9,33 @@ import java.net.URLClassLoader;
 import java.net.URLConnection;
 import java.net.URLStreamHandler;
 import java.nio.file.Path;
+import java.security.CodeSource;
 import java.util.Collections;
 import java.util.Enumeration;
+import java.util.List;
+import java.util.Set;
+import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the classes and resources of a JAR after its file has been deleted. */
+/**
+ * Serves the classes and resources of a job's JAR, also after its file has been deleted. They take
+ * precedence over the worker's, except for the JDK and the packages that a job shares with Weir.
+ */
 final class OpenJarClassLoader extends URLClassLoader {
+  private static final String SERVICE_PREFIX = "META-INF/services/";
+
+  /** Weir, the annotations that its codecs read, and the facade of the worker's log. */
+  private static final List<String> SHARED_PREFIXES =
+      List.of("io.weir.", "org.jspecify.", "org.slf4j.");
+
+  private static final Set<String> JDK_PACKAGES =
+      ModuleLayer.boot().modules().stream()
+          .flatMap(module -> module.getPackages().stream())
+          .collect(Collectors.toUnmodifiableSet());
+
   static {
     registerAsParallelCapable();
   }
@@ -29,6 +48,59 @@ final class OpenJarClassLoader extends URLClassLoader {
     jar = new JarFile(file.toFile(), true, JarFile.OPEN_READ, JarFile.runtimeVersion());
     // Makes the superclass open the file.
     var _ = super.findResource(JarFile.MANIFEST_NAME);
+  }
+
+  @Override
+  protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+    if (!prefersJar(toResourceName(name))) {
+      return super.loadClass(name, resolve);
+    }
+    synchronized (getClassLoadingLock(name)) {
+      Class<?> loaded = findLoadedClass(name);
+      return loaded != null ? loaded : findClass(name);
+    }
+  }
+
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    JarEntry entry = jar.getJarEntry(toResourceName(name));
+    if (entry == null) {
+      throw new ClassNotFoundException(name);
+    }
+    try (InputStream input = jar.getInputStream(entry)) {
+      byte[] replaced = ExitCalls.replaceCalls(input.readAllBytes());
+      if (replaced == null) {
+        return super.findClass(name);
+      }
+      URL location = getURLs()[0];
+      defineMissingPackage(getPackageName(name), location);
+      return defineClass(
+          name, replaced, 0, replaced.length, new CodeSource(location, entry.getCodeSigners()));
+    } catch (IOException exception) {
+      throw new ClassNotFoundException(name, exception);
+    } catch (IllegalArgumentException _) {
+      // The JVM names the defect of a class file, or accepts one that cannot be transformed.
+      return super.findClass(name);
+    }
+  }
+
+  @Override
+  public @Nullable URL getResource(String name) {
+    return prefersJar(name) ? findResource(name) : super.getResource(name);
+  }
+
+  /** Omits the worker's providers of a service that the JAR defines, since they are no subtypes. */
+  @Override
+  public Enumeration<URL> getResources(String name) throws IOException {
+    if (name.startsWith(SERVICE_PREFIX)
+        && prefersJar(toResourceName(name.substring(SERVICE_PREFIX.length())))) {
+      return findResources(name);
+    }
+    List<URL> resources = Collections.list(super.getResources(name));
+    if (prefersJar(name)) {
+      resources.addFirst(resources.removeLast());
+    }
+    return Collections.enumeration(resources);
   }
 
   /** The default handler of a resource's URL would open the file again. */
@@ -47,6 +119,32 @@ final class OpenJarClassLoader extends URLClassLoader {
   @Override
   public Enumeration<URL> findResources(String name) {
     return Collections.enumeration(Stream.ofNullable(findResource(name)).toList());
+  }
+
+  private boolean prefersJar(String resourceName) {
+    String directory = resourceName.substring(0, resourceName.lastIndexOf('/') + 1);
+    String prefix = directory.replace('/', '.');
+    return SHARED_PREFIXES.stream().noneMatch(prefix::startsWith)
+        && !JDK_PACKAGES.contains(getPackageName(prefix))
+        && jar.getEntry(resourceName) != null;
+  }
+
+  private void defineMissingPackage(String name, URL location) throws IOException {
+    try {
+      if (!name.isEmpty() && jar.getManifest() != null) {
+        definePackage(name, jar.getManifest(), location);
+      }
+    } catch (IllegalArgumentException _) {
+      // An earlier class has defined it.
+    }
+  }
+
+  private static String getPackageName(String className) {
+    return className.substring(0, Math.max(0, className.lastIndexOf('.')));
+  }
+
+  private static String toResourceName(String className) {
+    return className.replace('.', '/') + ".class";
   }
 
   private URLStreamHandler createHandler(String name, String urlFile) {

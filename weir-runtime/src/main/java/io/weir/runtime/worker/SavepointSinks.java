@@ -93,7 +93,7 @@ final class SavepointSinks {
                 .scheduleAction(
                     TimeUnit.MILLISECONDS.toNanos(BACKOFF.computeDelayMillis(failureCount)),
                     () -> runWithRetries(step, failureCount + 1));
-          } catch (RuntimeException | LinkageError failure) {
+          } catch (RuntimeException | Error failure) {
             refuseJob("cannot check whether the job would repeat output: " + failure);
           }
         });

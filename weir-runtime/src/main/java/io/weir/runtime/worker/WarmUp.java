@@ -112,11 +112,11 @@ final class WarmUp {
   static void loadJob(WorkerServices services, Deployment running) {
     JobSpec job = running.job();
     try {
-      createTasks(services, job, running.plan());
       var regionNames = new ArrayList<>(List.of(RegionRole.MAIN.name()));
       services.buildGraph(job).listRegionGraphs().stream()
           .flatMap(graph -> graph.getLogicalGraph().regions().stream())
           .forEach(region -> regionNames.add(region.name()));
+      createTasks(services, job, running.plan());
       for (String name : regionNames) {
         var role = new RegionRole(name, List.of());
         JobSpec region =

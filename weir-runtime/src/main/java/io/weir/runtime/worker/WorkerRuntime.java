@@ -125,7 +125,8 @@ public final class WorkerRuntime implements JobHost {
   public CompletableFuture<PlannedJob> planJob(
       JobSpec job, int threadCount, @Nullable JobPlan previousPlan) {
     var result = new CompletableFuture<PlannedJob>();
-    services
+    WorkerServices scoped = services.withScope(job);
+    scoped
         .scheduler()
         .executeBlocking(
             () -> {
@@ -139,7 +140,7 @@ public final class WorkerRuntime implements JobHost {
                 }
                 var parameters = new Parameters(job.parameters());
                 JobSpec observed = job.withParameters(parameters.asMap());
-                PhysicalGraph graph = services.buildGraph(observed);
+                PhysicalGraph graph = scoped.buildGraph(observed);
                 JobPlan plan =
                     new Planner(graph, job, previousPlan)
                         .createPlan(
@@ -164,10 +165,11 @@ public final class WorkerRuntime implements JobHost {
 
   @Override
   public CompletableFuture<JobPlan> describePlan(JobSpec job, JobPlan plan) {
+    WorkerServices scoped = services.withScope(job);
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            PhysicalGraph graph = services.buildGraph(job);
+            PhysicalGraph graph = scoped.buildGraph(job);
             JobPlan described =
                 plan.isDescribed()
                     ? plan
@@ -186,18 +188,19 @@ public final class WorkerRuntime implements JobHost {
             return plan;
           }
         },
-        services.scheduler()::executeBlocking);
+        scoped.scheduler()::executeBlocking);
   }
 
   @Override
   public CompletableFuture<?> checkRestore(Deployment deployment) {
-    return new SavepointSinks(services, deployment).checkShards();
+    return new SavepointSinks(services.withScope(deployment.job()), deployment).checkShards();
   }
 
   @Override
   public CompletableFuture<?> warmUpJob(Deployment deployment) {
+    WorkerServices scoped = services.withScope(deployment.job());
     return CompletableFuture.runAsync(
-        () -> WarmUp.loadJob(services, deployment), services.scheduler()::executeBlocking);
+        () -> WarmUp.loadJob(scoped, deployment), scoped.scheduler()::executeBlocking);
   }
 
   @Override

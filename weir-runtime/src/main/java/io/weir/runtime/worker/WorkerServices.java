@@ -1,7 +1,9 @@
 package io.weir.runtime.worker;
 
+import io.weir.api.Job;
 import io.weir.api.transport.LogTransportProvider;
 import io.weir.protocol.concurrent.Scheduler;
+import io.weir.protocol.job.AttemptId;
 import io.weir.protocol.job.CoordinatorClient;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.net.Network;
@@ -24,8 +26,17 @@ record WorkerServices(
         otherScheduler, network, coordinator, stateBackend, jobLoader, logTransports, otherBuffers);
   }
 
-  /** Builds a new instance of the job's graph. May block. */
+  /** Returns the services for calls of {@code job} outside an attempt. */
+  WorkerServices withScope(JobSpec job) {
+    return withResources(new JobScope(scheduler, new AttemptId(job.id(), 0)), buffers);
+  }
+
+  /** Builds a new instance of the job's graph, in an action of the scheduler. May block. */
   PhysicalGraph buildGraph(JobSpec job) throws IOException {
-    return new PhysicalGraph(jobLoader.loadJob(job), job.parameters(), job.region().name());
+    Job instance = jobLoader.loadJob(job);
+    if (scheduler instanceof JobScope scope) {
+      scope.setClassLoader(instance.getClass().getClassLoader());
+    }
+    return new PhysicalGraph(instance, job.parameters(), job.region().name());
   }
 }

@@ -1,14 +1,24 @@
 package io.weir.runtime.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.api.Job;
 import io.weir.codec.Codecs;
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.Logger;
 
 final class OpenJarClassLoaderTest {
   @Test
@@ -27,6 +37,83 @@ final class OpenJarClassLoaderTest {
       }
       assertThat(loader.getResource("absent")).isNull();
     }
+  }
+
+  @Test
+  void prefersTheJarExceptForSharedPackages(@TempDir Path directory) throws Exception {
+    String service = "org.junit.platform.engine.TestEngine";
+    try (var loader =
+        createLoader(
+            directory,
+            Map.of(
+                "TestEngine.java",
+                "package org.junit.platform.engine; public interface TestEngine {}",
+                "Engine.java",
+                "public class Engine implements " + service + " {}",
+                "META-INF/services/" + service,
+                "Engine",
+                "Job.java",
+                "package io.weir.api; public interface Job {}",
+                "Own.java",
+                "package io.weir.examples; public interface Own {}",
+                "Logger.java",
+                "package org.slf4j; public interface Logger {}"))) {
+      Class<?> engine = loader.loadClass(service);
+      assertThat(engine.getClassLoader()).isSameAs(loader);
+      assertThat(ServiceLoader.load(engine, loader)).hasSize(1);
+      assertThat(loader.getResourceAsStream("META-INF/services/" + service)).hasContent("Engine");
+      assertThat(loader.getResources("META-INF/MANIFEST.MF").nextElement().getFile())
+          .contains("job.jar");
+      assertThat(loader.loadClass(Job.class.getName())).isSameAs(Job.class);
+      assertThat(loader.loadClass(Logger.class.getName())).isSameAs(Logger.class);
+      assertThat(loader.loadClass("io.weir.examples.Own").getClassLoader()).isSameAs(loader);
+    }
+  }
+
+  /** The branch and the handler need stack maps, which merge one of the JAR's classes. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "System.exit(7)",
+        "Runtime.getRuntime().exit(7)",
+        "Runtime.getRuntime().halt(7)",
+        "java.util.stream.IntStream.of(7).forEach(System::exit)",
+        "java.util.stream.IntStream.of(7).forEach(Runtime.getRuntime()::halt)"
+      })
+  void replacesAnExitByAnError(String statement, @TempDir Path directory) throws Exception {
+    String source =
+        """
+        package example;
+        public class Exit implements Runnable {
+          public void run() {
+            Runnable other = hashCode() == 0 ? new Exit() : () -> {};
+            try { if (other != this) %s; } catch (Exception exception) { other.run(); }
+          }
+        }
+        """;
+    try (var loader = createLoader(directory, Map.of("Exit.java", source.formatted(statement)))) {
+      Class<? extends Runnable> type = loader.loadClass("example.Exit").asSubclass(Runnable.class);
+      assertThatThrownBy(type.getConstructor().newInstance()::run)
+          .hasMessageContaining("(7), which would end the worker");
+    }
+  }
+
+  private static OpenJarClassLoader createLoader(Path directory, Map<String, String> textsByName)
+      throws IOException {
+    Path classes = directory.resolve("classes");
+    var arguments = new ArrayList<>(List.of("-proc:none", "-d", classes.toString()));
+    for (var entry : textsByName.entrySet()) {
+      Path file = classes.resolve(entry.getKey());
+      Files.createDirectories(file.getParent());
+      Files.writeString(file, entry.getValue());
+      if (entry.getKey().endsWith(".java")) {
+        arguments.add(file.toString());
+      }
+    }
+    runTool("javac", arguments.toArray(String[]::new));
+    Path jar = directory.resolve("job.jar");
+    runTool("jar", "cf", jar.toString(), "-C", classes.toString(), ".");
+    return new OpenJarClassLoader(jar);
   }
 
   private static void runTool(String name, String... arguments) {

@@ -28,7 +28,12 @@ final class Hedger implements AutoCloseable {
   static final long SMALL_REQUEST_BYTES = 256 * 1024;
 
   private final ExecutorService executor =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("s3-put-", 0).factory());
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform()
+              .daemon()
+              .inheritInheritableThreadLocals(false)
+              .name("s3-put-", 0)
+              .factory());
   private final long[] latencyNanos = new long[SAMPLE_COUNT];
   private long requestCount;
 

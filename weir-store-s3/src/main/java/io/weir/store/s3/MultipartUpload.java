@@ -62,7 +62,12 @@ final class MultipartUpload implements WritableByteChannel {
             StandardOpenOption.DELETE_ON_CLOSE);
     executor =
         Executors.newFixedThreadPool(
-            connectionCount, Thread.ofPlatform().daemon().name("s3-part-", 0).factory());
+            connectionCount,
+            Thread.ofPlatform()
+                .daemon()
+                .inheritInheritableThreadLocals(false)
+                .name("s3-part-", 0)
+                .factory());
   }
 
   @Override

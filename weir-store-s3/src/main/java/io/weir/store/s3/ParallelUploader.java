@@ -111,7 +111,11 @@ final class ParallelUploader {
     Instant now = Instant.now();
     Instant dueTime = nextCleanupTime.get();
     if (now.isAfter(dueTime) && nextCleanupTime.compareAndSet(dueTime, now.plus(MAX_UPLOAD_AGE))) {
-      Thread.ofPlatform().daemon().name("s3-cleanup").start(() -> abortExpiredUploads(now));
+      Thread.ofPlatform()
+          .daemon()
+          .inheritInheritableThreadLocals(false)
+          .name("s3-cleanup")
+          .start(() -> abortExpiredUploads(now));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.weir.store.s3;
 
+import io.weir.api.io.ContextClassLoader;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
@@ -282,7 +283,7 @@ final class S3Store implements ScanningStore {
   }
 
   private <T> T translateErrors(String name, Request<T> request) throws IOException {
-    try {
+    try (var _ = new ContextClassLoader(S3Store.class)) {
       return request.sendRequest();
     } catch (NoSuchKeyException _) {
       throw new NoSuchFileException(name);

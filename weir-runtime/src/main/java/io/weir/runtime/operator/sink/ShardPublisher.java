@@ -189,7 +189,7 @@ final class ShardPublisher {
       }
     } catch (IOException | UncheckedIOException exception) {
       scheduleRetry(exception, () -> attemptCheck(passListener));
-    } catch (RuntimeException | LinkageError exception) {
+    } catch (RuntimeException | Error exception) {
       stopPublishing(exception);
     }
   }
@@ -211,7 +211,7 @@ final class ShardPublisher {
             .scheduler()
             .scheduleAction(MAX_PREPARED_NANOS, () -> expirePreparation(lastSequence));
       }
-    } catch (IOException | RuntimeException | LinkageError _) {
+    } catch (IOException | RuntimeException | Error _) {
       // The publication repeats the work with a new writer, and reports an error that persists.
       closeWriter();
     }
@@ -249,7 +249,7 @@ final class ShardPublisher {
       closeWriter();
       scheduleRetry(exception, () -> attemptPublication(chunks));
       return;
-    } catch (RuntimeException | LinkageError exception) {
+    } catch (RuntimeException | Error exception) {
       stopPublishing(exception);
     }
     chunks.releaseBlobs();
@@ -284,7 +284,7 @@ final class ShardPublisher {
       closeWriter();
       logRetry(TimeUnit.NANOSECONDS.toMillis(CONFIRMATION_DELAY_NANOS), exception);
       scheduleConfirmation(publishedSequence);
-    } catch (RuntimeException | LinkageError exception) {
+    } catch (RuntimeException | Error exception) {
       stopPublishing(exception);
     }
   }
@@ -421,7 +421,7 @@ final class ShardPublisher {
       if (closing != null) {
         closing.close();
       }
-    } catch (RuntimeException exception) {
+    } catch (RuntimeException | Error exception) {
       LOGGER.warn(
           "sink={} shard={} failed to close its writer",
           context.vertex().id(),

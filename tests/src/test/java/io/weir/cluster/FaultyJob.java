@@ -1,0 +1,121 @@
+package io.weir.cluster;
+
+import io.weir.api.Graph;
+import io.weir.api.Job;
+import io.weir.api.Parameters;
+import io.weir.api.connector.ChunkBuilder;
+import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.Sink;
+import io.weir.api.connector.SinkEncoder;
+import io.weir.api.connector.SinkWriter;
+import io.weir.connector.file.FileFormat;
+import io.weir.connector.file.FileSink;
+import io.weir.connector.file.FileSource;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Copies the rows in the directory {@code input}. At a negative id, it causes the {@code fault}. It
+ * fails wherever its JAR's loader is not the context class loader.
+ */
+public final class FaultyJob implements Job {
+  record Row(long id) {}
+
+  private record CheckingSink(Sink<Row> sink, String fault) implements Sink<Row> {
+    @Override
+    public int getShardCount() {
+      return sink.getShardCount();
+    }
+
+    @Override
+    public SinkEncoder<Row> createEncoder() {
+      return sink.createEncoder();
+    }
+
+    @Override
+    public int fetchPartitionCount() throws IOException {
+      return sink.fetchPartitionCount();
+    }
+
+    @Override
+    public ChunkBuilder createChunkBuilder(int partitionCount) {
+      return sink.createChunkBuilder(partitionCount);
+    }
+
+    @Override
+    public SinkWriter openWriter(ConnectorContext context, int shard) throws IOException {
+      checkClassLoader();
+      if (fault.equals("sink")) {
+        Runtime.getRuntime().halt(2);
+      }
+      return sink.openWriter(context, shard);
+    }
+  }
+
+  static {
+    checkClassLoader();
+  }
+
+  @Override
+  public void buildGraph(Graph graph, Parameters parameters) {
+    checkClassLoader();
+    String fault = parameters.getString("fault", "none");
+    Path input = Path.of(parameters.getString("input"));
+    Path output = Path.of(parameters.getString("output"));
+    graph
+        .readFrom("input", FileSource.followFiles(input, FileFormat.ofCsv(Row.class)))
+        .map(
+            Row.class,
+            row -> {
+              checkClassLoader();
+              if (row.id() < 0) {
+                causeFault(fault);
+              }
+              return row;
+            })
+        .writeTo(
+            "output", new CheckingSink(FileSink.of(output, FileFormat.ofCsv(Row.class)), fault));
+  }
+
+  private static void checkClassLoader() {
+    ClassLoader loader = Thread.currentThread().getContextClassLoader();
+    if (!FaultyJob.class.getClassLoader().equals(loader)) {
+      throw new IllegalStateException("the context class loader is " + loader);
+    }
+  }
+
+  @SuppressWarnings({"SystemExitOutsideMain", "restricted", "ModifiedButNotUsed"})
+  private static void causeFault(String fault) {
+    switch (fault) {
+      case "exit" -> System.exit(1);
+      case "thread" -> {
+        Thread.ofPlatform()
+            .start(
+                () -> {
+                  throw new IllegalStateException("injected");
+                });
+        while (true) {
+          LockSupport.park();
+        }
+      }
+      case "heap" -> {
+        for (var arrays = new ArrayList<byte[]>(); ; ) {
+          arrays.add(new byte[1 << 20]);
+        }
+      }
+      case "native" -> MemorySegment.ofAddress(8).reinterpret(8).set(ValueLayout.JAVA_LONG, 0, 1);
+      case "reflection" -> {
+        try {
+          System.class.getMethod("exit", int.class).invoke(null, 1);
+        } catch (ReflectiveOperationException exception) {
+          throw new IllegalStateException(exception);
+        }
+      }
+      default -> {}
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.weir.coordinator.leader;
+
+import io.weir.coordinator.leader.CrashHistory.Crash;
+import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.AttemptId;
+import io.weir.protocol.job.JobError;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Stops a job that keeps ending workers. See journal/bug-faulty-job-ends-all-workers.md. */
+final class CrashPolicy {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CrashPolicy.class);
+
+  private final LeaderContext context;
+  private final JobPlanning planning;
+  private final JobTable jobs;
+
+  /** The jobs that were stopped after a crash that another job may have caused. */
+  private final Map<RegionGroup, Crash> uncertainStops = new HashMap<>();
+
+  /** A job is resumed only once, since two jobs can both be faulty. */
+  private final Set<RegionGroup> resumedJobs = new HashSet<>();
+
+  CrashPolicy(LeaderContext context, JobPlanning planning, JobTable jobs) {
+    this.context = context;
+    this.planning = planning;
+    this.jobs = jobs;
+  }
+
+  void handleCrash(Crash crash) {
+    LOGGER.warn("{} in {}", crash.describeCrash(), crash.attempts());
+    List<Crash> history = context.workers.crashes.listCrashes();
+    RegionGroup job = findSuspect(crash, history);
+    if (job == null || !isRunning(job)) {
+      return;
+    }
+    Crash earlier =
+        history.reversed().stream()
+            .filter(other -> isRepetition(other, crash, job))
+            .findFirst()
+            .orElse(null);
+    if (earlier == null) {
+      return;
+    }
+    String message =
+        "the job is stopped with its state, since it keeps ending workers: %s, and %s. Correct it with job update, or continue with job resume"
+            .formatted(earlier.describeCrash(), crash.describeCrash());
+    LOGGER.error("job={}: {}", job.getName(), message);
+    job.stopAfterCrashes(new JobError(message, crash.report().stackTrace(), "", "", true));
+    uncertainStops.remove(job);
+    if (isUncertain(crash)) {
+      resumeFormerSuspects(job, crash, history);
+      uncertainStops.put(job, crash);
+    }
+  }
+
+  /** Without a marked thread, it prefers a job that other crashes name, and then the newest. */
+  private @Nullable RegionGroup findSuspect(Crash crash, List<Crash> history) {
+    if (crash.report().threadAttempt() != null) {
+      return findThreadJob(crash);
+    }
+    return jobs.listJobs().stream()
+        .filter(job -> isRunning(job) && !listAttempts(crash, job).isEmpty())
+        .max(
+            Comparator.comparingLong(
+                    (RegionGroup job) ->
+                        history.stream().filter(other -> job.equals(findThreadJob(other))).count())
+                .thenComparingLong(job -> job.getSpec().sequence()))
+        .orElse(null);
+  }
+
+  /**
+   * Crashes of one attempt show no repetition, and those of one worker may be its machine's fault.
+   */
+  private boolean isRepetition(Crash earlier, Crash crash, RegionGroup job) {
+    List<AttemptId> attempts = listAttempts(earlier, job);
+    RegionGroup named = findThreadJob(earlier);
+    boolean implicated =
+        earlier.report().threadAttempt() == null
+            || job.equals(named)
+            || (named != null && isUncertain(earlier) && !isRunning(named));
+    return implicated
+        && !attempts.isEmpty()
+        && !attempts.containsAll(listAttempts(crash, job))
+        && (!earlier.report().workerId().equals(crash.report().workerId())
+            || context.workers.listAvailable().isEmpty());
+  }
+
+  /** Resumes the jobs that ran beside {@code job}, and whose stop has not ended the crashes. */
+  private void resumeFormerSuspects(RegionGroup job, Crash crash, List<Crash> history) {
+    uncertainStops.forEach(
+        (former, formerCrash) -> {
+          if (history.contains(formerCrash)
+              && !listAttempts(formerCrash, job).isEmpty()
+              && listAttempts(crash, former).isEmpty()
+              && former.getMainRegion().readHistory().findStopError() != null
+              && resumedJobs.add(former)) {
+            LOGGER.warn("job={} resumes, since workers have ended without it", former.getName());
+            var _ = new JobUpdate(context, planning, former, former.getSpec()).runUpdate();
+          }
+        });
+  }
+
+  /** The thread that finds the heap full need not be the one that has filled it. */
+  private static boolean isUncertain(Crash crash) {
+    return crash.report().threadAttempt() == null || crash.report().outOfMemory();
+  }
+
+  /** Returns null for a crash in planning, whose code may be that of a refused update. */
+  private @Nullable RegionGroup findThreadJob(Crash crash) {
+    return jobs.listJobs().stream()
+        .filter(job -> isAttemptOf(crash.report().threadAttempt(), job))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static List<AttemptId> listAttempts(Crash crash, RegionGroup job) {
+    return crash.attempts().stream().filter(attempt -> isAttemptOf(attempt, job)).toList();
+  }
+
+  private static boolean isAttemptOf(@Nullable AttemptId attempt, RegionGroup job) {
+    return attempt != null && attempt.attempt() > 0 && job.findRegion(attempt.jobId()) != null;
+  }
+
+  private static boolean isRunning(RegionGroup job) {
+    return job.getMainRegion().getRecord().state() == JobRecord.State.RUNNING
+        && job.findStopError() == null;
+  }
+}

@@ -1,0 +1,141 @@
+package io.weir.runtime.worker;
+
+import io.weir.protocol.concurrent.Scheduler;
+import io.weir.protocol.concurrent.ThreadScheduler;
+import io.weir.protocol.job.AttemptId;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the actions of one attempt with the job's context class loader, and marks their threads and
+ * the threads that they start as the job's. Thread-safe.
+ */
+public final class JobScope implements Scheduler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JobScope.class);
+
+  /** {@code inherited} is true in a thread that the job has started. */
+  private record Binding(JobScope scope, boolean inherited) {}
+
+  private static final InheritableThreadLocal<@Nullable Binding> BINDING =
+      new InheritableThreadLocal<>() {
+        @Override
+        protected @Nullable Binding childValue(@Nullable Binding parent) {
+          return parent == null ? null : new Binding(parent.scope(), true);
+        }
+      };
+
+  private final Scheduler scheduler;
+  private final AttemptId attemptId;
+  private final String threadNameSuffix;
+  private final Binding binding = new Binding(this, false);
+  private volatile @Nullable ClassLoader classLoader;
+  private volatile @Nullable Consumer<Throwable> failureListener;
+
+  /** The attempt is 0 for planning and the other calls outside an attempt. */
+  JobScope(Scheduler scheduler, AttemptId attemptId) {
+    this.scheduler = scheduler;
+    this.attemptId = attemptId;
+    threadNameSuffix = attemptId.formatThreadNameSuffix();
+  }
+
+  /** Returns the attempt that the current thread works for or has failed in, or null. */
+  public static @Nullable AttemptId findCurrentAttempt() {
+    Binding current = BINDING.get();
+    return current == null ? null : current.scope().attemptId;
+  }
+
+  /**
+   * Takes an uncaught exception of the current thread, and fails the running attempt that has
+   * started the thread. Returns false if the thread is one of the worker's own.
+   */
+  public static boolean handleUncaughtException(Throwable failure) {
+    Thread thread = Thread.currentThread();
+    Binding current = BINDING.get();
+    if (current == null ? !(thread instanceof ForkJoinWorkerThread) : !current.inherited()) {
+      return false;
+    }
+    Consumer<Throwable> listener = current == null ? null : current.scope().failureListener;
+    if (listener != null) {
+      listener.accept(failure);
+    } else {
+      // The message may contain secret parameters.
+      LOGGER.warn(
+          "thread={}, which belongs to no running attempt, failed with {} at {}",
+          thread.getName(),
+          failure.getClass().getName(),
+          failure.getStackTrace());
+    }
+    return true;
+  }
+
+  /** {@code listener} receives the uncaught exceptions of the threads that the job has started. */
+  void setFailureListener(@Nullable Consumer<Throwable> listener) {
+    failureListener = listener;
+  }
+
+  /** Applies to the current action, which must be one of this scope, and to all later ones. */
+  void setClassLoader(ClassLoader loader) {
+    classLoader = loader;
+    Thread.currentThread().setContextClassLoader(loader);
+  }
+
+  @Override
+  public long getNanoTime() {
+    return scheduler.getNanoTime();
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return scheduler.getEpochMillis();
+  }
+
+  @Override
+  public void executeAction(Runnable action) {
+    scheduler.executeAction(() -> runAction(action));
+  }
+
+  @Override
+  public void continueAction(Runnable action) {
+    scheduler.continueAction(() -> runAction(action));
+  }
+
+  @Override
+  public void executeBlocking(Runnable action) {
+    scheduler.executeBlocking(
+        () -> {
+          String name = Thread.currentThread().getName();
+          runAction(action);
+          if (scheduler instanceof ThreadScheduler) {
+            Thread.currentThread().setName(name);
+          }
+        });
+  }
+
+  @Override
+  public void scheduleAction(long delayNanos, Runnable action) {
+    scheduler.scheduleAction(delayNanos, action);
+  }
+
+  /**
+   * An event-loop thread keeps the name after the action, since each change is a system call. An
+   * exception leaves the binding to the uncaught exception handler.
+   */
+  private void runAction(Runnable action) {
+    Thread thread = Thread.currentThread();
+    if (scheduler instanceof ThreadScheduler && !thread.getName().endsWith(threadNameSuffix)) {
+      thread.setName(AttemptId.removeThreadNameSuffix(thread.getName()) + threadNameSuffix);
+    }
+    ClassLoader previous = thread.getContextClassLoader();
+    ClassLoader loader = classLoader;
+    if (loader != null) {
+      thread.setContextClassLoader(loader);
+    }
+    BINDING.set(binding);
+    action.run();
+    BINDING.set(null);
+    thread.setContextClassLoader(previous);
+  }
+}

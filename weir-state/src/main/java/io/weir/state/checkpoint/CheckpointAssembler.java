@@ -1,5 +1,9 @@
 package io.weir.state.checkpoint;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Optional;
+import java.util.UUID;
+
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
@@ -37,7 +41,7 @@ public final class CheckpointAssembler {
   private final List<CheckpointObject.TaskEntry> tasks = new ArrayList<>();
   private final List<BlobReader> newBlobs = new ArrayList<>();
   private final Map<String, CheckpointObject.Index> indexesByName = new HashMap<>();
-  private final Map<String, String> copiedFiles = new HashMap<>();
+  private final ObjectNameSet copiedNames = new ObjectNameSet();
   private long indexOffset = CheckpointObject.HEADER_BYTES;
   private int vertexCount;
 
@@ -104,19 +108,21 @@ public final class CheckpointAssembler {
         blob -> addBlob(blob.length(), blob.checksum(), () -> blob.readBytes(source, sourceJobId));
     CheckpointObject.KeyedEntry keyed = task.keyedState();
     if (keyed != null) {
-      byte[] manifest =
-          copyFiles(
-                  source,
-                  sourceJobId,
-                  Manifest.readFrom(keyed.manifest().readBytes(source, sourceJobId)))
-              .toBytes();
+      BlobLocation stored = keyed.manifest();
+      copyFiles(source, sourceJobId, Manifest.readFrom(stored.readBytes(source, sourceJobId)));
+      // The manifests of all tasks together can exceed the heap, so each is read again.
+      BlobReader reader =
+          () ->
+              renameFiles(sourceJobId, Manifest.readFrom(stored.readBytes(source, sourceJobId)))
+                  .toBytes();
+      byte[] manifest = reader.readBytes();
       keyed =
           new CheckpointObject.KeyedEntry(
               keyed.range(),
               addBlob(
                   manifest.length,
                   Checksums.computeChecksum(manifest, 0, manifest.length),
-                  () -> manifest),
+                  reader),
               keyed.deltas().stream().map(copier).toList(),
               List.of());
     }
@@ -134,15 +140,14 @@ public final class CheckpointAssembler {
     return new BlobLocation(checkpointId, 0, indexOffset - length, length, checksum);
   }
 
-  private Manifest copyFiles(ObjectStore source, String sourceJobId, Manifest manifest)
-      throws IOException {
+  private Manifest renameFiles(String sourceJobId, Manifest manifest) {
     var namespaces = new ArrayList<Manifest.NamespaceRuns>();
     for (Manifest.NamespaceRuns namespace : manifest.namespaces()) {
       var runs = new ArrayList<Run>();
       for (Run run : namespace.runs()) {
         runs.add(
             new Run(
-                copyFile(source, sourceJobId, run.file()),
+                getCopyName(sourceJobId, run.file()),
                 run.index(),
                 run.dataBytes(),
                 run.entryCount(),
@@ -155,21 +160,33 @@ public final class CheckpointAssembler {
     return new Manifest(namespaces);
   }
 
-  private String copyFile(ObjectStore source, String sourceJobId, String file) throws IOException {
-    String ownName = StoreLayout.getJobPrefix(sourceJobId) + file;
-    String copy = copiedFiles.get(ownName);
-    if (copy == null) {
-      SavepointLink link = SavepointLink.readFrom(source, sourceJobId);
-      String name = link != null && link.containsFile(file) ? link.getJobPrefix() + file : ownName;
-      ObjectInfo object =
-          source.listObjects(name, "").stream()
-              .filter(found -> found.name().equals(name))
-              .findFirst()
-              .orElseThrow(() -> new NoSuchFileException(name));
-      copy = StoreLayout.getStateFilePrefix(checkpointId) + "copy-" + copiedFiles.size();
-      store.copyObject(source, object, StoreLayout.getJobPrefix(jobId) + copy);
-      copiedFiles.put(ownName, copy);
+  private void copyFiles(ObjectStore source, String sourceJobId, Manifest manifest)
+      throws IOException {
+    SavepointLink link = SavepointLink.readFrom(source, sourceJobId);
+    for (String file : new TreeSet<>(manifest.listFiles())) {
+      String copy = StoreLayout.getJobPrefix(jobId) + getCopyName(sourceJobId, file);
+      // Tasks share files after a rescaling. The set has only hashes, so the store confirms a copy.
+      if (copiedNames.addName(copy) || findObject(store, copy).isEmpty()) {
+        String name =
+            (link != null && link.containsFile(file)
+                    ? link.getJobPrefix()
+                    : StoreLayout.getJobPrefix(sourceJobId))
+                + file;
+        store.copyObject(
+            source, findObject(source, name).orElseThrow(() -> new NoSuchFileException(name)), copy);
+      }
     }
-    return copy;
+  }
+
+  private String getCopyName(String sourceJobId, String file) {
+    return StoreLayout.getStateFilePrefix(checkpointId)
+        + "copy-"
+        + UUID.nameUUIDFromBytes((StoreLayout.getJobPrefix(sourceJobId) + file).getBytes(UTF_8));
+  }
+
+  private static Optional<ObjectInfo> findObject(ObjectStore store, String name) throws IOException {
+    return store.listObjects(name, "").stream()
+        .filter(object -> object.name().equals(name))
+        .findFirst();
   }
 }

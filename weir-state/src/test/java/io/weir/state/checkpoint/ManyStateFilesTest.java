@@ -1,5 +1,9 @@
 package io.weir.state.checkpoint;
 
+import io.weir.api.store.ObjectStore;
+import io.weir.protocol.job.Placement;
+import io.weir.protocol.job.Deployment;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -28,9 +32,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Collects, copies and deletes a checkpoint whose state files exist only as bits. */
+/** Collects, copies, transfers and deletes a checkpoint whose state files exist only as bits. */
 final class ManyStateFilesTest {
   private static final String JOB_ID = "0123456789abcdef";
+  private static final String TARGET_JOB_ID = "fedcba9876543210";
   private static final String JOB_PREFIX = StoreLayout.getJobPrefix(JOB_ID);
   private static final int FILES_PER_TASK = 500;
   private static final int GARBAGE_COUNT = 3000;
@@ -40,6 +45,7 @@ final class ManyStateFilesTest {
   private static final class GeneratedStore implements ScanningStore {
     final DirectoryStore objects;
     final BitSet files = new BitSet();
+    int copyCount;
 
     GeneratedStore(Path directory) throws IOException {
       objects = new DirectoryStore(Files.createDirectory(directory.resolve("store")));
@@ -54,6 +60,19 @@ final class ManyStateFilesTest {
           visitor.visitObject(new ObjectInfo(JOB_PREFIX + getFileName(index), 1));
         }
       }
+    }
+
+    @Override
+    public List<ObjectInfo> listObjects(String prefix, String startAfter) throws IOException {
+      return prefix.startsWith(JOB_PREFIX + StoreLayout.getStateFilePrefix(1) + "p")
+              && files.get(StoreLayout.parseLastNumber(prefix))
+          ? List.of(new ObjectInfo(prefix, 1))
+          : ScanningStore.super.listObjects(prefix, startAfter);
+    }
+
+    @Override
+    public void copyObject(ObjectStore source, ObjectInfo object, String name) {
+      copyCount++;
     }
 
     @Override
@@ -132,6 +151,15 @@ final class ManyStateFilesTest {
     copy.checkCopied();
     assertThat(copyCount).hasValue(fileCount + taskCount);
 
+    var assembler = new CheckpointAssembler(store, TARGET_JOB_ID, 2);
+    var placement = Placement.ofObjects(List.of(IntStream.range(0, taskCount).boxed().toList()));
+    assembler.addVertex(store, JOB_ID, new Deployment.Base(1, null, placement, false, null, false, false, false), 0);
+    assembler.writeCheckpoint();
+    var targetNames = new ObjectNameSet();
+    new CheckpointReferences(store, TARGET_JOB_ID, 2, 1).visitNames(targetNames::addName, _ -> {});
+    assertThat(store.copyCount).isEqualTo(fileCount).isEqualTo(targetNames.getHashCount() - 1);
+
+    PinnedCheckpoints.deleteUnpinned(store, StoreLayout.getJobPrefix(TARGET_JOB_ID));
     PinnedCheckpoints.deleteUnpinned(store, JOB_PREFIX);
     assertThat(store.listObjects("", "")).isEmpty();
   }

@@ -59,4 +59,3 @@ The test first passed on the faulty code for 150 seeds: `checkCompleteness` only
 
 - A partition that appears during a coordinator outage is not read until the outage ends. The simulator first required that it is, and seed 1475 showed the conflict with committing its start time.
 - A release that fails in one region after another has committed can be rolled back only with `--allow-unequal-offsets`, and only to the same regions.
-- A join that moves sorts each task's waiting records on the heap.

@@ -162,6 +162,10 @@ public final class CheckpointNode {
       case TreeMessage.Published published -> countPublished(published.checkpointId());
       case TreeMessage.PartFragment fragment -> writer.handleFragment(fragment);
       case TreeMessage.PartStored stored -> writer.handleStored(stored);
+      case TreeMessage.RewriteManifests _ -> {
+        sendMessage(children, message);
+        context.storage().rewriteManifests();
+      }
     }
   }
 

@@ -1,5 +1,9 @@
 package io.weir.runtime.checkpoint;
 
+import io.weir.state.file.ChecksumMismatchException;
+import java.io.EOFException;
+import java.nio.file.NoSuchFileException;
+
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Placement;
 import io.weir.state.checkpoint.CheckpointLogTrimmer;
@@ -20,11 +24,15 @@ final class GarbageCollector {
 
   private final CheckpointContext context;
   private final LongSupplier durableId;
+  private final Runnable damageListener;
   private final @Nullable CheckpointLogTrimmer logTrimmer;
   private long collectedId;
   private boolean idle = true;
+  private String lastDamage = "";
 
-  GarbageCollector(CheckpointContext context, LongSupplier durableId) {
+  /** {@code damageListener} runs in the mailbox, once for each damaged object that a pass reads. */
+  GarbageCollector(CheckpointContext context, LongSupplier durableId, Runnable damageListener) {
+    this.damageListener = damageListener;
     this.context = context;
     this.durableId = durableId;
     logTrimmer =
@@ -58,10 +66,22 @@ final class GarbageCollector {
                     context.deployment().job().name(),
                     checkpointId,
                     exception.toString());
+                context.mailbox().execute(() -> reportDamage(exception));
               }
               context.scheduleAction(
                   MIN_PAUSE_NANOS + workerCount * PAUSE_NANOS_PER_WORKER, () -> idle = true);
             });
+  }
+
+  private void reportDamage(Exception failure) {
+    if ((failure instanceof ChecksumMismatchException
+            || failure instanceof EOFException
+            || failure instanceof NoSuchFileException)
+        && !failure.toString().equals(lastDamage)) {
+      lastDamage = failure.toString();
+      LOGGER.warn("job={} writes its manifests again", context.deployment().job().name());
+      damageListener.run();
+    }
   }
 
   private void collectGarbage(long committedId, int objectCount) throws IOException {

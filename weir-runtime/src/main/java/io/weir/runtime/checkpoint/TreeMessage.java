@@ -75,4 +75,7 @@ public sealed interface TreeMessage {
       return true;
     }
   }
+
+  /** Down: the store's copy of a manifest is damaged, so each task writes its own again. */
+  record RewriteManifests() implements TreeMessage {}
 }

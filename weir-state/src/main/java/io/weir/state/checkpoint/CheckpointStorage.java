@@ -1,5 +1,7 @@
 package io.weir.state.checkpoint;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
@@ -74,7 +76,7 @@ public final class CheckpointStorage implements JobStorage {
             scheduler,
             new BoundedExecutor(scheduler, COMPACTION_THREAD_COUNT),
             caches.deltaExecutor,
-            bytes -> new StoredBlob(this, bytes, true));
+            bytes -> new StoredBlob(this, bytes, true), new AtomicInteger());
     this.spillFiles = new SpillFiles(caches.disk, spillReserve);
   }
 
@@ -226,6 +228,11 @@ public final class CheckpointStorage implements JobStorage {
     synchronized (collectionLock) {
       deleteUnreferenced(committedCheckpointId, objectCount);
     }
+  }
+
+  @Override
+  public void rewriteManifests() {
+    resources.manifestGeneration().incrementAndGet();
   }
 
   private void deleteUnreferenced(long committedCheckpointId, int objectCount) throws IOException {

@@ -101,4 +101,7 @@ public interface JobStorage {
 
   /** Deletes the job's objects that neither this committed checkpoint nor a later one can need. */
   void collectGarbage(long committedCheckpointId, int objectCount) throws IOException;
+
+  /** Makes the next snapshot of each open keyed store contain a new copy of its manifest. */
+  void rewriteManifests();
 }

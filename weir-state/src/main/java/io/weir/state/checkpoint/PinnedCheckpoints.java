@@ -1,5 +1,7 @@
 package io.weir.state.checkpoint;
 
+import io.weir.state.file.ChecksumMismatchException;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.weir.api.store.ObjectContent;
@@ -70,6 +72,11 @@ public record PinnedCheckpoints(List<PinnedCheckpoint> checkpoints) {
       try {
         new CheckpointReferences(store, jobId, checkpointId, objectCount)
             .visitNames(visitor, _ -> {});
+      } catch (ChecksumMismatchException exception) {
+        throw new IOException(
+            "the pinned savepoint at prefix=%s is damaged, since %s: restore the object or delete the savepoint"
+                .formatted(savepointPrefix, exception.getMessage()),
+            exception);
       } catch (NoSuchFileException exception) {
         // Only an unfinished savepoint's checkpoint can be released before its reference exists.
         String description = savepointPrefix + Savepoint.JOB_ID;

@@ -16,7 +16,7 @@ public final class Checksums {
   public static void verifyChecksum(
       byte[] array, int offset, int length, int expected, String objectName) throws IOException {
     if (computeChecksum(array, offset, length) != expected) {
-      throw new IOException(
+      throw new ChecksumMismatchException(
           "object "
               + objectName
               + " is corrupt: "

@@ -16,9 +16,11 @@ final class CurrentManifest {
   private final StateResources resources;
   private Manifest manifest = new Manifest(List.of());
   private @Nullable Blob blob;
+  private int blobGeneration;
 
   CurrentManifest(StateResources resources) {
     this.resources = resources;
+    blobGeneration = resources.manifestGeneration().get();
   }
 
   Manifest getManifest() {
@@ -26,7 +28,9 @@ final class CurrentManifest {
   }
 
   Blob getBlob() {
-    if (blob == null) {
+    int generation = resources.manifestGeneration().get();
+    if (blob == null || blobGeneration != generation) {
+      blobGeneration = generation;
       blob = resources.logBlobFactory().apply(manifest.toBytes());
     }
     return blob;

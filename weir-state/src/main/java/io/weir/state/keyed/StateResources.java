@@ -1,5 +1,7 @@
 package io.weir.state.keyed;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.state.Blob;
 import io.weir.state.file.PendingReads;
@@ -16,14 +18,18 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** What the keyed stores of one job on one worker share. */
+/**
+ * What the keyed stores of one job on one worker share.
+ *
+ * @param manifestGeneration is incremented when every store must write its manifest again
+ */
 public record StateResources(
     StateFiles files,
     NativeMemory memory,
     Scheduler scheduler,
     Executor compactionExecutor,
     Executor deltaExecutor,
-    Function<byte[], Blob> logBlobFactory) {
+    Function<byte[], Blob> logBlobFactory, AtomicInteger manifestGeneration) {
   /** Returns cursors over {@code runs} from {@code minOrder} on. See {@link RunReader}. */
   List<EntryCursor> openCursors(
       List<Run> runs, long minOrder, @Nullable PendingReads readAheads, long bufferBytes) {

@@ -1,0 +1,9 @@
+# A corrupt manifest stopped the garbage collection
+
+- **Found by** an independent test of the state and the stores (a model).
+- **How it showed.** Each collection failed with a warning, and the store grew. Until the task's next flush, every checkpoint referred to the damaged manifest, so none could be restored on another worker.
+- **Cause.** A task writes its manifest only when it changes, and the collector was its only reader.
+- **Fix.** A collector that reads a corrupt, truncated or missing object tells all workers of its attempt, once for each object. Their tasks put a new copy of the manifest in memory into the next checkpoint.
+- **Rejected.** Failing the job would discard the only intact copy.
+- **Test.** `ManifestDamageTest`.
+- **Cost.** One more message type, and one write of all manifests for each damaged object. Deltas in the same object are not repaired. A pinned savepoint with that manifest still stops the collection, since its files are unknown; the warning says to restore the object or delete the savepoint.

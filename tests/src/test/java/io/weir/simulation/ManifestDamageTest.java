@@ -6,11 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.weir.api.store.ObjectContent;
 import io.weir.coordinator.leader.JobView;
-import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.CheckpointReferences;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A running job replaces a manifest that is corrupt in the store. */

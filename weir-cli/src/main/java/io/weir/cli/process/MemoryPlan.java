@@ -11,6 +11,10 @@ import java.util.Locale;
 public record MemoryPlan(long totalBytes) {
   private static final long MIB = 1024 * 1024;
   private static final long MIN_BYTES = 96 * MIB;
+
+  /** The heap of the JVM, the libraries, the links, and the buffers that have a minimum size. */
+  private static final long FIXED_HEAP_BYTES = 16 * MIB;
+
   private static final long LEAN_LIMIT_BYTES = 256 * MIB;
   private static final long COMPILER_SHARE_BYTES = 384 * MIB;
   private static final long FULL_INLINING_BYTES = 2048 * MIB;
@@ -117,8 +121,12 @@ public record MemoryPlan(long totalBytes) {
     return totalBytes <= LEAN_LIMIT_BYTES;
   }
 
+  /**
+   * Channels, connectors, operators and a write group each size their buffers by this figure, so
+   * together they can take several times as much.
+   */
   public long getBufferBytes() {
-    return getHeapBytes() / 4;
+    return (getHeapBytes() - FIXED_HEAP_BYTES) / 4;
   }
 
   /**

@@ -81,7 +81,9 @@ public final class CheckpointRoot {
     history = new CheckpointHistory(context.deployment().job().region().name(), HISTORY_LENGTH);
     intervalRule = new IntervalRule(context.deployment().plan());
     budget = new ByteBudget(context.deployment().placement().countObjects());
-    collector = new GarbageCollector(context, () -> durableId, () -> tree.accept(new TreeMessage.RewriteManifests()));
+    collector =
+        new GarbageCollector(
+            context, () -> durableId, () -> tree.accept(new TreeMessage.RewriteManifests()));
     nextCheckpointId = CheckpointIds.getFirstId(context.deployment().attempt());
     state =
         context.deployment().mode() == Deployment.Mode.PUBLISH ? State.FINISHED : State.REQUESTED;

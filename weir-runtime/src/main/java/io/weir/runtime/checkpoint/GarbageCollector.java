@@ -1,13 +1,12 @@
 package io.weir.runtime.checkpoint;
 
-import io.weir.state.file.ChecksumMismatchException;
-import java.io.EOFException;
-import java.nio.file.NoSuchFileException;
-
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Placement;
 import io.weir.state.checkpoint.CheckpointLogTrimmer;
+import io.weir.state.file.ChecksumMismatchException;
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,6 @@
 package io.weir.state.checkpoint;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Optional;
-import java.util.UUID;
 
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
@@ -21,7 +19,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 
 /**
@@ -120,9 +120,7 @@ public final class CheckpointAssembler {
           new CheckpointObject.KeyedEntry(
               keyed.range(),
               addBlob(
-                  manifest.length,
-                  Checksums.computeChecksum(manifest, 0, manifest.length),
-                  reader),
+                  manifest.length, Checksums.computeChecksum(manifest, 0, manifest.length), reader),
               keyed.deltas().stream().map(copier).toList(),
               List.of());
     }
@@ -173,7 +171,9 @@ public final class CheckpointAssembler {
                     : StoreLayout.getJobPrefix(sourceJobId))
                 + file;
         store.copyObject(
-            source, findObject(source, name).orElseThrow(() -> new NoSuchFileException(name)), copy);
+            source,
+            findObject(source, name).orElseThrow(() -> new NoSuchFileException(name)),
+            copy);
       }
     }
   }
@@ -184,7 +184,8 @@ public final class CheckpointAssembler {
         + UUID.nameUUIDFromBytes((StoreLayout.getJobPrefix(sourceJobId) + file).getBytes(UTF_8));
   }
 
-  private static Optional<ObjectInfo> findObject(ObjectStore store, String name) throws IOException {
+  private static Optional<ObjectInfo> findObject(ObjectStore store, String name)
+      throws IOException {
     return store.listObjects(name, "").stream()
         .filter(object -> object.name().equals(name))
         .findFirst();

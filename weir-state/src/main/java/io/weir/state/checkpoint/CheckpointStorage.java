@@ -1,7 +1,5 @@
 package io.weir.state.checkpoint;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
@@ -35,6 +33,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A job's checkpoint objects and keyed stores on one worker. */
 public final class CheckpointStorage implements JobStorage {
@@ -76,7 +75,8 @@ public final class CheckpointStorage implements JobStorage {
             scheduler,
             new BoundedExecutor(scheduler, COMPACTION_THREAD_COUNT),
             caches.deltaExecutor,
-            bytes -> new StoredBlob(this, bytes, true), new AtomicInteger());
+            bytes -> new StoredBlob(this, bytes, true),
+            new AtomicInteger());
     this.spillFiles = new SpillFiles(caches.disk, spillReserve);
   }
 

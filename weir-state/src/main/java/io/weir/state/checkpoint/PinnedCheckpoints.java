@@ -1,7 +1,5 @@
 package io.weir.state.checkpoint;
 
-import io.weir.state.file.ChecksumMismatchException;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.weir.api.store.ObjectContent;
@@ -11,6 +9,7 @@ import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.SavepointLink;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.protocol.job.StoredFormat;
+import io.weir.state.file.ChecksumMismatchException;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;

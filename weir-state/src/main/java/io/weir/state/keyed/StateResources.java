@@ -1,7 +1,5 @@
 package io.weir.state.keyed;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.state.Blob;
 import io.weir.state.file.PendingReads;
@@ -15,6 +13,7 @@ import io.weir.state.memory.NativeMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,8 @@ public record StateResources(
     Scheduler scheduler,
     Executor compactionExecutor,
     Executor deltaExecutor,
-    Function<byte[], Blob> logBlobFactory, AtomicInteger manifestGeneration) {
+    Function<byte[], Blob> logBlobFactory,
+    AtomicInteger manifestGeneration) {
   /** Returns cursors over {@code runs} from {@code minOrder} on. See {@link RunReader}. */
   List<EntryCursor> openCursors(
       List<Run> runs, long minOrder, @Nullable PendingReads readAheads, long bufferBytes) {

@@ -1,17 +1,16 @@
 package io.weir.state.checkpoint;
 
-import io.weir.api.store.ObjectStore;
-import io.weir.protocol.job.Placement;
-import io.weir.protocol.job.Deployment;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
+import io.weir.api.store.ObjectStore;
 import io.weir.api.store.ScanningStore;
 import io.weir.protocol.concurrent.ThreadScheduler;
+import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.KeyGroupRange;
+import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.KeyedSnapshot;
 import io.weir.state.SmallHeapProcess;
@@ -153,7 +152,11 @@ final class ManyStateFilesTest {
 
     var assembler = new CheckpointAssembler(store, TARGET_JOB_ID, 2);
     var placement = Placement.ofObjects(List.of(IntStream.range(0, taskCount).boxed().toList()));
-    assembler.addVertex(store, JOB_ID, new Deployment.Base(1, null, placement, false, null, false, false, false), 0);
+    assembler.addVertex(
+        store,
+        JOB_ID,
+        new Deployment.Base(1, null, placement, false, null, false, false, false),
+        0);
     assembler.writeCheckpoint();
     var targetNames = new ObjectNameSet();
     new CheckpointReferences(store, TARGET_JOB_ID, 2, 1).visitNames(targetNames::addName, _ -> {});

@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class WaitingRecords {
   private static final int CHUNK_BYTES = 256 * 1024;
+  private static final int MIN_CHUNK_BYTES = 16 * 1024;
+
+  /** Each of the three writers grows to twice a chunk's size. */
+  private static final int CHUNKS_PER_BUDGET = 16;
 
   private record Chunk(Blob blob, long minLogTime, Frontier minOffsets) {}
 
@@ -61,7 +65,10 @@ final class WaitingRecords {
     this.keepsOrder = keepsOrder;
     this.context = context;
     this.resident = new ResidentBlobs(context.memoryLimit());
-    this.chunkBytes = Math.min(CHUNK_BYTES, context.memoryBytes());
+    this.chunkBytes =
+        Math.min(
+            context.memoryBytes(),
+            Math.clamp(context.memoryBytes() / CHUNKS_PER_BUDGET, MIN_CHUNK_BYTES, CHUNK_BYTES));
   }
 
   /** Returns the buffer to append a record to, outside a pass. */

@@ -25,16 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class WaitingRecordsTest {
   private static final int CHUNK_BYTES = 4096;
 
-  private final OperatorContext context =
-      TestTasks.createContext(
-          new RestoredState(List.of(), false),
-          TestTasks.createStub(
-              JobStorage.class,
-              Map.of(
-                  "createBlob",
-                  (InvocationHandler) (_, _, arguments) -> createBlob((byte[]) arguments[0]))),
-          TestTasks.createStub(Scheduler.class, Map.of()),
-          CHUNK_BYTES);
+  private final OperatorContext context = createContext(CHUNK_BYTES);
   private final CurrentRecord record = new CurrentRecord(0);
   private final List<List<Long>> releasedOffsets = List.of(new ArrayList<>(), new ArrayList<>());
 
@@ -69,6 +60,29 @@ final class WaitingRecordsTest {
     releaseRecords(waiting, Times.END);
     assertThat(releasedOffsets).allSatisfy(offsets -> assertThat(offsets).isSorted());
     assertThat(releasedOffsets.stream().mapToInt(List::size).sum()).isEqualTo(3000);
+  }
+
+  /** The released and the kept records have buffers of the tail's size. */
+  @ParameterizedTest
+  @ValueSource(ints = {256 << 10, 700 << 10, 1400 << 10})
+  void keepsItsBuffersWithinHalfOfTheTasksMemory(int memoryBytes) {
+    var waiting = new WaitingRecords(createContext(memoryBytes), false);
+    for (int offset = 0; waiting.getByteCount() < memoryBytes; offset++) {
+      appendRecord(waiting, 0, offset, 0);
+    }
+    assertThat(3 * waiting.getTail().getArray().length).isLessThan(memoryBytes / 2);
+  }
+
+  private static OperatorContext createContext(long memoryBytes) {
+    return TestTasks.createContext(
+        new RestoredState(List.of(), false),
+        TestTasks.createStub(
+            JobStorage.class,
+            Map.of(
+                "createBlob",
+                (InvocationHandler) (_, _, arguments) -> createBlob((byte[]) arguments[0]))),
+        TestTasks.createStub(Scheduler.class, Map.of()),
+        memoryBytes);
   }
 
   private void appendRecord(WaitingRecords waiting, int origin, long offset, long logTime) {

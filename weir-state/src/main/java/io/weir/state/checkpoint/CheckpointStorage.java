@@ -235,6 +235,11 @@ public final class CheckpointStorage implements JobStorage {
     resources.manifestGeneration().incrementAndGet();
   }
 
+  @Override
+  public ObjectStore getObjectStore() {
+    return store;
+  }
+
   private void deleteUnreferenced(long committedCheckpointId, int objectCount) throws IOException {
     var referenced = new ObjectNameSet();
     new CheckpointReferences(store, jobId, committedCheckpointId, objectCount)

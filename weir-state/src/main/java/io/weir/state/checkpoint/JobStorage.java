@@ -1,5 +1,6 @@
 package io.weir.state.checkpoint;
 
+import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.protocol.job.LimitRemovals;
@@ -104,4 +105,7 @@ public interface JobStorage {
 
   /** Makes the next snapshot of each open keyed store contain a new copy of its manifest. */
   void rewriteManifests();
+
+  /** Returns the store, without the limit on reads. */
+  ObjectStore getObjectStore();
 }

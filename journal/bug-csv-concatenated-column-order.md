@@ -6,4 +6,4 @@
 - **Fix.** A row that names all required columns, at least two, and any of them in another position fails the job at its line, after the rows before it. The unread part of the file can then be moved to a file of its own.
 - **Rejected.** Following the new header would need the layout in each stored position.
 - **Test.** `AmbiguousCsvTest.failsAtAFurtherHeaderWithOtherPositions`.
-- **Cost.** A record whose values are the names of all required columns, in other positions, stops the job too, until one of those values is changed. An independent test showed that with `label,field,value` under the header `field,value,note`. The same bytes are a further header, and reading on would swap the values of all later rows, so the stop stays.
+- **Cost.** A record whose values are the names of all required columns, in other positions, stops the job too, until one of those values is changed. [A record with a number is exempt.](bug-csv-row-naming-columns-stops-job.md)

@@ -106,11 +106,7 @@ public final class CsvFormat<T extends Record> extends FileFormat<T> {
   BlockParser<T> createParser(Block head) throws IOException {
     CsvHeader header = CsvHeader.findHeader(head, columns);
     return new CsvParser<>(
-        type,
-        naming,
-        header,
-        header.findMaxCellCount(head),
-        cellParser.adaptToDelimiter(header.delimiter()));
+        type, naming, header, head, cellParser.adaptToDelimiter(header.delimiter()));
   }
 
   private List<String> listLongColumns() {

@@ -3,8 +3,6 @@ package io.weir.connector.file;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +21,7 @@ record CsvHeader(
     List<Integer> cellIndexes,
     @Nullable String ambiguity) {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
-  private static final int MAX_ROW_COUNT = 100;
+  static final int MAX_ROW_COUNT = 100;
   private static final String BYTE_ORDER_MARK = CsvRows.encodeCell("\ufeff");
 
   /** Finds the first row that names all required columns; what is above it is a title. */
@@ -119,30 +117,6 @@ record CsvHeader(
                   && columns.stream().noneMatch(other -> name.equalsIgnoreCase(other.name()));
             })
         .toList();
-  }
-
-  /**
-   * Returns how many cells a row may have, with empty ones after the header's. An unquoted
-   * delimiter before an empty last value looks like a delimiter at the row's end. So if the last
-   * value may be empty, a row may have only as many cells as most of the file's first rows.
-   */
-  int findMaxCellCount(Block head) throws IOException {
-    int columnIndex = cellIndexes.indexOf(cells.size() - 1);
-    if (columnIndex >= 0
-        && !columns.get(columnIndex).nullable()
-        && columns.get(columnIndex).type() != String.class) {
-      return Integer.MAX_VALUE;
-    }
-    var rowCountByCellCount = new TreeMap<Integer, Integer>();
-    for (CsvRows.Row row : CsvRows.splitBlock(head, delimiter, 2 * MAX_ROW_COUNT).getRows()) {
-      if (row.start() >= end && row.countUsedCells() > 0 && !isRepeatedIn(row)) {
-        rowCountByCellCount.merge(Math.max(row.cells().length, cells.size()), 1, Integer::sum);
-      }
-    }
-    return rowCountByCellCount.entrySet().stream()
-        .reduce((first, second) -> second.getValue() > first.getValue() ? second : first)
-        .map(Map.Entry::getKey)
-        .orElse(cells.size());
   }
 
   /** Returns {@code row} as a header if it names all required columns, and at least two. */

@@ -6,8 +6,10 @@ import io.weir.codec.json.Json;
 import io.weir.codec.json.JsonNaming;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * components' annotations and the record's constructor.
  */
 final class CsvParser<T extends Record> implements BlockParser<T> {
+  private static final Pattern NUMBER = Pattern.compile("[-+]?\\d[-+\\d.,:/ TZ]*");
+
   private final Decoder<T> jsonDecoder;
   private final CsvHeader header;
   private final int maxCellCount;
@@ -25,11 +29,10 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   /** Normalized column names, at least one of which every header has. */
   private final String[] headerProbes;
 
-  CsvParser(
-      Class<T> type, JsonNaming naming, CsvHeader header, int maxCellCount, CellParser cellParser) {
+  CsvParser(Class<T> type, JsonNaming naming, CsvHeader header, Block head, CellParser cellParser)
+      throws IOException {
     this.jsonDecoder = Json.createDecoder(type, naming);
     this.header = header;
-    this.maxCellCount = maxCellCount;
     this.cellParser = cellParser;
     List<CsvColumn> required =
         header.columns().stream().filter(column -> !column.nullable()).limit(1).toList();
@@ -40,6 +43,8 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
         header.columns().stream()
             .map(column -> CellParser.quoteJson(CsvRows.encodeCell(column.name())) + ":")
             .toList();
+    this.maxCellCount =
+        new TrailingCells(header, row -> isRecord(row, Integer.MAX_VALUE)).findMaxCellCount(head);
   }
 
   @Override
@@ -51,7 +56,7 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   public int parseBlock(Block block, Collection<Row<T>> rows) throws IOException {
     CsvRows split = CsvRows.splitBlock(block, header.delimiter(), Integer.MAX_VALUE);
     for (CsvRows.Row row : split.getRows()) {
-      CsvHeader further = mayBeHeader(row) ? header.matchFurtherHeader(row) : null;
+      CsvHeader further = findFurtherHeader(row);
       if (further != null && header.isContradictedBy(further)) {
         if (row.start() > 0) {
           // The rows before it are emitted first.
@@ -85,11 +90,11 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
     if (row.error() == null && row.countUsedCells() == 0) {
       boolean quoted =
           IntStream.range(row.start(), row.end()).anyMatch(index -> block.array()[index] == '"');
-      if (!quoted || !isRecord(row)) {
+      if (!quoted || !isRecord(row, maxCellCount)) {
         return null;
       }
     } else if (namesColumns || header.isRepeatedIn(row)) {
-      return isRecord(row)
+      return isRecord(row, maxCellCount)
           ? (_, _, _) -> {
             throw new MalformedRecordException(
                 "the row equals the header, so it may be the header of a concatenated file: if it is a record, "
@@ -99,7 +104,12 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
           }
           : null;
     }
-    return (_, _, _) -> decodeRow(row);
+    return (_, _, _) -> decodeRow(row, maxCellCount);
+  }
+
+  private @Nullable CsvHeader findFurtherHeader(CsvRows.Row row) {
+    CsvHeader further = mayBeHeader(row) ? header.matchFurtherHeader(row) : null;
+    return further == null || isRecordWithNumber(row) ? null : further;
   }
 
   /** A quick test, since it runs for each row. */
@@ -114,23 +124,30 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
     return false;
   }
 
-  private boolean isRecord(CsvRows.Row row) {
+  /** A number, date or time is no column name, unless the file's header has such a name too. */
+  private boolean isRecordWithNumber(CsvRows.Row row) {
+    return Arrays.stream(row.cells()).anyMatch(NUMBER.asMatchPredicate())
+        && header.cells().stream().noneMatch(NUMBER.asMatchPredicate())
+        && isRecord(row, maxCellCount);
+  }
+
+  private boolean isRecord(CsvRows.Row row, int cellLimit) {
     try {
-      var _ = decodeRow(row);
+      var _ = decodeRow(row, cellLimit);
       return true;
     } catch (MalformedRecordException _) {
       return false;
     }
   }
 
-  private T decodeRow(CsvRows.Row row) throws MalformedRecordException {
+  private T decodeRow(CsvRows.Row row, int cellLimit) throws MalformedRecordException {
     if (row.error() != null) {
       throw new MalformedRecordException(row.error());
     }
     String[] cells = row.cells();
-    if (row.countUsedCells() > header.cells().size() || cells.length > maxCellCount) {
+    if (row.countUsedCells() > header.cells().size() || cells.length > cellLimit) {
       throw new MalformedRecordException(
-          "the row has cellCount=%d and the header has %d: quote values that contain the delimiter"
+          "the row has cellCount=%d and the header has %d: quote values that contain the delimiter, or end the header in a delimiter if all rows do"
               .formatted(cells.length, header.cells().size()));
     }
     var json = new StringBuilder(256);

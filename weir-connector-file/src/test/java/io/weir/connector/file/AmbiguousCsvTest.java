@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.connector.SourceReader;
 import io.weir.codec.json.JsonName;
-import io.weir.testing.ExpectedFailure;
 import io.weir.testing.connector.RecordingOutput;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -41,6 +40,8 @@ class AmbiguousCsvTest {
 
   record Result(long id, Grade grade) {}
 
+  record Change(String field, String value, @Nullable String note) {}
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -61,9 +62,49 @@ class AmbiguousCsvTest {
 
   /** The reader of a followed file may see this row before the later ones that would expose it. */
   @Test
-  @ExpectedFailure("csv-extra-cell-accepted")
   void rejectsAnOnlyRowWithMoreCellsThanTheHeader() throws IOException {
     assertThat(readText("shop,amount,note\nTurku,1,234.50,\n", Order.class).listValues()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Smith, John,2.5,\n",
+        "Turku,1,234.50,\nOslo,2,5,\n",
+        "Turku,1,234.50,\nOslo,2,100.00,\nOslo,1.5,\n"
+      })
+  void rejectsRowsThatAnUnquotedDelimiterExplains(String rows) throws IOException {
+    RecordingOutput<Order> output = readText("shop,amount,note\n" + rows, Order.class);
+
+    assertThat(output.listValues()).isSubsetOf(new Order("Oslo", 1.5, null));
+    assertThat(output.errors).isNotEmpty().allMatch(error -> error.contains("the header has 3"));
+  }
+
+  @Test
+  void readsRowsThatEndInADelimiter() throws IOException {
+    assertThat(readText("shop,amount,note\nOslo,1.5,paid,\n", Order.class).listValues())
+        .containsExactly(new Order("Oslo", 1.5, "paid"));
+    assertThat(readText("shop,amount,note\nOslo,1,,\n", Order.class).listValues())
+        .containsExactly(new Order("Oslo", 1, null));
+    assertThat(readText("shop,amount,note,\nOslo,1,2,\n", Order.class).listValues())
+        .containsExactly(new Order("Oslo", 1, "2"));
+    assertThat(readText("field,value,note\na,b,c,\nd,e,f,\n", Change.class).listValues())
+        .containsExactly(new Change("a", "b", "c"), new Change("d", "e", "f"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"7", "-1.5", "2027-01-04T09:00:05Z"})
+  void readsARowThatNamesTheColumnsAndHasANumber(String number) throws IOException {
+    String text = "id,field,value\n%1$s,value,field\n%1$s,field,value\n".formatted(number);
+
+    assertThat(readText(text, Change.class).listValues())
+        .containsExactly(new Change("value", "field", null), new Change("field", "value", null));
+  }
+
+  @Test
+  void failsAtAFurtherHeaderOfAFileWithNumericColumnNames() {
+    assertThatThrownBy(() -> readText("2026,field,value\n2027,value,field\n", Change.class))
+        .hasMessageContaining("a further header");
   }
 
   @Test

@@ -9,9 +9,19 @@
 **Fix.** If the batch is gone, `PositionValidator` looks for a surviving one that the job cannot have read: one inside the offsets of the removed batch, or one whose timestamp is above all that the job has read.
 The position's identity stores that bound, so the second check is one lookup in the time index.
 
-A replacement passes only if each surviving record before the position lies before the last batch that was read, and is dated no later than a record that was. Telling that from the original would take a digest of every record.
+That missed a replacement whose records are dated no later than one that was read, as with event times as timestamps, or after one misdated record.
+No identity of a bounded size closes this gap: compaction can leave any single record, so the identity would have to tell each from any other, which takes at least a bit for each record.
+
+So the remaining evidence is kept in Kafka. A backup of the cluster includes the consumer group, whose offset is then at most the point where the two logs part.
+The job has therefore read each batch before that offset. If another one precedes the position, Weir cannot know, and the job stops. The error names `accept-log`, and `set-position` at that batch.
+A position is committed only after its validation, or a failed attempt would give the next one its evidence. The identity names the group, for a savepoint that continues under another name.
+
+This assumes that the group is not restored from a later time than the log, and that no other job of the same name has read the restored log since. Otherwise only the first two checks apply.
+
+**Rejected.** The signatures of the last few batches would enlarge every checkpoint, and say nothing about a key that was written once, long ago.
 
 **Test.** `CompactedLogTest`.
 
-**Cost.** Two more numbers in each partition's identity; an identity without them still opens. Two requests at a restore whose last batch is compacted.
+**Cost.** Two more numbers and the group's name in each partition's identity; an identity without them still opens. Up to six requests at a restore whose last batch is compacted.
+Such a restore needs `accept-log` if the group's offset has expired, by default after 7 days, or if a crash has left it behind a surviving batch. A partition's offset is not committed while its fetches fail.
 Replicas compact separately, so a record that is dated ahead and survives only on a new leader can cause a false error, which `accept-log` clears without a loss.

@@ -8,9 +8,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
@@ -49,6 +52,7 @@ final class OffsetCommitter {
   private final String topic;
   private final String group;
   private final ConnectorContext context;
+  private final Supplier<List<Integer>> unvalidatedPartitions;
   private volatile Map<Integer, Long> acknowledged = Map.of();
   private Map<Integer, Long> committed = Map.of();
   private @Nullable Node coordinator;
@@ -56,10 +60,43 @@ final class OffsetCommitter {
   private boolean inFlight;
   private int failureCount;
 
-  OffsetCommitter(String topic, String group, ConnectorContext context) {
+  /**
+   * The {@code unvalidatedPartitions} get no commit, because {@link PositionValidator} takes a
+   * committed offset as evidence that the job has read this cluster's log up to it.
+   */
+  OffsetCommitter(
+      String topic,
+      String group,
+      ConnectorContext context,
+      Supplier<List<Integer>> unvalidatedPartitions) {
+    this.unvalidatedPartitions = unvalidatedPartitions;
     this.topic = topic;
     this.context = context;
     this.group = group;
+  }
+
+  /**
+   * Returns the offset of {@code group}, or -1 if it has none or may not be read.
+   *
+   * @param requiresMetadata true to ignore an offset that does not name an attempt
+   */
+  static long fetchCommittedOffset(
+      BrokerClient client, String group, TopicPartition partition, boolean requiresMetadata)
+      throws IOException {
+    try {
+      OffsetFetchResponse response =
+          client.sendRequest(
+              client.findCoordinator(FindCoordinatorRequest.CoordinatorType.GROUP, group),
+              createFetchRequest(group, partition.topic(), Set.of(partition.partition())));
+      return streamOffsets(response, group)
+          .filter(each -> !requiresMetadata || matchMetadata(each).matches())
+          .mapToLong(OffsetFetchResponseData.OffsetFetchResponsePartitions::committedOffset)
+          .findFirst()
+          .orElse(-1);
+    } catch (IllegalStateException exception) {
+      LOGGER.warn("cannot read the offsets of group={}: {}", group, exception.toString());
+      return -1;
+    }
   }
 
   /** Thread-safe. */
@@ -83,7 +120,8 @@ final class OffsetCommitter {
 
   /** Starts the request. */
   void commitLatest(BrokerClient client) {
-    Map<Integer, Long> offsets = acknowledged;
+    var offsets = new HashMap<>(acknowledged);
+    unvalidatedPartitions.get().forEach(offsets::remove);
     if (offsets.isEmpty()) {
       return;
     }
@@ -95,7 +133,7 @@ final class OffsetCommitter {
       long startNanos = System.nanoTime();
       client.startFallibleRequest(
           node,
-          createFetchRequest(offsets.keySet()),
+          createFetchRequest(group, topic, offsets.keySet()),
           outcome -> commitUnlessReplaced(client, node, outcome, offsets, startNanos));
       inFlight = true;
     } catch (IOException | IllegalStateException exception) {
@@ -104,7 +142,20 @@ final class OffsetCommitter {
     lastAttemptNanos = System.nanoTime();
   }
 
-  private OffsetFetchRequest.Builder createFetchRequest(Set<Integer> partitions) {
+  private static Stream<OffsetFetchResponseData.OffsetFetchResponsePartitions> streamOffsets(
+      OffsetFetchResponse response, String group) throws IOException {
+    var stored = response.group(group);
+    BrokerClient.checkError(stored.errorCode(), "read the offsets of group=" + group);
+    return stored.topics().stream().flatMap(each -> each.partitions().stream());
+  }
+
+  private static Matcher matchMetadata(
+      OffsetFetchResponseData.OffsetFetchResponsePartitions stored) {
+    return METADATA.matcher(Objects.requireNonNullElse(stored.metadata(), ""));
+  }
+
+  private static OffsetFetchRequest.Builder createFetchRequest(
+      String group, String topic, Set<Integer> partitions) {
     var topicPartitions =
         new OffsetFetchRequestData.OffsetFetchRequestTopics()
             .setName(topic)
@@ -126,10 +177,7 @@ final class OffsetCommitter {
     inFlight = false;
     var remaining = new HashMap<>(offsets);
     try {
-      var stored = read.<OffsetFetchResponse>getResponse().group(group);
-      BrokerClient.checkError(stored.errorCode(), "read the offsets");
-      stored.topics().stream()
-          .flatMap(each -> each.partitions().stream())
+      streamOffsets(read.getResponse(), group)
           .filter(each -> isReplaced(each, offsets.getOrDefault(each.partitionIndex(), 0L)))
           .forEach(each -> remaining.remove(each.partitionIndex()));
     } catch (IOException | IllegalStateException exception) {
@@ -150,7 +198,7 @@ final class OffsetCommitter {
   /** Regions count their attempts separately, so a higher attempt yields to a higher offset. */
   private boolean isReplaced(
       OffsetFetchResponseData.OffsetFetchResponsePartitions stored, long offset) {
-    Matcher writer = METADATA.matcher(Objects.requireNonNullElse(stored.metadata(), ""));
+    Matcher writer = matchMetadata(stored);
     if (!writer.matches()) {
       return false;
     }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
@@ -29,9 +30,20 @@ final class PartitionCounts {
   /** Limits the controller's load. */
   private static final long CONTROLLER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
-  private PartitionCounts() {}
+  /** How long an answer of the controller counts while all known brokers respond. */
+  private static final long CONTROLLER_LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  static int fetchMaxCount(BrokerClient client, String topic) throws IOException {
+  private final String topic;
+
+  /** The start of the last request that the controller has answered. */
+  private long confirmationNanos = System.nanoTime() - CONTROLLER_LEASE_NANOS;
+
+  PartitionCounts(String topic) {
+    this.topic = topic;
+  }
+
+  int fetchMaxCount(BrokerClient client) throws IOException {
+    boolean leaseExpired = System.nanoTime() - confirmationNanos >= CONTROLLER_LEASE_NANOS;
     MetadataResponse response = client.fetchMetadata(topic);
     var first =
         new View(BrokerClient.getLeaders(response, topic).size(), Set.copyOf(response.brokers()));
@@ -44,9 +56,12 @@ final class PartitionCounts {
               brokers.stream().filter(each -> !views.containsKey(each)).forEach(silentBrokers::add);
               return views;
             });
-    return silentBrokers.isEmpty() && !hasFencedReplica(response)
-        ? count
-        : Math.max(count, fetchCurrentCount(client, topic));
+    if (!silentBrokers.isEmpty() || hasFencedReplica(response)) {
+      LockSupport.parkNanos(CONTROLLER_INTERVAL_NANOS);
+    } else if (!leaseExpired) {
+      return count;
+    }
+    return Math.max(count, fetchCurrentCount(client));
   }
 
   private static boolean hasFencedReplica(MetadataResponse response) {
@@ -56,20 +71,26 @@ final class PartitionCounts {
   }
 
   /**
-   * A broker that is fenced only in stale views may have returned, and lead an added partition. So
-   * this asks a broker that the controller still answers.
+   * A broker that is fenced only in stale views may have returned, or an unknown one may have
+   * joined, and lead an added partition. So this asks a broker that the controller still answers.
    */
-  private static int fetchCurrentCount(BrokerClient client, String topic) throws IOException {
-    LockSupport.parkNanos(CONTROLLER_INTERVAL_NANOS);
+  private int fetchCurrentCount(BrokerClient client) throws IOException {
+    long startNanos = System.nanoTime();
     try {
       MetadataResponse response =
           client.sendRequest(
               client.findConnectedBroker(topic),
               new MetadataRequest.Builder(List.of(topic), false));
-      return BrokerClient.getLeaders(response, topic).size();
+      int count = BrokerClient.getLeaders(response, topic).size();
+      confirmationNanos = startNanos;
+      return count;
+    } catch (UnsupportedVersionException _) {
+      // A broker before Kafka 2.4 lacks the request, so only the brokers' views count.
+      confirmationNanos = startNanos;
+      return 0;
     } catch (IOException exception) {
       throw new IOException(
-          "while a broker is fenced, the watermark waits for one that reaches Kafka's controller, unless the source has EventTime.withFixedPartitions(): "
+          "the watermark waits for a broker that reaches Kafka's controller, unless the source has EventTime.withFixedPartitions(): "
               + exception.getMessage(),
           exception);
     }

@@ -119,6 +119,11 @@ final class PartitionCursor {
     return maxTimestamp;
   }
 
+  /** Returns true while the position may belong to another log than the broker's. */
+  boolean awaitsValidation() {
+    return validation == Validation.PENDING && identity.lastBatch() != null && !finished;
+  }
+
   boolean isFinished() {
     return finished;
   }

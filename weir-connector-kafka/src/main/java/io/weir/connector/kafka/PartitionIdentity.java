@@ -12,10 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param topicId zero if unknown
  * @param lastBatch the batch that has the offset before the position, if known
  * @param bound null in the text of release 0.2.0
+ * @param group the consumer group that gets the position, or null in the text of release 0.2.0
  */
 record PartitionIdentity(
-    Uuid topicId, @Nullable BatchSignature lastBatch, @Nullable TimestampBound bound) {
-  static final PartitionIdentity UNKNOWN = new PartitionIdentity(Uuid.ZERO_UUID, null, null);
+    Uuid topicId,
+    @Nullable BatchSignature lastBatch,
+    @Nullable TimestampBound bound,
+    @Nullable String group) {
+  static final PartitionIdentity UNKNOWN = new PartitionIdentity(Uuid.ZERO_UUID, null, null, null);
 
   /**
    * No batch from {@code startOffset} to the position had a timestamp above {@code maxTimestamp}.
@@ -23,7 +27,7 @@ record PartitionIdentity(
   record TimestampBound(long startOffset, long maxTimestamp) {}
 
   static PartitionIdentity parseText(String text) {
-    String[] fields = text.split(" ", -1);
+    String[] fields = text.split(" ", 9);
     return new PartitionIdentity(
         Uuid.fromString(fields[0]),
         fields.length == 1
@@ -36,15 +40,20 @@ record PartitionIdentity(
                 Long.parseLong(fields[5])),
         fields.length < 8
             ? null
-            : new TimestampBound(Long.parseLong(fields[6]), Long.parseLong(fields[7])));
+            : new TimestampBound(Long.parseLong(fields[6]), Long.parseLong(fields[7])),
+        fields.length < 9 ? null : fields[8]);
   }
 
   PartitionIdentity withTopicId(Uuid id) {
-    return new PartitionIdentity(id, lastBatch, bound);
+    return new PartitionIdentity(id, lastBatch, bound, group);
+  }
+
+  PartitionIdentity withGroup(String name) {
+    return new PartitionIdentity(topicId, lastBatch, bound, name);
   }
 
   PartitionIdentity withLastBatch(@Nullable BatchSignature batch) {
-    return new PartitionIdentity(topicId, batch, bound);
+    return new PartitionIdentity(topicId, batch, bound, group);
   }
 
   /** Returns the identity after the batches from {@code startOffset} through {@code batch}. */
@@ -54,7 +63,8 @@ record PartitionIdentity(
         batch,
         bound == null
             ? new TimestampBound(startOffset, maxTimestamp)
-            : new TimestampBound(bound.startOffset, Math.max(bound.maxTimestamp, maxTimestamp)));
+            : new TimestampBound(bound.startOffset, Math.max(bound.maxTimestamp, maxTimestamp)),
+        group);
   }
 
   String formatText() {
@@ -69,7 +79,8 @@ record PartitionIdentity(
                     lastBatch.maxTimestamp())
                 .map(String::valueOf)
                 .collect(Collectors.joining(" "))
-            + (bound == null ? "" : " " + bound.startOffset + " " + bound.maxTimestamp);
+            + (bound == null ? "" : " " + bound.startOffset + " " + bound.maxTimestamp)
+            + (bound == null || group == null ? "" : " " + group);
   }
 
   Optional<Integer> getLeaderEpoch() {

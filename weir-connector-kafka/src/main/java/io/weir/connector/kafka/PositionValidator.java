@@ -7,6 +7,7 @@ import io.weir.api.connector.SourceReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -17,6 +18,7 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class PositionValidator {
   private final String topic;
+  private final String group;
 
-  PositionValidator(String topic) {
+  PositionValidator(String topic, String group) {
+    this.group = group;
     this.topic = topic;
   }
 
@@ -89,6 +93,9 @@ final class PositionValidator {
     if (cursor.validation == PartitionCursor.Validation.PENDING) {
       checkPredecessor(client, layout, cursor, data);
     }
+    if (!cursor.awaitsValidation() && !group.equals(cursor.identity.group())) {
+      cursor.identity = cursor.identity.withGroup(group);
+    }
     return true;
   }
 
@@ -135,6 +142,9 @@ final class PositionValidator {
         throw createFailure(
             cursor, Reason.LOG_CHANGED, evidence + ": the log was truncated and written again");
       }
+      if (firstBatch.baseOffset() >= cursor.offset) {
+        checkSurvivingBatches(client, layout, cursor);
+      }
     }
     cursor.validation = PartitionCursor.Validation.DONE;
   }
@@ -163,21 +173,66 @@ final class PositionValidator {
             .formatted(bound.maxTimestamp(), offset);
       }
     }
+    RecordBatch batch = fetchFirstBatch(client, leader, partition, expected.baseOffset());
+    return batch != null && batch.baseOffset() < cursor.offset
+        ? compareBatch(expected, batch)
+        : null;
+  }
+
+  /**
+   * No identity of a bounded size covers the batches that have survived a compaction. But a restore
+   * of the cluster from a backup also sets the consumer group back, so the job has read those
+   * before the group's offset. Throws if another one precedes the position.
+   */
+  private void checkSurvivingBatches(
+      BrokerClient client, TopicLayout layout, PartitionCursor cursor) throws IOException {
+    Node leader = layout.leaders().get(cursor.partition);
+    var partition = new TopicPartition(topic, cursor.partition);
+    String storedGroup = cursor.identity.group();
+    String readerGroup = Objects.requireNonNullElse(storedGroup, group);
+    long startOffset =
+        LogRequests.fetchOffset(client, leader, partition, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    long committedOffset =
+        OffsetCommitter.fetchCommittedOffset(client, readerGroup, partition, storedGroup != null);
+    long unverifiedOffset = Math.max(startOffset, committedOffset);
+    if (unverifiedOffset >= cursor.offset) {
+      return;
+    }
+    RecordBatch batch = fetchFirstBatch(client, leader, partition, unverifiedOffset);
+    if (batch == null) {
+      throw new IOException("cannot read " + partition + " at offset=" + unverifiedOffset);
+    }
+    if (batch.baseOffset() < cursor.offset) {
+      client.confirmLeaders(layout, Set.of(cursor.partition), 1);
+      throw createFailure(
+          cursor,
+          Reason.LOG_CHANGED,
+          Math.max(unverifiedOffset, batch.baseOffset()),
+          "cannot be verified: compaction has removed the batch before it, and group=%s has %s, so the batch at offset=%d may be unread. Unless Kafka was restored from a backup, the log is intact, and accept-log continues without a loss"
+              .formatted(
+                  readerGroup,
+                  committedOffset < 0 ? "no offset" : "only offset=" + committedOffset,
+                  batch.baseOffset()));
+    }
+  }
+
+  /** Returns the first batch that ends after {@code offset}, or null if that is out of range. */
+  private @Nullable RecordBatch fetchFirstBatch(
+      BrokerClient client, Node leader, TopicPartition partition, long offset) throws IOException {
     FetchResponse response =
         client.sendRequest(
-            leader,
-            LogRequests.createFetch(topic, Map.of(cursor.partition, expected.baseOffset()), 0, 1));
+            leader, LogRequests.createFetch(topic, Map.of(partition.partition(), offset), 0, 1));
     for (var data : LogRequests.getPartitions(response, topic)) {
       if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
         return null;
       }
       BrokerClient.checkError(data.errorCode(), "read " + partition);
       RecordBatch batch = ((MemoryRecords) FetchResponse.recordsOrFail(data)).firstBatch();
-      if (batch != null && batch.baseOffset() < cursor.offset) {
-        return compareBatch(expected, batch);
+      if (batch != null) {
+        return batch;
       }
     }
-    return null;
+    throw new IOException("the fetch of " + partition + " at offset=" + offset + " has no batch");
   }
 
   private UncheckedIOException createFailure(PartitionCursor cursor, Reason reason, String detail) {

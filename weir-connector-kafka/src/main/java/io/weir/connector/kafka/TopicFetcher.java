@@ -94,8 +94,8 @@ final class TopicFetcher {
       Runnable wakeUp) {
     this.topic = topic;
     this.bounded = bounded;
-    this.committer = new OffsetCommitter(topic, group, context);
-    this.validator = new PositionValidator(topic);
+    this.committer = new OffsetCommitter(topic, group, context, this::listUnvalidatedPartitions);
+    this.validator = new PositionValidator(topic, group);
     this.fetchBytes = Math.clamp(context.memoryBytes() / 3, MIN_FETCH_BYTES, MAX_FETCH_BYTES);
     this.maxDeferredBytes = context.memoryBytes();
     this.maxQueuedBytes = fetchBytes / 4 * 3L;
@@ -231,6 +231,13 @@ final class TopicFetcher {
     }
     committer.commitLatest(client);
     client.awaitResponses();
+  }
+
+  private List<Integer> listUnvalidatedPartitions() {
+    return cursors.stream()
+        .filter(PartitionCursor::awaitsValidation)
+        .map(each -> each.partition)
+        .toList();
   }
 
   private String findStallCause(List<PartitionCursor> active, List<Node> leaders) {

@@ -35,11 +35,13 @@ final class TopicMonitor {
   private static final long END_OFFSET_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final String topic;
+  private final PartitionCounts countFetcher;
   private final OperationQueue<String, Integer> partitionCounts;
   private final OperationQueue<Integer, Long> endOffsets;
 
   TopicMonitor(KafkaSettings settings, String topic) {
     this.topic = topic;
+    countFetcher = new PartitionCounts(topic);
     partitionCounts =
         new OperationQueue<>(
             settings,
@@ -163,7 +165,7 @@ final class TopicMonitor {
 
   private void completePartitionCounts(
       BrokerClient client, List<Operation<String, Integer>> operations) throws IOException {
-    int partitionCount = PartitionCounts.fetchMaxCount(client, topic);
+    int partitionCount = countFetcher.fetchMaxCount(client);
     operations.forEach(operation -> operation.result().complete(partitionCount));
     LockSupport.parkNanos(PARTITION_COUNT_INTERVAL_NANOS);
   }

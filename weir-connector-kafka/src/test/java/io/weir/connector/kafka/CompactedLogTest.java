@@ -6,17 +6,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.connector.InvalidPositionException;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job has read the offsets 0 to 3, and compaction has since removed the batch at offset 3. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -27,8 +36,14 @@ final class CompactedLogTest {
   private final KafkaSource<String> source =
       TestReader.createSource(FakeBroker.createSettings(Map.of(), broker), TOPIC);
   private String identity;
+  private volatile String storedGroup = "weir-" + TestReader.JOB_NAME;
+  private volatile String storedMetadata = "weir jobSequence=1 attempt=1";
+
+  /** The job has not committed its position, unless a test says so. */
+  private volatile long storedOffset = -1;
 
   CompactedLogTest() throws Exception {
+    serveConsumerGroup();
     broker.batches = offset -> createBatch(offset, offset == 1 ? 50 : offset);
     broker.setRecordCount(POSITION);
     try (var reader = new TestReader(source, 0)) {
@@ -39,9 +54,77 @@ final class CompactedLogTest {
     broker.batches = offset -> offset == 3 ? null : createBatch(offset, offset == 1 ? 50 : offset);
   }
 
-  @Test
-  void continuesInTheSameLog() throws Exception {
+  @ParameterizedTest
+  @ValueSource(longs = {POSITION - 1, POSITION, POSITION + 1})
+  void continuesInTheSameLog(long committedOffset) throws Exception {
+    storedOffset = committedOffset;
+
     assertThat(readNextValue()).containsExactly("4");
+  }
+
+  @Test
+  void continuesWithoutAGroupIfNoBatchPrecedesThePosition() throws Exception {
+    broker.batches = offset -> offset < POSITION ? null : createBatch(offset, offset);
+
+    assertThat(readNextValue()).containsExactly("4");
+  }
+
+  @Test
+  void continuesASavepointOfAJobWithAnotherName() throws Exception {
+    storedGroup = "weir-other.source id";
+    storedOffset = POSITION;
+    identity = PartitionIdentity.parseText(identity).withGroup(storedGroup).formatText();
+
+    assertThat(readNextValue()).containsExactly("4");
+  }
+
+  @Test
+  void continuesFromTheIdentityAndTheOffsetOfAnEarlierRelease() throws Exception {
+    identity = FakeBroker.TOPIC_ID + " 0 3 3 1 3";
+    storedOffset = POSITION;
+    storedMetadata = "";
+
+    assertThat(readNextValue()).containsExactly("4");
+  }
+
+  /** The cluster's backup was taken at offset 2. */
+  @Test
+  void resumesAtTheOffsetOfARestoredGroup() {
+    storedOffset = 2;
+
+    assertThatThrownBy(this::readNextValue)
+        .isInstanceOfSatisfying(
+            InvalidPositionException.class,
+            exception -> assertThat(exception.getResumeOffset()).isEqualTo(2))
+        .hasMessageContainingAll("only offset=2", "accept-log");
+  }
+
+  @Test
+  void ignoresAnOffsetThatAnotherClientHasCommitted() {
+    storedOffset = POSITION;
+    storedMetadata = "";
+
+    assertThatThrownBy(this::readNextValue).hasMessageContaining("has no offset");
+  }
+
+  /** The next attempt would take that offset as evidence. */
+  @Test
+  void commitsAPositionOnlyAfterItsValidation() throws Exception {
+    storedOffset = POSITION;
+    var fetchHandler = broker.handlers.put(ApiKeys.FETCH, _ -> new FetchResponseData());
+    try (var reader = new TestReader(source)) {
+      reader.restorePartition(POSITION, identity);
+      reader.reader.acknowledgeOffsets(Map.of(0, POSITION));
+      reader.reader.pollRecords(reader);
+      long metadataCount = broker.countRequests(ApiKeys.METADATA);
+      // The fetcher repeats this request after 2 s, and a commit is due after 250 ms.
+      TestKafka.waitUntil(
+          "a refresh", () -> broker.countRequests(ApiKeys.METADATA) > metadataCount + 1);
+      assertThat(broker.countRequests(ApiKeys.OFFSET_COMMIT)).isZero();
+
+      broker.handlers.put(ApiKeys.FETCH, fetchHandler);
+      TestKafka.waitUntil("a commit", () -> broker.countRequests(ApiKeys.OFFSET_COMMIT) > 0);
+    }
   }
 
   @Test
@@ -54,7 +137,6 @@ final class CompactedLogTest {
   }
 
   @Test
-  @ExpectedFailure("replaced-log-compacted")
   void refusesALogWithAnotherEarlierRecordBeforeThePosition() {
     broker.batches = offset -> offset == 3 ? null : createBatch(offset, offset < 2 ? offset : 7);
 
@@ -73,6 +155,7 @@ final class CompactedLogTest {
 
   @Test
   void continuesOnAReplicaThatLacksTheLastEpoch() throws Exception {
+    storedOffset = POSITION;
     reportDivergence(POSITION);
 
     assertThat(readNextValue()).containsExactly("4");
@@ -92,6 +175,33 @@ final class CompactedLogTest {
     reportDivergence(POSITION + 1);
 
     assertThatThrownBy(this::readNextValue).isInstanceOf(InvalidPositionException.class);
+  }
+
+  private void serveConsumerGroup() {
+    broker.handlers.put(
+        ApiKeys.FIND_COORDINATOR,
+        request -> {
+          String key = ((FindCoordinatorRequest) request).data().coordinatorKeys().getFirst();
+          return FindCoordinatorResponse.prepareResponse(Errors.NONE, key, broker.node).data();
+        });
+    broker.handlers.put(
+        ApiKeys.OFFSET_COMMIT,
+        request -> request.getErrorResponse(Errors.REQUEST_TIMED_OUT.exception()).data());
+    broker.handlers.put(
+        ApiKeys.OFFSET_FETCH,
+        request -> {
+          String group = ((OffsetFetchRequest) request).groupIds().getFirst();
+          var partition =
+              new OffsetFetchResponsePartitions()
+                  .setCommittedOffset(group.equals(storedGroup) ? storedOffset : -1)
+                  .setMetadata(storedMetadata);
+          var topic =
+              new OffsetFetchResponseTopics().setName(TOPIC).setPartitions(List.of(partition));
+          return new OffsetFetchResponseData()
+              .setGroups(
+                  List.of(
+                      new OffsetFetchResponseGroup().setGroupId(group).setTopics(List.of(topic))));
+        });
   }
 
   private void reportDivergence(long endOffset) {

@@ -11,6 +11,7 @@ import io.weir.api.graph.Operation;
 import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -54,7 +55,7 @@ final class GroupOffsetsTest {
   void keepsTheOffsetsThatALaterAttemptCommitsAfterTheRead() throws IOException {
     TestKafka.waitUntil("the first commit", () -> commitOffset(2, 1, 10) == 10);
     var context = new ConnectorContext(topic, "id", 2, 1, "source", 1 << 20);
-    var paused = new OffsetCommitter(topic, "weir-" + topic, context);
+    var paused = new OffsetCommitter(topic, "weir-" + topic, context, List::of);
     paused.acknowledgeOffsets(Map.of(0, 10L));
     try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
       // The first commit connects, so that one poll sends the read of the second.
@@ -102,7 +103,7 @@ final class GroupOffsetsTest {
   /** Makes one attempt, and returns the group's offset, or -1. */
   private long commitOffset(long jobSequence, int attempt, long offset) {
     var context = new ConnectorContext(topic, "id", jobSequence, attempt, "source", 1 << 20);
-    var committer = new OffsetCommitter(topic, "weir-" + topic, context);
+    var committer = new OffsetCommitter(topic, "weir-" + topic, context, List::of);
     committer.acknowledgeOffsets(Map.of(0, offset));
     try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
       committer.commitLatest(client);

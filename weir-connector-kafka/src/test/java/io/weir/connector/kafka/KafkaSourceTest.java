@@ -273,6 +273,7 @@ final class KafkaSourceTest {
         new PartitionIdentity(
             PartitionIdentity.parseText(readIdentity(topic, 2)).topicId(),
             PartitionIdentity.parseText(readIdentity(original, 1)).lastBatch(),
+            null,
             null);
 
     try (var reader = restoreReader(topic, 1, identity.formatText())) {

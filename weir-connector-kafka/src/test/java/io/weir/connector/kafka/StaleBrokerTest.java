@@ -8,13 +8,13 @@ import static org.assertj.core.api.Assertions.fail;
 
 import io.weir.api.connector.SourceReader;
 import io.weir.api.transport.CheckpointLog;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AutoClose;
@@ -104,7 +104,6 @@ final class StaleBrokerTest {
 
   /** Brokers 1 to 3 have all lost the controller, and broker 4 has joined since. */
   @Test
-  @ExpectedFailure("added-partition-on-fenced-broker")
   void takesNoPartitionCountWhileNoKnownBrokerReachesTheController() throws Exception {
     for (FakeBroker broker : List.of(stale, leader, follower)) {
       broker.setMetadata(0, stale, leader, follower);
@@ -116,6 +115,42 @@ final class StaleBrokerTest {
       waitUntil(
           "a cause", () -> count.isDone() || reader.reader.getStallCause().contains("controller"));
       assertThat(count).isNotDone();
+    }
+  }
+
+  @Test
+  void stopsTakingPartitionCountsOnceAllBrokersHaveLostTheController() throws Exception {
+    List<FakeBroker> brokers = List.of(stale, leader, follower);
+    brokers.forEach(broker -> broker.setMetadata(0, stale, leader, follower));
+    var shortTimeout = FakeBroker.createSettings(Map.of("kafka.request.timeout.ms", "300"), stale);
+    try (var reader = new TestReader(TestReader.createSource(shortTimeout, TOPIC), 0)) {
+      assertThat(reader.reader.fetchPartitionCount().get()).isOne();
+      var controller = stale.handlers.get(ApiKeys.LIST_PARTITION_REASSIGNMENTS);
+      brokers.forEach(broker -> broker.handlers.remove(ApiKeys.LIST_PARTITION_REASSIGNMENTS));
+      waitUntil(
+          "a cause",
+          () -> {
+            var _ = reader.reader.fetchPartitionCount();
+            return reader.reader.getStallCause().contains("controller");
+          });
+
+      CompletableFuture<Integer> count = reader.reader.fetchPartitionCount();
+      brokers.forEach(broker -> broker.partitionCount = 2);
+      leader.handlers.put(ApiKeys.LIST_PARTITION_REASSIGNMENTS, controller);
+      assertThat(count.get()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void takesThePartitionCountFromBrokersThatCannotListReassignments() throws Exception {
+    for (FakeBroker broker : List.of(stale, leader, follower)) {
+      var versions =
+          (ApiVersionsResponseData) broker.handlers.get(ApiKeys.API_VERSIONS).apply(null);
+      versions.apiKeys().removeIf(key -> key.apiKey() == ApiKeys.LIST_PARTITION_REASSIGNMENTS.id);
+      broker.handlers.put(ApiKeys.API_VERSIONS, _ -> versions);
+    }
+    try (var reader = new TestReader(source, 0)) {
+      assertThat(reader.reader.fetchPartitionCount().get()).isOne();
     }
   }
 

@@ -166,7 +166,8 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     }
     Block parsed =
         blockReader.parseRows(headGrew ? requireNonNull(parser) : opened, block, blockOffset, rows);
-    nextBlockOffset += parsed.length();
+    // The new parser may have moved nextBlockOffset past an LF that completes the header's CR.
+    nextBlockOffset = blockOffset + parsed.length();
     finished = parsed.last();
     if (finished || parsed.length() > 0) {
       record.array = parsed.array();

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -123,6 +124,39 @@ class AmbiguousCsvTest {
     assertThat(output.listValues())
         .containsExactly(new Order("Oslo", 1.5, "paid"), new Order("Oslo", 2.5, null));
     assertThat(output.errors).hasSize(1);
+  }
+
+  /** Three writes divide the file at each pair of offsets. */
+  @ParameterizedTest
+  @ValueSource(strings = {"\r\n", "\n", "\r"})
+  void followsAFileWhateverItsWritesAre(String lineBreak) throws IOException {
+    byte[] bytes =
+        "\ufeffword\n100\n\"ä,\"\n725\n".replace("\n", lineBreak).getBytes(StandardCharsets.UTF_8);
+    for (int first = 0; first < bytes.length; first++) {
+      for (int second = first; second < bytes.length; second++) {
+        Path file = Files.write(directory.resolve("input"), new byte[0]);
+        var output = new RecordingOutput<Word>();
+        try (SourceReader<Word> reader =
+            FileSource.followFiles(file, FileFormat.ofCsv(Word.class))
+                .createReader(TestFiles.CONTEXT, () -> {})) {
+          reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
+          for (int end : List.of(first, second, bytes.length)) {
+            Files.write(
+                file,
+                Arrays.copyOfRange(bytes, (int) Files.size(file), end),
+                StandardOpenOption.APPEND);
+            for (boolean progressed = true; progressed; ) {
+              progressed = reader.pollRecords(output);
+            }
+          }
+        }
+
+        assertThat(output.listValues())
+            .as("writes end at offsets %d and %d", first, second)
+            .containsExactly(new Word("100"), new Word("ä,"), new Word("725"));
+        assertThat(output.errors).isEmpty();
+      }
+    }
   }
 
   @Test

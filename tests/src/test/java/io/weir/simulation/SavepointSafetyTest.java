@@ -3,12 +3,14 @@ package io.weir.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
+import io.weir.protocol.job.SavepointClaim;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.store.MemoryStore;
 import io.weir.testing.ExpectedFailure;
@@ -20,6 +22,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +74,91 @@ final class SavepointSafetyTest {
         spec.withParameters(Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true"));
     assertThat(second.callLeader(leader -> leader.restoreJob(repeating, location, null)).jobId())
         .isNotEqualTo(jobId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesARestoreWhileAnotherHasNotClaimedItsDestinations(boolean concurrent) {
+    var scenario = new RescueScenario(1, directory);
+    ObjectStore location = replaceJobBySavepoint(scenario);
+    // No job commits while the leader cannot list its checkpoints.
+    scenario.cluster.store.listingErrorFilter = prefix -> prefix.contains("/checkpoints/");
+    CompletableFuture<?> first =
+        scenario.cluster.callLeader(
+            leader -> leader.restoreJob(RescueScenario.createSpec(3), location, null));
+    if (!concurrent) {
+      assertThat(scenario.queue.runUntil(60_000, first::isDone)).isTrue();
+    }
+    var renamed = new JobSpec("", 0, "renamed", "", Map.of(), List.of(), 3);
+
+    CompletableFuture<?> second =
+        scenario.cluster.callLeader(leader -> leader.restoreJob(renamed, location, null));
+
+    scenario.waitUntil(() -> first.isDone() && second.isDone());
+    assertThat(Stream.of(first, second).filter(CompletableFuture::isCompletedExceptionally))
+        .singleElement()
+        .satisfies(
+            refused ->
+                assertThat(refused.exceptionNow()).hasMessageContaining("--allow-repeated-output"));
+    scenario.cluster.store.listingErrorFilter = _ -> false;
+    scenario.finishJob();
+  }
+
+  @Test
+  void refusesARestoreThatAnotherClusterRecordsDuringItsChecks() throws IOException {
+    var first = new RescueScenario(1, directory.resolve("first"));
+    ObjectStore location = replaceJobBySavepoint(first);
+    JobSpec spec = RescueScenario.createSpec(3);
+    var second = new RescueScenario(2, directory.resolve("second"));
+    second.callLeader(leader -> leader.cancelJob("job", false));
+    second.cluster.acceptsLostCommits = true;
+    first.setDestination("log=moved");
+    second.setDestination("log=moved");
+    var started = new AtomicBoolean();
+    second.advanceClock(3000);
+    second.cluster.store.writeListener =
+        name -> {
+          if (name.contains("/checkpoints/") && !started.getAndSet(true)) {
+            first.callLeader(leader -> leader.restoreJob(spec, location, null));
+          }
+        };
+
+    assertThatThrownBy(() -> second.callLeader(leader -> leader.restoreJob(spec, location, null)))
+        .hasMessageContaining("of another cluster");
+
+    assertThat(location.listObjects("restores/", "")).hasSize(1);
+  }
+
+  @Test
+  void keepsTheClaimOfAnotherRequestAfterAFailedConditionalWrite() throws IOException {
+    var scenario = new RescueScenario(1, directory);
+    var location = new AtomicReference<ObjectStore>();
+    location.set(
+        createLocation(
+            "putIfAbsent",
+            () -> {
+              location
+                  .get()
+                  .putObject(SavepointClaim.OBJECT_NAME, ObjectContent.wrapBytes(new byte[] {1}));
+              location.get().putObject("claim-other", ObjectContent.wrapBytes(new byte[0]));
+              throw new IOException("injected timeout");
+            }));
+
+    assertThatThrownBy(
+            () -> scenario.callLeader(leader -> leader.createSavepoint("job", location.get())))
+        .hasMessageContaining("not empty");
+
+    assertThat(location.get().listObjects("", ""))
+        .extracting(ObjectInfo::name)
+        .containsExactly(SavepointClaim.OBJECT_NAME, "claim-other");
+  }
+
+  private static ObjectStore replaceJobBySavepoint(RescueScenario scenario) {
+    var location = new MemoryStore(() -> {});
+    scenario.callLeader(leader -> leader.stopJob("job"));
+    scenario.callLeader(leader -> leader.createSavepoint("job", location));
+    scenario.callLeader(leader -> leader.cancelJob("job", false));
+    return location;
   }
 
   @Test

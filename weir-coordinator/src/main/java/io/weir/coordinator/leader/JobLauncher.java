@@ -32,6 +32,7 @@ final class JobLauncher {
   private final JobPlanning planning;
   private final Savepoints savepoints;
   private final JobTable jobs;
+  private final PendingRestores pendingRestores;
   private final Set<String> reservedNames = new HashSet<>();
 
   JobLauncher(LeaderContext context, JobPlanning planning, Savepoints savepoints, JobTable jobs) {
@@ -39,6 +40,7 @@ final class JobLauncher {
     this.planning = planning;
     this.savepoints = savepoints;
     this.jobs = jobs;
+    pendingRestores = new PendingRestores(context, jobs);
   }
 
   CompletableFuture<PlannedJob> submitJob(JobSpec request) {
@@ -110,44 +112,60 @@ final class JobLauncher {
             .orElse(null);
     return planJob(applyChannelDefaults(request, channels), restore.getPlans())
         .thenApply(restore::adaptRegions)
-        .thenCompose(this::reserveId)
         .thenCompose(
             planned -> {
+              Deployment.Origin origin = savepoint.createBase().origin();
+              // A built savepoint continues no job's output.
+              if (origin == null) {
+                return reserveId(planned)
+                    .thenCompose(_ -> restore.importState(planned, linkPrefix))
+                    .thenCompose(bases -> addJob(planned, bases));
+              }
               var history =
                   new RestoreHistory(source, context.services.store().getObjectStore(), planned);
-              // A built savepoint continues no job's output.
-              boolean built = savepoint.jobSequence() == 0;
-              return runUnless(built || repetitionAllowed, history::checkFirstRestore)
-                  .thenCompose(_ -> restore.importState(planned, linkPrefix))
-                  .thenCompose(
-                      bases ->
-                          built || repetitionAllowed
-                              ? CompletableFuture.completedFuture(bases)
-                              : checkSinks(planned, bases).thenApply(_ -> bases))
-                  .thenCompose(
-                      bases ->
-                          runUnless(built, history::recordRestore)
-                              .thenCompose(_ -> addJob(planned, bases)));
+              return pendingRestores.runRestore(
+                  planned,
+                  origin,
+                  repetitionAllowed,
+                  () ->
+                      reserveId(planned)
+                          .thenCompose(
+                              _ -> runUnless(repetitionAllowed, history::checkFirstRestore))
+                          .thenCompose(_ -> restore.importState(planned, linkPrefix))
+                          .thenCompose(
+                              bases ->
+                                  claimOutput(planned, bases, history, repetitionAllowed)
+                                      .thenCompose(_ -> addJob(planned, bases))));
             });
   }
 
   /** A refusal discards the imported state. */
-  private CompletableFuture<?> checkSinks(
-      PlannedRegions planned, Map<String, Deployment.Base> bases) {
+  private CompletableFuture<?> claimOutput(
+      PlannedRegions planned,
+      Map<String, Deployment.Base> bases,
+      RestoreHistory history,
+      boolean repetitionAllowed) {
     return CompletableFuture.allOf(
             planned.regions().stream()
-                .filter(region -> bases.containsKey(region.spec().region().name()))
+                .filter(
+                    region ->
+                        !repetitionAllowed && bases.containsKey(region.spec().region().name()))
                 .map(
                     region ->
                         planning.checkRestore(
                             region, requireNonNull(bases.get(region.spec().region().name()))))
                 .toArray(CompletableFuture<?>[]::new))
-        .whenComplete(
+        .thenCompose(
+            _ ->
+                context.runInStore(
+                    repetitionAllowed ? history::recordRestore : history::recordFirstRestore))
+        .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null) {
                 discardSubmission(planned.describeJob().jobId());
               }
-            });
+            },
+            context);
   }
 
   /** The result completes in the mailbox. */

@@ -66,6 +66,21 @@ final class RestoreHistory {
     }
   }
 
+  /** Checks after the write, so that at most one of several concurrent restores passes. */
+  void recordFirstRestore() throws IOException {
+    recordRestore();
+    try {
+      checkFirstRestore();
+    } catch (IOException | RefusalException exception) {
+      try {
+        savepoint.deleteObjects(List.of(PREFIX + jobId));
+      } catch (IOException deletionFailure) {
+        exception.addSuppressed(deletionFailure);
+      }
+      throw exception;
+    }
+  }
+
   /** A savepoint that this cluster cannot write to remains restorable. */
   void recordRestore() throws IOException {
     if (outputs.isEmpty()) {

@@ -21,6 +21,9 @@ final class SavepointTarget {
   private final ObjectStore location;
   private final String ownerName = SavepointClaim.OBJECT_NAME + "-" + UUID.randomUUID();
 
+  /** False if the claim object is absent or another owner's. */
+  private volatile boolean claimed;
+
   SavepointTarget(ObjectStore location) {
     this.location = location;
   }
@@ -41,11 +44,13 @@ final class SavepointTarget {
    */
   void acquireLocation() throws IOException {
     try {
-      if (!new SavepointClaim(location, ownerName).tryAcquire()) {
+      claimed = new SavepointClaim(location, ownerName).tryAcquire();
+      if (!claimed) {
         throw new RefusalException(OCCUPIED_MESSAGE);
       }
     } catch (IOException exception) {
       LOGGER.info("a conditional write to a savepoint's location failed: {}", exception.toString());
+      claimed = hasClaim();
     }
     location.putObject(ownerName, ObjectContent.wrapBytes(new byte[0]));
     try {
@@ -61,8 +66,17 @@ final class SavepointTarget {
     deleteObjects(listOwnNames());
   }
 
+  /** A write that has failed may have taken effect. */
+  private boolean hasClaim() {
+    try {
+      return new SavepointClaim(location, ownerName).isAcquired();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   private List<String> listOwnNames() {
-    return List.of(ownerName, SavepointClaim.OBJECT_NAME);
+    return claimed ? List.of(ownerName, SavepointClaim.OBJECT_NAME) : List.of(ownerName);
   }
 
   private void checkNoOtherObjects(List<String> ownNames) throws IOException {

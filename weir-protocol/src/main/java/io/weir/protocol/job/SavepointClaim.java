@@ -17,10 +17,12 @@ public record SavepointClaim(ObjectStore location, String owner) {
 
   /** Returns false if another owner has the claim. */
   public boolean tryAcquire() throws IOException {
-    byte[] content = owner.getBytes(UTF_8);
+    return location.putIfAbsent(OBJECT_NAME, owner.getBytes(UTF_8)) || isAcquired();
+  }
+
+  public boolean isAcquired() throws IOException {
     try {
-      return location.putIfAbsent(OBJECT_NAME, content)
-          || Arrays.equals(location.readObject(OBJECT_NAME), content);
+      return Arrays.equals(location.readObject(OBJECT_NAME), owner.getBytes(UTF_8));
     } catch (NoSuchFileException _) {
       return false;
     }

@@ -7,6 +7,7 @@ import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
 import java.io.IOException;
+import java.util.List;
 
 /** A sink that answers the planner as the fields of the scenario say. */
 record ControlledSink<T>(ClaimableSink<T> sink, UpdateScenario scenario)
@@ -36,6 +37,11 @@ record ControlledSink<T>(ClaimableSink<T> sink, UpdateScenario scenario)
   public boolean fetchHashConsistency() throws IOException {
     checkAvailable();
     return scenario.hashConsistent;
+  }
+
+  @Override
+  public List<String> listFields() {
+    return scenario.sinkFields;
   }
 
   @Override

@@ -5,12 +5,14 @@ import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.StoreLayout;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Halts and ends jobs in which one region or one task is far behind. */
@@ -55,6 +57,42 @@ final class RegionHaltTest {
     scenario.checkReadings("alerts");
 
     assertThat(scenario.queue.getMillis() - startMillis).isLessThan(8000);
+    scenario.waitUntil(update::isDone);
+    assertThat(update).isCompleted();
+    scenario.checkReadings("counted");
+  }
+
+  @SeededTest(seedCount = 4)
+  void releasesARegionAgainIfAnotherBecomesSlowAgain(long seed) {
+    UpdateScenario scenario = createScenario(seed);
+    scenario.submitJob(REGIONS);
+    scenario.appendReading(0);
+    scenario.checkReadings("counted");
+    scenario.delayCheckpoints(5000);
+    CompletableFuture<?> update =
+        scenario.cluster.callLeader(
+            leader ->
+                leader.updateJob(
+                    "job",
+                    spec -> spec.withParameters(Map.of(REGION_PARAMETER, "alerts", "a", "1"))));
+    scenario.advanceClock(4900);
+    String prefix = StoreLayout.getCheckpointPrefix(scenario.cluster.getLastRecord().getJobId());
+    var proposed = new AtomicBoolean();
+    // The leader lists the main region's aligned checkpoint before its commit.
+    scenario.cluster.store.listingErrorFilter =
+        listed -> {
+          proposed.compareAndSet(false, listed.startsWith(prefix));
+          return false;
+        };
+    assertThat(scenario.queue.runUntil(5000, proposed::get)).isTrue();
+    scenario.delayCheckpoints(40_000);
+    scenario.advanceClock(2000);
+    long startMillis = scenario.queue.getMillis();
+
+    scenario.appendReading(0);
+    scenario.checkReadings("alerts");
+
+    assertThat(scenario.queue.getMillis() - startMillis).isLessThan(20_000);
     scenario.waitUntil(update::isDone);
     assertThat(update).isCompleted();
     scenario.checkReadings("counted");

@@ -5,28 +5,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
 import io.weir.simulation.ScriptedLog.Item;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plans and repairs jobs while workers, sinks, leaders or other commands interfere. */
 final class UpdatePlanningTest {
   @TempDir Path directory;
 
   @SeededTest(seedCount = 2)
-  void rescalesWithoutAnAnswerOfAnUnchangedSink(long seed) {
+  void updatesWithoutAnAnswerOfAnUnchangedSink(long seed) {
     UpdateScenario scenario = createScenario(seed);
     scenario.hashConsistent = false;
     scenario.submitJob(Map.of("limit", "1"));
     scenario.appendReading(0);
     scenario.sinksAnswerPlanning = false;
 
-    assertThat(scenario.updateJob(Map.of("limit", "2")).exceptionNow())
-        .hasMessageContaining("injected outage");
+    assertThat(scenario.updateJob(Map.of("limit", "2"))).isCompleted();
+    assertThat(
+            scenario.callLeader(leader -> leader.updateJob("job", UpdatePlanningTest::replaceJar)))
+        .isCompleted();
     assertThat(
             scenario.callLeader(leader -> leader.updateJob("job", spec -> spec.withParallelism(5))))
         .isCompleted();
@@ -34,6 +40,32 @@ final class UpdatePlanningTest {
     assertThat(scenario.cluster.getLastRecord().deployment().plan().edges())
         .allMatch(edge -> edge.routing() == JobPlan.Routing.FIRST_SHARD);
     scenario.checkReadings("first");
+  }
+
+  /** An empty {@code change} adds a field instead of a parameter. */
+  @ParameterizedTest
+  @ValueSource(strings = {"kafka.bootstrap.servers=other", "url=jdbc:a://b", "password=other", ""})
+  void needsTheAnswerOfAChangedSink(String change) {
+    UpdateScenario scenario = createScenario(1);
+    scenario.submitJob(Map.of());
+    scenario.sinksAnswerPlanning = false;
+    scenario.sinkFields = change.isEmpty() ? List.of("added") : List.of();
+    Map<String, String> parameters =
+        change.isEmpty() ? Map.of() : Map.of(change.split("=", -1)[0], change.split("=", -1)[1]);
+
+    assertThat(scenario.updateJob(parameters).exceptionNow())
+        .hasMessageContaining("injected outage");
+  }
+
+  private static JobSpec replaceJar(JobSpec spec) {
+    return new JobSpec(
+        spec.id(),
+        spec.sequence(),
+        spec.name(),
+        "corrected.jar",
+        spec.parameters(),
+        spec.transportOverrides(),
+        spec.parallelism());
   }
 
   @SeededTest(seedCount = 2)

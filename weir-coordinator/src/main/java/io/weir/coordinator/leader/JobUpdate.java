@@ -9,6 +9,7 @@ import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
+import io.weir.protocol.job.SecretMask;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One update of a job: plans its regions, and replaces the present ones at a cut. */
@@ -135,14 +137,25 @@ final class JobUpdate {
     return spec.withParameters(parameters);
   }
 
-  /** Returns true if the sinks are those that this format's planning has checked before. */
+  /**
+   * Returns true if the sinks have the connections that this format's planning has checked before.
+   * With others, the lack of an answer may be a mistake in the update.
+   */
   private boolean keepsCheckedSinks() {
-    return !changesResults()
-        // The digest omits credentials.
-        && spec.parameters().entrySet().stream()
-            .filter(parameter -> !parameter.getKey().startsWith("weir."))
-            .allMatch(job.getSpec().parameters().entrySet()::contains)
+    return selectConnectionParameters(spec).equals(selectConnectionParameters(job.getSpec()))
         && deployments.values().stream().allMatch(deployment -> deployment.plan().isDescribed());
+  }
+
+  /** Returns the Kafka settings, the URLs and the secrets. */
+  private static Map<String, String> selectConnectionParameters(JobSpec spec) {
+    Map<String, String> masked = new SecretMask(spec.parameters()).maskParameters();
+    return spec.parameters().entrySet().stream()
+        .filter(
+            parameter ->
+                parameter.getKey().startsWith("kafka.")
+                    || parameter.getValue().contains("://")
+                    || !parameter.getValue().equals(masked.get(parameter.getKey())))
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   private boolean changesResults() {

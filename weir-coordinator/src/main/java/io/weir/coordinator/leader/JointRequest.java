@@ -25,17 +25,8 @@ final class JointRequest {
   /** After this time, a request that can do without a cut accepts unequal offsets. */
   private static final long OPTIONAL_CUT_MILLIS = 15_000;
 
-  /** How long an update halts a healthy region for a slower one, before it releases the former. */
+  /** How long an update first halts a healthy region for a slower one, before it releases it. */
   private static final long MAX_WAIT_MILLIS = 3000;
-
-  /** Whether a region that had to wait has been released. */
-  private enum Deferral {
-    UNUSED,
-    /** Until the others have halted. */
-    ACTIVE,
-    /** All have shown that they can halt, so they wait for each other. */
-    ENDED
-  }
 
   /** Whether the regions must be at equal offsets. */
   enum Cut {
@@ -82,7 +73,11 @@ final class JointRequest {
   private final Queue<Outcome> outcomes = new ArrayDeque<>();
   private final Map<JobSupervisor, Deployment.Base> pins = new HashMap<>();
   private @Nullable Throwable failure;
-  private Deferral deferral = Deferral.UNUSED;
+
+  /** True while released regions continue until the others have halted. */
+  private boolean deferred;
+
+  private long maxWaitMillis = MAX_WAIT_MILLIS;
   private long waitStartMillis;
 
   JointRequest(
@@ -133,12 +128,10 @@ final class JointRequest {
     if (failure == null && search.isSearching()) {
       advanceSearch();
     }
-    if (failure == null && isUpdate() && deferral != Deferral.ENDED) {
+    if (failure == null && isUpdate()) {
       advanceDeferral();
     }
-    if (failure == null
-        && search.getState() != CutSearch.State.CATCHING_UP
-        && deferral != Deferral.ACTIVE) {
+    if (failure == null && search.getState() != CutSearch.State.CATCHING_UP && !deferred) {
       startRequests();
     }
     if (failure != null) {
@@ -169,9 +162,12 @@ final class JointRequest {
                         ? region.findAligned() != null
                         : region.isReadyForTransition());
     long nowMillis = context.workers.getMillis();
-    if (deferral == Deferral.ACTIVE) {
+    if (deferred) {
       if (waitsForNone) {
-        deferral = Deferral.ENDED;
+        deferred = false;
+        // The limit grows, since two slow regions could otherwise release each other for ever.
+        maxWaitMillis = 2 * (nowMillis - waitStartMillis);
+        waitStartMillis = nowMillis;
         if (search.isSearching()) {
           search.restartSearch();
           releaseRegions(List.copyOf(pendingRegions));
@@ -186,8 +182,8 @@ final class JointRequest {
             .toList();
     if (waitsForNone || waiting.isEmpty()) {
       waitStartMillis = nowMillis;
-    } else if (nowMillis - waitStartMillis > MAX_WAIT_MILLIS) {
-      deferral = Deferral.ACTIVE;
+    } else if (nowMillis - waitStartMillis > maxWaitMillis) {
+      deferred = true;
       search.suspendSearch();
       releaseRegions(waiting);
     }

@@ -64,7 +64,7 @@ public final class RuntimeParameters {
   public static final String WRITE_GROUP_MIN_WORKERS = "weir.write-group-min-workers";
 
   /**
-   * Only the leader sets it, to plan an update that keeps the JAR and the job's own parameters. A
+   * Only the leader sets it, to plan an update that keeps the connection settings. An unchanged
    * sink whose destination does not answer then keeps its plan.
    */
   public static final String UNCHANGED_SINKS = "weir.unchanged-sinks";

@@ -1,5 +1,7 @@
 package io.weir.runtime.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.Parameters;
 import io.weir.api.connector.Sink;
 import io.weir.api.graph.Node;
@@ -14,6 +16,7 @@ import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.upgrade.BoundedPartitions;
 import io.weir.runtime.upgrade.OperatorRules;
+import io.weir.runtime.upgrade.SinkRules;
 import io.weir.runtime.upgrade.StateRules;
 import java.io.IOException;
 import java.time.Duration;
@@ -192,6 +195,7 @@ public final class Planner {
           findPreviousVertex(id)
               .filter(_ -> job.parameters().containsKey(RuntimeParameters.UNCHANGED_SINKS))
               .filter(_ -> !repartitions)
+              .filter(previous -> SinkRules.keepsSink(previous, sink, requireNonNull(previousPlan)))
               .orElseThrow(() -> exception);
       unavailableSinkIds.add(id);
       return kept.partitionCount();

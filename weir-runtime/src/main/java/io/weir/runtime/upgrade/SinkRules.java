@@ -3,11 +3,13 @@ package io.weir.runtime.upgrade;
 import io.weir.api.connector.Sink;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobPlan.StateSchema;
+import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.Retention;
 import io.weir.protocol.job.SinkEncoding;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +24,7 @@ public final class SinkRules {
    */
   public static List<StateSchema> createEntries(
       JobPlan.Vertex vertex, Sink<?> sink, boolean holdsRecords, @Nullable JobPlan previous) {
-    List<String> hash =
-        vertex.parallelism() == 1 || sink.describeHash().isEmpty()
-            ? List.of()
-            : List.of(sink.describeHash());
+    List<String> hash = describeHash(vertex, sink);
     if (previous != null && holdsRecords && SinkEncoding.changesHash(hash, previous, vertex.id())) {
       throw new IllegalArgumentException(
           "the key of sink %s changes from %s to %s, so new records could overtake those that its shards hold behind a join: keep the order and the types of its components, or give the sink a new id"
@@ -41,6 +40,25 @@ public final class SinkRules {
                 SinkEncoding.MISSING_FIELDS, fetchMissingFields(vertex.id(), sink, previous)))
         .filter(entry -> !entry.valueSchemas().isEmpty())
         .toList();
+  }
+
+  /**
+   * Returns true if {@code sink} has the destination, key and fields of {@code vertex} in {@code
+   * previous}, so that the destination's earlier answers apply to it.
+   */
+  public static boolean keepsSink(JobPlan.Vertex vertex, Sink<?> sink, JobPlan previous) {
+    String id = vertex.id();
+    return new OperatorDescription.Sink(id, sink.getDestination(), sink.isKeyed())
+            .equals(previous.findOperator(id))
+        && describeHash(vertex, sink).equals(Retention.listValues(previous, id, SinkEncoding.HASH))
+        && Set.copyOf(sink.listFields())
+            .equals(Set.copyOf(Retention.listValues(previous, id, SinkEncoding.FIELDS)));
+  }
+
+  private static List<String> describeHash(JobPlan.Vertex vertex, Sink<?> sink) {
+    return vertex.parallelism() == 1 || sink.describeHash().isEmpty()
+        ? List.of()
+        : List.of(sink.describeHash());
   }
 
   private static List<String> fetchMissingFields(

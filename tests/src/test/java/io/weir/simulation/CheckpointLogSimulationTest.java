@@ -10,10 +10,14 @@ import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
+import io.weir.protocol.job.StoreLayout;
 import io.weir.simulation.SimulatedCheckpointLogs.Loss;
+import io.weir.state.checkpoint.CheckpointReferences;
 import io.weir.testing.ExpectedFailure;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -157,11 +161,77 @@ final class CheckpointLogSimulationTest {
   }
 
   @Test
-  @ExpectedFailure("reported-checkpoint-without-log")
   void reportsTheCommitInAnUnreachableLogAfterTheCoordinatorsLoseTheirDisks() {
     startJob(1);
     cluster.checkpointLogs.startErrors(60_000, 1);
     checkReportedCommitAfterLossOfDisks();
+  }
+
+  @SeededTest(seedCount = 4)
+  void reportsRecentCommitsThatOutlastTheDisksAndTheLog(long seed) {
+    startJob(seed);
+    long earlierId = fetchView().regions().get(1).committedCheckpointId();
+    queue.runUntil(1200, () -> false);
+    assertThat(fetchView().regions().get(1).committedCheckpointId()).isGreaterThan(earlierId);
+
+    cluster.checkpointLogs.startErrors(60_000, 1);
+
+    checkReportedCommitAfterLossOfDisks();
+  }
+
+  @SeededTest(seedCount = 2)
+  void recoversUnderAnotherLeaderIfOnlyTheLeaderLacksTheLog(long seed) {
+    startJob(seed);
+    String leaderId = cluster.raft.getLeaderId();
+    cluster.nodes.get(leaderId).reachesCheckpointLogs = false;
+
+    restartWorkers();
+
+    finishJob();
+    assertThat(cluster.raft.getLeaderId()).isNotEqualTo(leaderId);
+  }
+
+  @Test
+  void keepsItsLeaderWhileNoReplicaReachesTheLog() {
+    startJob(1);
+    String leaderId = cluster.raft.getLeaderId();
+    cluster.checkpointLogs.startErrors(20_000, 1);
+
+    restartWorkers();
+
+    assertThat(queue.runUntil(19_000, () -> !leaderId.equals(cluster.raft.getLeaderId())))
+        .isFalse();
+  }
+
+  /** The log's records refer to consolidations that the leader has not listed yet. */
+  @Test
+  @ExpectedFailure("copied-bucket-with-checkpoint-log")
+  void recoversFromNoObjectThatIsOnlyInACopyOfTheStore() throws IOException {
+    for (int seed = 0; seed < 4; seed++) {
+      startJob(seed);
+      var hiddenNames = new HashSet<String>();
+      String prefix = StoreLayout.getJobPrefix(getRegion().job().id());
+      cluster.store.writeListener =
+          name -> {
+            if (name.startsWith(prefix)) {
+              hiddenNames.add(name);
+              cluster.store.hideObject(name);
+            }
+          };
+      queue.runUntil(3000, () -> false);
+      cluster.store.writeListener = _ -> {};
+      restartWorkers();
+
+      assertThat(queue.runUntil(10_000, () -> getRegion().attempt() > 1)).isTrue();
+      Deployment.Base base = getRegion().base();
+      var references =
+          new CheckpointReferences(
+              cluster.store,
+              getRegion().job().id(),
+              base.checkpointId(),
+              base.placement().countObjects());
+      assertThat(references.listRequiredNames()).noneMatch(hiddenNames::contains);
+    }
   }
 
   private JobView fetchView() {

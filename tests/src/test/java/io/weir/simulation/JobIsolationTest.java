@@ -8,9 +8,12 @@ import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.StoreLayout;
+import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -68,6 +71,56 @@ final class JobIsolationTest {
 
     assertThat(cluster.getJob(jobId).stallCause()).contains("injected denial");
     assertThat(cluster.listActiveIds()).contains(jobId);
+  }
+
+  @Test
+  void leadsWhileTheRecordOfOneJobIsUnwritable() {
+    var cluster = new ScriptedCluster(2);
+    String jobId = cluster.submitJob("job");
+    String otherId = cluster.submitJob("other");
+    cluster.store.delayFilter = name -> name.startsWith("coordinator/jobs/" + jobId + "/");
+
+    cluster.changeLeader();
+
+    assertThat(cluster.listActiveIds()).containsExactly(otherId);
+    assertThatThrownBy(() -> cluster.getJob("job")).hasMessageContaining("cannot write its record");
+    assertThatThrownBy(() -> cluster.submitJob("job")).hasMessageContaining("cannot write");
+    cluster.store.delayFilter = _ -> false;
+    cluster.advanceClock(5000);
+    assertThat(cluster.listActiveIds()).containsExactly(jobId, otherId);
+  }
+
+  @Test
+  void namesTheWayOnForAJobThatWasRestoredAfterTheBackupOfTheStore() {
+    var scenario = new RescueScenario(1, directory);
+    SimulatedCluster cluster = scenario.cluster;
+    String earlierId = cluster.getLastRecord().getJobId();
+    Runnable restoreBackup = cluster.store.createBackup();
+    scenario.advanceClock(1000);
+    var savepoint = new MemoryStore(() -> {});
+    scenario.callLeader(leader -> leader.stopJob("job"));
+    scenario.callLeader(leader -> leader.createSavepoint("job", savepoint));
+    scenario.callLeader(leader -> leader.cancelJob("job", false));
+    String laterId =
+        scenario
+            .callLeader(leader -> leader.restoreJob(RescueScenario.createSpec(3), savepoint, null))
+            .jobId();
+    scenario.advanceClock(3000);
+    cluster.nodes.keySet().forEach(id -> cluster.restartNode(id, 100));
+    restoreBackup.run();
+    scenario.advanceClock(5000);
+    Function<String, String> getStallCause =
+        id ->
+            scenario.callLeader(
+                leader -> CompletableFuture.completedFuture(leader.getJob(id).stallCause()));
+
+    assertThat(getStallCause.apply(earlierId)).contains("reset-sink " + earlierId);
+    assertThat(getStallCause.apply(laterId)).contains("job cancel " + laterId);
+    var reset = new Repair(0, Repair.Action.RESET_SINK, "healthy", null, null, null);
+    assertThatThrownBy(() -> scenario.callLeader(leader -> leader.repairJob(laterId, reset)))
+        .hasMessageContaining("job cancel " + laterId);
+    scenario.waitUntil(() -> scenario.callLeader(leader -> leader.cancelJob(laterId, true)));
+    assertThat(scenario.getView().record().getJobId()).isEqualTo(earlierId);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.weir.api.Aggregation;
 import io.weir.api.Windows;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.Repair;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
@@ -135,6 +136,32 @@ final class RegionUpdateTest {
   @SeededTest(seedCount = 4)
   void rollsBackAnUpgradeWithAFailingRegionAfterElections(long seed) {
     checkRollback(seed, 2);
+  }
+
+  /** A region without a checkpoint has bound no log, so the leader need not read one. */
+  @SeededTest(seedCount = 4)
+  void rollsBackAnUpgradeAfterElectionsWithoutTheCheckpointLog(long seed) {
+    UpdateScenario scenario = createScenario(seed);
+    scenario.submitJob(Map.of());
+    scenario.appendReading(0);
+    scenario.checkReadings("counted");
+    scenario.failingRegionName = REGION_NAME;
+    var parameters =
+        Map.of(
+            REGION_PARAMETER,
+            "counted",
+            RuntimeParameters.CHECKPOINT_LOG,
+            SimulatedLogTransport.NAME);
+    assertThat(scenario.updateJob(parameters)).isCompleted();
+    scenario.advanceClock(5000);
+    scenario.cluster.checkpointLogs.startErrors(600_000, 1);
+    scenario.cluster.raft.electLeader();
+    scenario.advanceClock(3000);
+
+    assertThat(scenario.updateJob(Map.of())).isCompleted();
+
+    scenario.appendReading(1);
+    scenario.checkReadings("counted");
   }
 
   private void checkRollback(long seed, int electionCount) {

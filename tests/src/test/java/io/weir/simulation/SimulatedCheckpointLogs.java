@@ -73,14 +73,16 @@ final class SimulatedCheckpointLogs {
     return topics.size();
   }
 
-  CheckpointLog openLog(String regionId) {
-    return new Client(regionId);
+  CheckpointLog openLog(String regionId, SimulatedNode node) {
+    return new Client(regionId, node);
   }
 
   private final class Client implements CheckpointLog {
     private final String regionId;
+    private final SimulatedNode node;
 
-    Client(String regionId) {
+    Client(String regionId, SimulatedNode node) {
+      this.node = node;
       this.regionId = regionId;
     }
 
@@ -153,7 +155,8 @@ final class SimulatedCheckpointLogs {
     }
 
     private void injectError() throws IOException {
-      if (queue.getMillis() < errorsUntilMillis && queue.random.nextInt(errorOdds) == 0) {
+      if (!node.reachesCheckpointLogs
+          || (queue.getMillis() < errorsUntilMillis && queue.random.nextInt(errorOdds) == 0)) {
         throw new IOException("injected");
       }
     }

@@ -41,6 +41,7 @@ final class SimulatedNode implements Scheduler, Network {
   long pausedUntilNanos;
   long slowUntilNanos;
   long storeOutageUntilNanos;
+  boolean reachesCheckpointLogs = true;
   long loopCpuNanos;
   boolean alive = true;
 

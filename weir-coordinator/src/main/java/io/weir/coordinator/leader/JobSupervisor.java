@@ -144,7 +144,7 @@ final class JobSupervisor {
             && !inTransition
             && deployment.mode() == Deployment.Mode.PROCESS
             && deployer.isRunningOnAllMembers(),
-        readHistory().getReportedCheckpointId(),
+        context.reported.selectId(readHistory()),
         progress.findExactCommitAgeMillis(context.workers.getMillis()),
         record.state() == JobRecord.State.RUNNING
             ? findStallCause(reports)

@@ -118,8 +118,7 @@ final class JobTable {
         (jobId, error) -> {
           if (jobId.equals(nameOrId) || jobId.equals(createJobId(nameOrId, parseSequence(jobId)))) {
             throw new RefusalException(
-                "job %s does not run, since the leader %s. Restore that object, or delete its directory to abandon the job, and restart the leader"
-                    .formatted(jobId, error));
+                "job %s does not run, since the leader %s".formatted(jobId, error));
           }
         });
   }

@@ -34,6 +34,7 @@ final class LeaderContext implements Executor {
   final WorkerTable workers;
   final long term;
   final RegionPlacer placer = new RegionPlacer(this);
+  final ReportedCheckpoints reported = new ReportedCheckpoints(this);
 
   /** Completes exceptionally when the period ends. */
   final CompletableFuture<Void> end = new CompletableFuture<>();
@@ -121,7 +122,13 @@ final class LeaderContext implements Executor {
 
   /** Writes a job's record to the store and then to the log, without waiting for the clean-up. */
   CompletableFuture<?> saveRecords(List<JobRecord> regions) {
-    return callStore(() -> services.store().putRecord(regions.toArray(JobRecord[]::new)))
+    return saveRecords(
+        regions, () -> services.store().putRecord(regions.toArray(JobRecord[]::new)));
+  }
+
+  /** {@code write} returns the result of {@code JobStore.putRecord}. */
+  CompletableFuture<?> saveRecords(List<JobRecord> regions, BlockingCall<List<String>> write) {
+    return callStore(write)
         .thenCompose(
             earlierVersions -> {
               var _ = runInStore(() -> services.store().deleteVersions(earlierVersions));

@@ -5,11 +5,14 @@ import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
 import io.weir.api.store.ObjectContent;
 import io.weir.codec.Codecs;
+import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -25,6 +28,7 @@ final class LeaderHandover {
   private static final String PROBE_PREFIX = "coordinator/probes/replica-";
   private static final long REPORT_INTERVAL_MILLIS = 1000;
   private static final long STORE_TIMEOUT_MILLIS = 3000;
+  private static final int MAX_PROBE_LISTENER_COUNT = 16;
   private static final long OFFER_LIFETIME_MILLIS = 2500;
 
   /** How long a follower must repeat its offer. Longer than workers take to reach a new process. */
@@ -35,11 +39,27 @@ final class LeaderHandover {
 
   sealed interface Message {}
 
-  /** From the leader to each follower. */
-  record Report(boolean reachesStore, int workerCount) implements Message {}
+  /**
+   * From the leader to each follower.
+   *
+   * @param blockedRegions those whose recovery waits for a log that it does not reach
+   */
+  record Report(boolean reachesStore, int workerCount, List<JobSpec> blockedRegions)
+      implements Message {}
 
-  /** From a follower that has just written to the store. */
-  record Offer() implements Message {}
+  /**
+   * From a follower that has just written to the store.
+   *
+   * @param voterCount the replicas that can vote for it, including itself. It counts others only
+   *     while the leader lacks the store.
+   */
+  record Offer(int voterCount) implements Message {}
+
+  /** From a follower that would lead to each other replica. */
+  record VoteQuery() implements Message {}
+
+  /** The answer of a replica that has just written to the store, which a vote needs. */
+  record VoteReply() implements Message {}
 
   private static final Codec<Message> CODEC = Codecs.forType(Message.class);
 
@@ -48,8 +68,14 @@ final class LeaderHandover {
   private final Coordinator.Services services;
   private final WorkerTable workers;
   private final Executor mailbox;
+  private final LogProber logProber;
   private final Map<String, OfferPeriod> offersByReplica = new HashMap<>();
-  private boolean probing;
+  private final Map<String, Long> replyMillisByReplica = new HashMap<>();
+  private List<JobSpec> blockedRegions = List.of();
+
+  /** The listeners of the probe in progress, of which there is one unless it is empty. */
+  private final List<Runnable> probeListeners = new ArrayList<>();
+
   private long storeReachedMillis;
   private long nextReportMillis = Long.MIN_VALUE;
   private long nextHandoverMillis = Long.MIN_VALUE;
@@ -58,6 +84,7 @@ final class LeaderHandover {
     this.services = services;
     this.workers = workers;
     this.mailbox = mailbox;
+    logProber = new LogProber(services, mailbox);
     storeReachedMillis = workers.getMillis();
     services
         .network()
@@ -80,7 +107,8 @@ final class LeaderHandover {
     } else if (nowMillis >= nextReportMillis && !services.log().listPeers().isEmpty()) {
       nextReportMillis = nowMillis + REPORT_INTERVAL_MILLIS;
       probeStore(() -> storeReachedMillis = workers.getMillis());
-      var report = new Report(reachesStore(), workers.countReachable());
+      blockedRegions = logProber.probeAllLogs();
+      var report = new Report(reachesStore(), workers.countReachable(), blockedRegions);
       services.log().listPeers().forEach(peer -> sendMessage(peer, report));
     }
   }
@@ -95,19 +123,39 @@ final class LeaderHandover {
         .forEach(
             peer -> {
               switch (message) {
-                case Report report -> {
-                  int workerCount = workers.countReachable();
-                  if (workerCount > 2 * report.workerCount()
-                      || (!report.reachesStore() && 2 * workerCount >= report.workerCount())) {
-                    probeStore(() -> sendMessage(peer, new Offer()));
-                  }
-                }
-                case Offer _ -> handleOffer(senderId);
+                case Report report -> handleReport(peer, report);
+                case Offer offer -> handleOffer(senderId, offer);
+                case VoteQuery _ -> probeStore(() -> sendMessage(peer, new VoteReply()));
+                case VoteReply _ -> replyMillisByReplica.put(senderId, workers.getMillis());
               }
             });
   }
 
-  private void handleOffer(String replicaId) {
+  private void handleReport(NodeAddress leader, Report report) {
+    int workerCount = workers.countReachable();
+    if (2 * workerCount < report.workerCount()) {
+      return;
+    }
+    if (!report.reachesStore()) {
+      services.log().listPeers().forEach(peer -> sendMessage(peer, new VoteQuery()));
+    }
+    if (!report.reachesStore() || workerCount > 2 * report.workerCount()) {
+      sendOffer(leader);
+    } else {
+      report
+          .blockedRegions()
+          .forEach(region -> logProber.probeLog(region, () -> sendOffer(leader)));
+    }
+  }
+
+  private void sendOffer(NodeAddress leader) {
+    replyMillisByReplica
+        .values()
+        .removeIf(millis -> workers.getMillis() - millis > OFFER_LIFETIME_MILLIS);
+    probeStore(() -> sendMessage(leader, new Offer(1 + replyMillisByReplica.size())));
+  }
+
+  private void handleOffer(String replicaId, Offer offer) {
     long nowMillis = workers.getMillis();
     offersByReplica
         .values()
@@ -119,26 +167,30 @@ final class LeaderHandover {
     offersByReplica.put(replicaId, new OfferPeriod(startMillis, nowMillis));
     // A replica cannot vote without the store.
     boolean electable =
-        reachesStore() || 2 * offersByReplica.size() > services.log().listPeers().size() + 1;
+        reachesStore() || 2 * offer.voterCount() > services.log().listPeers().size() + 1;
     if (electable
         && nowMillis - startMillis >= MIN_OFFER_MILLIS
         && nowMillis >= nextHandoverMillis) {
       nextHandoverMillis = nowMillis + HANDOVER_INTERVAL_MILLIS;
       LOGGER.warn(
-          "replica={} takes over, since this leader has reachesStore={} and workerCount={}",
+          "replica={} takes over, since this leader has reachesStore={}, workerCount={} and blockedRegionIds={}",
           replicaId,
           reachesStore(),
-          workers.countReachable());
+          workers.countReachable(),
+          blockedRegions.stream().map(JobSpec::id).toList());
       services.log().transferLeadership(replicaId);
     }
   }
 
-  /** Runs {@code listener} after a successful write, unless an earlier probe is in progress. */
+  /** Runs {@code listener} after a successful write, which concurrent calls share. */
   private void probeStore(Runnable listener) {
-    if (probing) {
+    if (!probeListeners.isEmpty()) {
+      if (probeListeners.size() < MAX_PROBE_LISTENER_COUNT) {
+        probeListeners.add(listener);
+      }
       return;
     }
-    probing = true;
+    probeListeners.add(listener);
     String name =
         PROBE_PREFIX + Integer.toHexString(services.network().getLocalAddress().id().hashCode());
     services
@@ -152,11 +204,11 @@ final class LeaderHandover {
                     .putObject(name, ObjectContent.wrapBytes(new byte[0]));
                 // Only a listing verifies the identity of a store on a server.
                 var _ = services.store().getObjectStore().listObjects(name, "");
-                mailbox.execute(listener);
+                mailbox.execute(() -> List.copyOf(probeListeners).forEach(Runnable::run));
               } catch (IOException | UncheckedIOException _) {
                 // The missing call of the listener is the result.
               } finally {
-                mailbox.execute(() -> probing = false);
+                mailbox.execute(probeListeners::clear);
               }
             });
   }

@@ -101,17 +101,22 @@ final class LogRecovery {
 
   JobError describeFailure(Throwable failure) {
     Throwable cause = unwrapFailure(failure);
+    String jobId = deployment.job().getSubmissionId();
     String message =
         switch (cause) {
           case LogTail.LostException _ ->
               "the checkpoint log is lost: "
                   + cause.getMessage()
                   + ". Restore it"
-                  + describeReset();
-          case JobStore.MissingCheckpointException _ ->
+                  + describeReset(deployment.job().name());
+          // A backup can revive an earlier job of the same name.
+          case JobStore.MissingCheckpointException missing ->
               cause.getMessage()
                   + ", as after the restore of a backup or a write to a copy of the store. Add the later objects under jobs/"
-                  + describeReset();
+                  + (missing.hasEarlierState
+                      ? describeReset(jobId)
+                      : ", or run `weir job cancel %s --allow-dropped-output`. Then submit its savepoint with --allow-repeated-output, or repair the job that it replaced if `weir job list` shows that"
+                          .formatted(jobId));
           default ->
               CheckpointLogs.isUsed(deployment)
                   ? "cannot copy the tail of the checkpoint log to the store: " + cause.getMessage()
@@ -120,16 +125,14 @@ final class LogRecovery {
     return new JobError(maskSecrets(message), "", "", "", isLoss(failure));
   }
 
-  private String describeReset() {
+  private String describeReset(String nameOrId) {
     return listSinkResets().stream()
         .findFirst()
         .map(
             reset ->
                 (", or run `%s`, which continues from the store's last checkpoint and repeats the later"
                         + " output of all sinks of region %s")
-                    .formatted(
-                        reset.formatCommand(deployment.job().name()),
-                        deployment.job().region().name()))
+                    .formatted(reset.formatCommand(nameOrId), deployment.job().region().name()))
         .orElse("");
   }
 

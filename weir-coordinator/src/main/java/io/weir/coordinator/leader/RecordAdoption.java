@@ -12,11 +12,12 @@ import io.weir.protocol.job.Deployment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,15 +49,15 @@ final class RecordAdoption {
     context.continueAfter(
         context.callStore(() -> context.services.store().readRecords(known)),
         stored -> {
-          List<CompletableFuture<Adopted>> adoptions =
+          List<CompletableFuture<List<Adopted>>> adoptions =
               JobRecord.groupByJob(stored.records()).stream()
-                  .flatMap(regions -> adoptJob(context, regions))
+                  .map(regions -> adoptJob(context, regions, stored.errorsById()))
                   .toList();
           context.continueAfter(
               CompletableFuture.allOf(adoptions.toArray(CompletableFuture<?>[]::new)),
               _ ->
                   listener.accept(
-                      stored, adoptions.stream().map(CompletableFuture::join).toList()));
+                      stored, adoptions.stream().flatMap(job -> job.join().stream()).toList()));
         });
   }
 
@@ -68,8 +69,10 @@ final class RecordAdoption {
     ReplicatedState.Job known = context.services.state().getJob(record.getJobId());
     long committedId = known == null ? 0 : known.committedCheckpointId();
     CompletableFuture<Long> storedId =
-        context.callStore(
-            () -> listDurableCheckpoint(context.services.store(), record, committedId));
+        context
+            .callStore(() -> listDurableCheckpoint(context.services.store(), record, committedId))
+            .thenCombine(
+                context.reported.adoptRegion(record.deployment(), committedId), (id, _) -> id);
     boolean lostEntries = known == null || known.record().version() < record.version() - 1;
     // An ordinary election does not wait for the checkpoint log.
     return storedId.thenCompose(
@@ -111,8 +114,9 @@ final class RecordAdoption {
     return UNKNOWN_ID;
   }
 
-  private static Stream<CompletableFuture<Adopted>> adoptJob(
-      LeaderContext context, List<JobRecord> stored) {
+  /** The result is empty if the job's error has been added to {@code errorsById}. */
+  private static CompletableFuture<List<Adopted>> adoptJob(
+      LeaderContext context, List<JobRecord> stored, Map<String, String> errorsById) {
     // The log is ahead of a store from a backup, and would ignore a lower version.
     List<JobRecord> logged =
         stored.stream()
@@ -130,7 +134,7 @@ final class RecordAdoption {
                         : record)
             .toList();
     boolean atTransfer = isAtTransferInLog(context, stored);
-    CompletableFuture<?> saved = saveRegions(context, regions);
+    CompletableFuture<Optional<String>> saved = saveRegions(context, regions);
     List<CompletableFuture<Long>> durableIds =
         regions.stream().map(record -> findDurableCheckpoint(context, record, atTransfer)).toList();
     // No region commits before all have a checkpoint, so the log cannot have lost such a commit.
@@ -144,14 +148,22 @@ final class RecordAdoption {
                             index ->
                                 regions.get(index).state() == JobRecord.State.RUNNING
                                     && durableIds.get(index).join() == 0));
-    return IntStream.range(0, regions.size())
-        .mapToObj(
-            index ->
-                uncommitted.thenApply(
-                    ignored ->
-                        new Adopted(
-                            regions.get(index),
-                            ignored ? 0 : Math.max(0, durableIds.get(index).join()))));
+    return uncommitted.thenApplyAsync(
+        ignored -> {
+          Optional<String> error = saved.join();
+          if (error.isPresent()) {
+            errorsById.put(regions.getFirst().deployment().job().getSubmissionId(), error.get());
+            return List.of();
+          }
+          return IntStream.range(0, regions.size())
+              .mapToObj(
+                  index ->
+                      new Adopted(
+                          regions.get(index),
+                          ignored ? 0 : Math.max(0, durableIds.get(index).join())))
+              .toList();
+        },
+        context);
   }
 
   /** Returns true if the log has the {@code stored} records, and no commit since a transfer. */
@@ -186,9 +198,11 @@ final class RecordAdoption {
         : deployment;
   }
 
-  private static CompletableFuture<?> saveRegions(LeaderContext context, List<JobRecord> regions) {
+  /** See {@link RecordFence#saveRecords}. */
+  private static CompletableFuture<Optional<String>> saveRegions(
+      LeaderContext context, List<JobRecord> regions) {
     if (regions.stream().anyMatch(JobRecord::isActive)) {
-      return context.saveRecords(regions);
+      return new RecordFence(context, regions).saveRecords();
     }
     boolean known =
         regions.stream()
@@ -198,7 +212,11 @@ final class RecordAdoption {
                   return job != null && job.record().version() == record.version();
                 });
     return known
-        ? CompletableFuture.completedFuture(null)
-        : context.services.log().appendEntry(new LogEntry.PutRegions(regions));
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : context
+            .services
+            .log()
+            .appendEntry(new LogEntry.PutRegions(regions))
+            .thenApply(_ -> Optional.empty());
   }
 }

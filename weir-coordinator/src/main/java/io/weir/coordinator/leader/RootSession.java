@@ -103,6 +103,7 @@ final class RootSession {
             .appendEntry(new LogEntry.Commit(record.getJobId(), proposal.checkpointId())),
         _ -> {
           progress.recordCommit(context.workers.getMillis());
+          context.reported.handleCommit(record.deployment(), getCommittedId());
           answerProposal(proposal, listener);
         });
   }

@@ -38,8 +38,21 @@ public final class JobStore {
   public static final class MissingCheckpointException extends IOException {
     private static final long serialVersionUID = 1;
 
-    MissingCheckpointException(String message) {
+    /** False if the store has no earlier checkpoint of the job either. */
+    public final boolean hasEarlierState;
+
+    MissingCheckpointException(String message, boolean hasEarlierState) {
       super(message);
+      this.hasEarlierState = hasEarlierState;
+    }
+  }
+
+  /** Another leader has written the same version of a job's record, or a later one. */
+  public static final class VersionConflictException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    VersionConflictException(String objectName) {
+      super("another leader has written " + objectName);
     }
   }
 
@@ -110,6 +123,12 @@ public final class JobStore {
             .filter(id -> id <= maxCheckpointId)
             .reduce(0L, Math::max);
     Deployment.Base base = durableId == 0 ? deployment.base() : deployment.createBase(durableId);
+    if (durableId == 0 && base != null && !hasObjects(deployment.job().id(), base)) {
+      throw new MissingCheckpointException(
+          "the store lacks checkpoint=%d, from which job %s has started"
+              .formatted(base.checkpointId(), deployment.job().name()),
+          false);
+    }
     // With a reset of its sinks, an attempt continues after the loss of a checkpoint log.
     boolean lossAccepted =
         CheckpointIds.getAttempt(committedCheckpointId) < deployment.attempt()
@@ -121,7 +140,7 @@ public final class JobStore {
               .formatted(committedCheckpointId, deployment.job().name());
       throw CheckpointLogs.isUsed(deployment)
           ? new LogTail.LostException("it was truncated, and " + message)
-          : new MissingCheckpointException(message);
+          : new MissingCheckpointException(message, true);
     }
     return base;
   }
@@ -187,6 +206,12 @@ public final class JobStore {
       PinnedCheckpoints.deleteUnpinned(store, StoreLayout.getJobPrefix(regionId));
     }
     PinnedCheckpoints.collectGarbage(store);
+  }
+
+  private boolean hasObjects(String jobId, Deployment.Base base) throws IOException {
+    String prefix =
+        StoreLayout.getCheckpointPrefix(jobId) + StoreLayout.formatId(base.checkpointId());
+    return base.placement().countObjects() == 0 || !store.listObjects(prefix, "").isEmpty();
   }
 
   private List<Long> listDurableIds(Deployment deployment, String idPrefix, long firstId)

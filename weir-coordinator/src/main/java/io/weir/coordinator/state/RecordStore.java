@@ -51,11 +51,11 @@ final class RecordStore {
     String name = getRecordName(regions);
     byte[] bytes = encodeRegions(regions);
     if (!store.putIfAbsent(name, bytes) && !Arrays.equals(store.readObject(name), bytes)) {
-      throw new IOException("another leader has written " + name);
+      throw new JobStore.VersionConflictException(name);
     }
     List<String> names = listVersions(parseJobId(name) + "/");
     if (!names.getLast().equals(name)) {
-      throw new IOException("another leader has written " + names.getLast());
+      throw new JobStore.VersionConflictException(names.getLast());
     }
     return names.subList(0, names.size() - 1);
   }
@@ -89,7 +89,10 @@ final class RecordStore {
         }
       } catch (IllegalStateException exception) {
         jobs.errorsById()
-            .put(parseJobId(name), "cannot use object=" + name + ": " + exception.getMessage());
+            .put(
+                parseJobId(name),
+                "cannot use object=%s: %s. Restore that object, or delete its directory to abandon the job, and restart the leader"
+                    .formatted(name, exception.getMessage()));
       }
     }
     return jobs;

@@ -1,0 +1,80 @@
+package io.weir.coordinator.leader;
+
+import io.weir.api.transport.CheckpointLog;
+import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.ReplicatedState;
+import io.weir.protocol.job.CheckpointLogs;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobSpec;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+
+/**
+ * Finds out whether this replica reaches the checkpoint logs that recoveries wait for. All calls
+ * run in the coordinator's mailbox.
+ */
+final class LogProber {
+  private final Coordinator.Services services;
+  private final Executor mailbox;
+  private final Set<String> probingIds = new HashSet<>();
+  private final Set<String> unreachableIds = new HashSet<>();
+
+  LogProber(Coordinator.Services services, Executor mailbox) {
+    this.services = services;
+    this.mailbox = mailbox;
+  }
+
+  /** Probes the log of each recovering region, and returns those whose last probe has failed. */
+  List<JobSpec> probeAllLogs() {
+    List<JobSpec> regions = listRecoveringRegions();
+    unreachableIds.retainAll(regions.stream().map(JobSpec::id).toList());
+    regions.forEach(region -> probeLog(region, () -> {}));
+    return regions.stream().filter(region -> unreachableIds.contains(region.id())).toList();
+  }
+
+  private List<JobSpec> listRecoveringRegions() {
+    return services.state().listJobs().stream()
+        .filter(ReplicatedState.Job::fenced)
+        .map(ReplicatedState.Job::record)
+        .filter(record -> record.state() == JobRecord.State.RUNNING)
+        .map(JobRecord::deployment)
+        .filter(CheckpointLogs::isUsed)
+        .map(Deployment::job)
+        .toList();
+  }
+
+  /** Runs {@code listener} if the log answers, unless an earlier probe of it is in progress. */
+  void probeLog(JobSpec region, Runnable listener) {
+    if (!probingIds.add(region.id())) {
+      return;
+    }
+    services
+        .scheduler()
+        .executeBlocking(
+            () -> {
+              boolean reached = reachesLog(region);
+              mailbox.execute(
+                  () -> {
+                    probingIds.remove(region.id());
+                    if (reached) {
+                      unreachableIds.remove(region.id());
+                      listener.run();
+                    } else {
+                      unreachableIds.add(region.id());
+                    }
+                  });
+            });
+  }
+
+  private boolean reachesLog(JobSpec region) {
+    try (CheckpointLog log = services.store().openLog(region)) {
+      var _ = log.fetchRange();
+      return true;
+    } catch (IOException | RuntimeException _) {
+      return false;
+    }
+  }
+}

@@ -4,6 +4,10 @@
 - **Symptom.** One worker's endpoint began to serve a copy of the bucket, and that worker was killed. The store lacked the committed checkpoint, so the job could not recover.
 - **Cause.** The leader looked for the committed checkpoint every 2 s, and no commit waited for that.
 - **Fix.** A commit waits until the leader has listed all objects of its checkpoint, and of those since the last commit. After a gap or a mismatch, it also checks every object that the checkpoint refers to. A recovery during a mismatch starts from the committed checkpoint, since a later one can refer to the copy.
-- **What remains.** The listing does not show the state files of a write group's member whose own endpoint alone is the copy, nor the last two consolidations of a region with a checkpoint log. Checking those at each commit means reading all manifests, or the wait for the store that the log exists to avoid. Recovery then stops at the missing object, which is in the copy. `StoreConsistencyTest.commitsNoCheckpointWhoseStateFilesAreOnlyInACopy` is an expected failure.
-- **Test.** `JobIsolationTest.recoversFromACheckpointThatPrecedesTheWritesToACopy`.
+- **State files and write groups.** That listing shows neither state files nor the stripes of a write group's member. So the writer of each checkpoint object first lists those to which it is the first to refer (`ReferenceVerifier`). If one is absent, it writes no object, and logs the name.
+- **What remains.** A region with a checkpoint log commits up to two consolidations, and the state files among them, before the leader lists them. A recovery in that time stops at the missing object, which is in the copy.
+  A check by the worker proves nothing, since it lists the copy. Using a consolidation only after the leader's check would triple the appended bytes, and cover neither state files nor the writes during an outage of the log; it was not built.
+  `CheckpointLogSimulationTest.recoversFromNoObjectThatIsOnlyInACopyOfTheStore` is an expected failure.
+- **Tests.** `JobIsolationTest.recoversFromACheckpointThatPrecedesTheWritesToACopy`, `StoreConsistencyTest.commitsNoCheckpointWhoseStateFilesAreOnlyInACopy` and `commitsNoCheckpointOfAWriteGroupThatRefersToACopy`.
 - **Cost.** Each commit waits for one listing and one read of the store's identity, which on S3 are two round trips. It was not measured. A leader that cannot read the store commits nothing. A region with a checkpoint log waits once per consolidation.
+  A checkpoint with new state files, or with stripes in a write group, waits for one more listing per checkpoint id in their names.

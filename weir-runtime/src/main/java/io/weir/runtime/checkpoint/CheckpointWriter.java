@@ -3,12 +3,14 @@ package io.weir.runtime.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.protocol.job.CheckpointLogs;
+import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Placement;
 import io.weir.state.CheckpointPart;
 import io.weir.state.TaskSnapshot;
 import io.weir.state.checkpoint.CheckpointLogWriter;
 import io.weir.state.checkpoint.CheckpointOverflow;
 import io.weir.state.checkpoint.JobStorage;
+import io.weir.state.checkpoint.ReferenceVerifier;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -19,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,7 @@ final class CheckpointWriter {
   private final int firstIndex;
   private final int groupSize;
   private final @Nullable CheckpointLogWriter logWriter;
+  private final ReferenceVerifier verifier;
 
   /** The part size up to which this worker can hold the parts of its whole group. */
   private final long acceptedPartBytes;
@@ -79,6 +83,13 @@ final class CheckpointWriter {
         CheckpointLogs.isUsed(context.deployment())
             ? storage.openLogWriter(context.deployment().job(), objectIndex)
             : null;
+    Deployment.Base base = context.deployment().base();
+    verifier =
+        new ReferenceVerifier(
+            storage.getObjectStore(),
+            context.deployment().job().id(),
+            base == null ? 0 : base.checkpointId(),
+            base == null ? List.of() : listGroupObjects(base.placement()));
   }
 
   /**
@@ -91,7 +102,7 @@ final class CheckpointWriter {
       CheckpointOverflow overflow = planOverflow(checkpointId, snapshots, Long.MAX_VALUE);
       startWrite(
           checkpointId,
-          () -> overflow.writeStripes() + writeObject(checkpointId, snapshots),
+          () -> writeObject(checkpointId, snapshots, overflow),
           listener::accept,
           cleanup);
       return;
@@ -143,10 +154,26 @@ final class CheckpointWriter {
     }
   }
 
-  private long writeObject(long checkpointId, List<TaskSnapshot> snapshots) throws IOException {
-    return logWriter == null
-        ? storage.writeCheckpoint(checkpointId, objectIndex, snapshots)
-        : logWriter.writeCheckpoint(checkpointId, snapshots);
+  /** Returns the object indexes that the workers of this group have in {@code earlier}. */
+  private List<Integer> listGroupObjects(Placement earlier) {
+    return IntStream.range(firstIndex, placement.workers().size())
+        .filter(index -> placement.objectIndexes().get(index) == objectIndex)
+        .map(index -> earlier.workers().indexOf(placement.workers().get(index)))
+        .filter(index -> index >= 0)
+        .mapToObj(earlier.objectIndexes()::get)
+        .distinct()
+        .toList();
+  }
+
+  /** With a checkpoint log, it does not wait for a listing of the store. */
+  private long writeObject(
+      long checkpointId, List<TaskSnapshot> snapshots, CheckpointOverflow overflow)
+      throws IOException {
+    if (logWriter != null) {
+      return overflow.writeStripes() + logWriter.writeCheckpoint(checkpointId, snapshots);
+    }
+    verifier.verifySnapshots(checkpointId, snapshots);
+    return overflow.writeStripes() + storage.writeCheckpoint(checkpointId, objectIndex, snapshots);
   }
 
   private CheckpointOverflow planOverflow(
@@ -200,7 +227,10 @@ final class CheckpointWriter {
     completePartCount = 0;
     startWrite(
         checkpointId,
-        () -> storage.writeParts(checkpointId, objectIndex, parts),
+        () -> {
+          verifier.verifyParts(checkpointId, objectIndex, parts);
+          return storage.writeParts(checkpointId, objectIndex, parts);
+        },
         displacements -> {
           for (int position = 0; position < groupSize; position++) {
             sender.accept(

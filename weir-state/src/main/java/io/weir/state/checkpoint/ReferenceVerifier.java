@@ -1,0 +1,157 @@
+package io.weir.state.checkpoint;
+
+import io.weir.api.store.ObjectStore;
+import io.weir.protocol.job.StoreLayout;
+import io.weir.state.KeyedSnapshot;
+import io.weir.state.TaskSnapshot;
+import io.weir.state.keyed.Manifest;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks, before a checkpoint object is written, that the same store has the objects to which it is
+ * the first to refer. They may have been written to a copy of the store, and the leader verifies
+ * only the checkpoint object. One instance serves one object index of one attempt. Blocking.
+ */
+public final class ReferenceVerifier {
+  private final ObjectStore store;
+  private final String jobId;
+  private final Collection<Integer> baseObjectIndexes;
+
+  /** A later checkpoint refers to what this one refers to or announces, and to newer objects. */
+  private long verifiedId;
+
+  /** The files that {@link #verifiedId} announces, or null if those of the base are unread. */
+  private @Nullable Set<String> announcedFiles;
+
+  /**
+   * Creates a verifier for an attempt that starts from {@code baseId}.
+   *
+   * @param baseObjectIndexes the base's objects with tasks that may have rolled back in place
+   */
+  public ReferenceVerifier(
+      ObjectStore store, String jobId, long baseId, Collection<Integer> baseObjectIndexes) {
+    this.store = store;
+    this.jobId = jobId;
+    this.baseObjectIndexes = baseObjectIndexes;
+    verifiedId = baseId;
+  }
+
+  /** Verifies the snapshots of a worker that writes its own object, before it writes stripes. */
+  public synchronized void verifySnapshots(long checkpointId, List<TaskSnapshot> snapshots)
+      throws IOException {
+    if (checkpointId <= verifiedId) {
+      return;
+    }
+    var names = new TreeSet<String>();
+    var announced = new HashSet<String>();
+    for (TaskSnapshot snapshot : snapshots) {
+      snapshot
+          .streamAllBlobs()
+          .map(blob -> ((StoredBlob) blob).getLocation())
+          .filter(Objects::nonNull)
+          .filter(this::isUnverified)
+          .forEach(location -> names.add(location.getObjectName(jobId)));
+      KeyedSnapshot keyed = snapshot.keyedState();
+      if (keyed != null) {
+        announced.addAll(keyed.pendingFiles());
+        BlobLocation manifest = ((StoredBlob) keyed.manifest()).getLocation();
+        if (manifest == null || isUnverified(manifest)) {
+          addNewFiles(keyed.manifest().readBytes(), names);
+        }
+      }
+    }
+    finishVerification(checkpointId, names, announced);
+  }
+
+  /** Verifies the arguments of {@link JobStorage#writeParts}. */
+  public synchronized void verifyParts(long checkpointId, int objectIndex, List<byte[]> parts)
+      throws IOException {
+    if (checkpointId <= verifiedId) {
+      return;
+    }
+    String objectName = StoreLayout.getCheckpointObject(jobId, checkpointId, objectIndex);
+    var names = new TreeSet<String>();
+    var announced = new HashSet<String>();
+    for (byte[] part : parts) {
+      for (CheckpointObject.TaskEntry task : CheckpointObject.parseIndex(part).tasks()) {
+        addUnverifiedObjects(task.blobs(), names);
+        CheckpointObject.KeyedEntry keyed = task.keyedState();
+        if (keyed == null) {
+          continue;
+        }
+        announced.addAll(keyed.pendingFiles());
+        addUnverifiedObjects(keyed.deltas(), names);
+        BlobLocation manifest = keyed.manifest();
+        addUnverifiedObjects(List.of(manifest), names);
+        if (manifest.getObjectName(jobId).equals(objectName)) {
+          int offset = Math.toIntExact(manifest.offset());
+          addNewFiles(Arrays.copyOfRange(part, offset, offset + manifest.length()), names);
+        } else if (isUnverified(manifest)) {
+          addNewFiles(manifest.readBytes(store, jobId), names);
+        }
+      }
+    }
+    names.remove(objectName);
+    finishVerification(checkpointId, names, announced);
+  }
+
+  private boolean isUnverified(BlobLocation location) {
+    return location.checkpointId() > verifiedId;
+  }
+
+  private void addUnverifiedObjects(List<BlobLocation> locations, Set<String> names) {
+    locations.stream()
+        .filter(this::isUnverified)
+        .forEach(location -> names.add(location.getObjectName(jobId)));
+  }
+
+  private void addNewFiles(byte[] manifest, Set<String> names) throws IOException {
+    for (String file : Manifest.readFrom(manifest).listFiles()) {
+      if (StoreLayout.parseCheckpointId(file) > verifiedId || readAnnouncedFiles().contains(file)) {
+        names.add(StoreLayout.getJobPrefix(jobId) + file);
+      }
+    }
+  }
+
+  private Set<String> readAnnouncedFiles() throws IOException {
+    if (announcedFiles == null) {
+      var files = new HashSet<String>();
+      for (int objectIndex : baseObjectIndexes) {
+        CheckpointObject.readIndex(
+                store, StoreLayout.getCheckpointObject(jobId, verifiedId, objectIndex))
+            .tasks()
+            .stream()
+            .map(CheckpointObject.TaskEntry::keyedState)
+            .filter(Objects::nonNull)
+            .forEach(keyed -> files.addAll(keyed.pendingFiles()));
+      }
+      announcedFiles = files;
+    }
+    return announcedFiles;
+  }
+
+  /** Takes one listing for all {@code names} with the same directory and checkpoint id. */
+  private void finishVerification(long checkpointId, TreeSet<String> names, Set<String> announced)
+      throws IOException {
+    while (!names.isEmpty()) {
+      String name = names.first();
+      String prefix = name.substring(0, name.indexOf('-', name.lastIndexOf('/')));
+      store.scanObjects(prefix, object -> names.remove(object.name()));
+      if (names.contains(name)) {
+        throw new IOException(
+            "this worker's store lacks object=%s of checkpoint=%d, so a worker has written to a copy of the store: give all nodes one store, and add to it the objects under jobs/ that only the other has"
+                .formatted(name, checkpointId));
+      }
+    }
+    verifiedId = checkpointId;
+    announcedFiles = announced;
+  }
+}

@@ -90,7 +90,6 @@ final class HeldVersionsTest {
   }
 
   @Test
-  @ExpectedFailure("ambiguous-time-jumps")
   void keepsTheOrderOfALargeMisdatedBatchInABacklog() {
     assertOrderOfLargeBatch(HOUR / 2);
   }

@@ -12,7 +12,6 @@ import io.weir.runtime.record.Origins;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,11 +56,14 @@ public record SourceRules(
     }
     boolean holdsJumpRecords =
         typeError == null
-            && regions.stream().anyMatch(region -> feedsWaitingOperator(region, source, _ -> true));
+            && regions.stream()
+                .anyMatch(region -> feedsWaitingOperator(region, source, (_, _) -> true));
     boolean keepsLogTimeOrder =
         regions.stream()
             .anyMatch(
-                region -> feedsWaitingOperator(region, source, PhysicalGraph::requestsOffsetOrder));
+                region ->
+                    feedsWaitingOperator(
+                        region, source, (node, port) -> needsLogTimeOrder(region, node, port)));
     KeyDecoder<?> keyDecoder = read.source().getKeyDecoder();
     if (keyDecoder != null && eventTime.tombstonesAsHeartbeats()) {
       throw new IllegalArgumentException(
@@ -80,6 +82,19 @@ public record SourceRules(
         SourceGroups.findGroup(graph, source));
   }
 
+  /**
+   * Directly behind their sources, a stateful function and a join's versions restore each key's
+   * offset order by themselves. After another shuffle they cannot.
+   */
+  private static boolean needsLogTimeOrder(PhysicalGraph graph, Node node, int port) {
+    if (node.operation() instanceof Operation.TemporalJoin) {
+      StreamProperties versions = graph.getInputProperties(node, 1);
+      return port == 1 && versions.statefulDepth() == 0 && versions.needsReordering();
+    }
+    return PhysicalGraph.requestsOffsetOrder(node)
+        || graph.getInputProperties(node, 0).needsReordering();
+  }
+
   private static boolean feedsJoin(PhysicalGraph graph, Node source) {
     return graph.getLogicalGraph().nodes().stream()
         .filter(node -> node.operation() instanceof Operation.TemporalJoin)
@@ -93,11 +108,11 @@ public record SourceRules(
   }
 
   /**
-   * Returns true if the log times of the source's records reach an operator that {@code filter}
-   * accepts and in which records wait for their log time. Only a window replaces them.
+   * Returns true if the log times of the source's records reach a port that {@code filter} accepts
+   * and in which records wait for their log time. Only a window replaces them.
    */
   private static boolean feedsWaitingOperator(
-      PhysicalGraph graph, Node source, Predicate<Node> filter) {
+      PhysicalGraph graph, Node source, BiPredicate<Node, Integer> filter) {
     Set<String> sortedNames = VersionOrder.findSortedOperators(graph);
     BiPredicate<Node, Input> passesLogTime =
         (consumer, input) ->
@@ -108,10 +123,10 @@ public record SourceRules(
             node ->
                 node.operation() instanceof Operation.TemporalJoin
                     || sortedNames.contains(node.name()))
-        .filter(filter)
         .flatMap(
             node ->
                 Stream.of(0, 1)
+                    .filter(port -> filter.test(node, port))
                     .flatMap(
                         port -> UpstreamSources.listOperators(node, port, passesLogTime).stream()))
         .anyMatch(node -> node.name().equals(source.name()));

@@ -75,7 +75,7 @@ public record StreamProperties(
    * Returns true if a consumer behind one more shuffle could see a partition's records out of
    * order.
    */
-  boolean needsReordering() {
+  public boolean needsReordering() {
     return order == Order.MULTIPLE_PATHS && !sourceCodes.isEmpty();
   }
 }

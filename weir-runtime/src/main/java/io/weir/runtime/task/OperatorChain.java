@@ -166,6 +166,7 @@ final class OperatorChain {
               resets,
               new LogTimeSorter.Options(
                   receivesUpdates,
+                  !setup.graph().getInputProperties(head, 0).needsReordering(),
                   PhysicalGraph.hasTimers(head),
                   sink != null && !needsOffsetOrder));
     }

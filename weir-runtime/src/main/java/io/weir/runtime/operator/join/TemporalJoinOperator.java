@@ -56,6 +56,7 @@ public final class TemporalJoinOperator implements Operator {
   private final long latenessMillis;
   private final long maxWaitingBytes;
   private final VersionTable versions;
+  private final ReplacedVersions replaced;
   private final WaitingRecords waiting;
   private final RecordCursor released;
   private final OutputTimeLimit outputTimeLimit;
@@ -93,14 +94,18 @@ public final class TemporalJoinOperator implements Operator {
     this.output = output;
     this.valueCodec = RecordEncoder.createValueCodec(context.vertex(), node, 0);
     this.latenessMillis = latenessMillis;
+    TimeResets versionResets = TimeResets.findUpstream(context, node, 1);
+    this.replaced = new ReplacedVersions(context, versionResets);
+    boolean isDirect =
+        UpstreamSources.listOperators(node, 1, (_, _) -> true).stream()
+            .flatMap(upstream -> upstream.inputs().stream())
+            .allMatch(input -> input.key() == null);
     this.versions =
         new VersionTable(
             store,
             RecordEncoder.createValueCodec(context.vertex(), node, 1),
             context.memoryBytes(),
-            UpstreamSources.listOperators(node, 1, (_, _) -> true).stream()
-                .flatMap(upstream -> upstream.inputs().stream())
-                .allMatch(input -> input.key() == null));
+            isDirect ? replaced : null);
     this.waiting = new WaitingRecords(context, join.broadcast());
     this.released = new RecordCursor(current);
     this.outputTimeLimit = new OutputTimeLimit(latenessMillis);
@@ -114,7 +119,7 @@ public final class TemporalJoinOperator implements Operator {
     TimeResets resets = TimeResets.findUpstream(context, node);
     minLookupTime = resets.limitWatermark(minLookupTime);
     if (!resets.getRepairs().isEmpty()) {
-      versions.applyResets(TimeResets.findUpstream(context, node, 1));
+      versions.applyResets(versionResets);
     }
     sections.forEach(
         section ->
@@ -242,6 +247,7 @@ public final class TemporalJoinOperator implements Operator {
           snapshot.addCopy(released.getArray(), released.getPosition(), released.getEnd()));
     }
     waiting.writeRecords(snapshot, blobIndexes);
+    replaced.writeSnapshot(snapshot, versionTime);
     snapshot.putSection(SECTION, State.class, new State(minLookupTime, blobIndexes));
   }
 

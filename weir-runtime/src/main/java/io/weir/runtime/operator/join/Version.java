@@ -45,11 +45,6 @@ final class Version {
     return encodedValue.length == 0;
   }
 
-  /** Returns true if this version hides {@code earlier}, which has the same log time. */
-  boolean replacesVersion(Version earlier) {
-    return origin != earlier.origin ? origin > earlier.origin : offset >= earlier.offset;
-  }
-
   @Nullable Object getValue(Codec<Object> codec) {
     if (value == null && !isDeletion()) {
       value = codec.fromBytes(encodedValue);

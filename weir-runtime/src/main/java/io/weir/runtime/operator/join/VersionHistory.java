@@ -6,6 +6,7 @@ import io.weir.runtime.record.Times;
 import io.weir.state.StateKey;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +53,7 @@ final class VersionHistory {
       segment.addVersion(version);
       segmentBytes += version.estimateHeapBytes();
       storage.appendVersion(key, starts[index], version);
-      if (segment.storedCount >= 2 * MAX_SEGMENT_LENGTH) {
+      if (segment.storedCount % (2 * MAX_SEGMENT_LENGTH) == 0) {
         splitSegment(index, segment.versions);
       }
     }
@@ -61,15 +62,25 @@ final class VersionHistory {
     }
   }
 
-  /** Returns the first version whose log time exceeds {@code time}, or null. */
-  @Nullable Version findVersionAfter(long time) {
-    int index = findSegmentIndex(time);
-    VersionSegment segment = getSegment(index);
-    int count = segment.countVersionsThrough(time);
-    if (count < segment.versions.size()) {
-      return segment.versions.get(count);
+  /** Removes the versions that have a log time in the inclusive range and match {@code filter}. */
+  void removeVersions(long minTime, long maxTime, Predicate<Version> filter) {
+    Predicate<Version> isKept =
+        version -> version.logTime < minTime || version.logTime > maxTime || !filter.test(version);
+    for (int index = findSegmentIndex(maxTime); index >= findSegmentIndex(minTime); index--) {
+      List<Version> versions = getSegment(index).versions;
+      List<Version> kept = versions.stream().filter(isKept).toList();
+      if (kept.size() == versions.size()) {
+        continue;
+      }
+      if (index == 0 || (!kept.isEmpty() && kept.getFirst().logTime == starts[index])) {
+        replaceSegment(index, kept);
+      } else {
+        removeSegments(index, index + 1);
+        if (!kept.isEmpty()) {
+          insertSegment(index, kept);
+        }
+      }
     }
-    return index + 1 < segmentCount ? getSegment(index + 1).versions.getFirst() : null;
   }
 
   /**
@@ -179,13 +190,23 @@ final class VersionHistory {
     segments[index] = segment;
   }
 
+  /** The versions of one log time stay in one segment. */
   private void splitSegment(int index, List<Version> versions) {
-    replaceSegment(index, versions.subList(0, Math.min(MAX_SEGMENT_LENGTH, versions.size())));
-    for (int start = MAX_SEGMENT_LENGTH; start < versions.size(); start += MAX_SEGMENT_LENGTH) {
-      insertSegment(
-          index + start / MAX_SEGMENT_LENGTH,
-          versions.subList(start, Math.min(start + MAX_SEGMENT_LENGTH, versions.size())));
+    int end = findSegmentEnd(versions, 0);
+    replaceSegment(index, versions.subList(0, end));
+    for (int nextIndex = index + 1; end < versions.size(); nextIndex++) {
+      int start = end;
+      end = findSegmentEnd(versions, start);
+      insertSegment(nextIndex, versions.subList(start, end));
     }
+  }
+
+  private static int findSegmentEnd(List<Version> versions, int start) {
+    int end = Math.min(start + MAX_SEGMENT_LENGTH, versions.size());
+    while (end < versions.size() && versions.get(end).logTime == versions.get(end - 1).logTime) {
+      end++;
+    }
+    return end;
   }
 
   private void insertSegment(int index, List<Version> versions) {

@@ -3,7 +3,10 @@ package io.weir.runtime.operator.join;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The versions of one key in a range of log time, in ascending order, with one for each time. */
+/**
+ * The versions of one key in a range of log time, in ascending order of time and origin, with one
+ * for each pair. The last of a time is in effect; the others are once it is removed.
+ */
 final class VersionSegment {
   final List<Version> versions = new ArrayList<>(1);
 
@@ -11,22 +14,31 @@ final class VersionSegment {
   int storedCount;
 
   void addVersion(Version version) {
-    insertVersion(version, false);
-  }
-
-  /** Replaces any version with the same log time. */
-  void putVersion(Version version) {
-    insertVersion(version, true);
-  }
-
-  private void insertVersion(Version version, boolean replacesAny) {
     storedCount++;
-    int count = countVersionsThrough(version.logTime);
-    if (count == 0 || versions.get(count - 1).logTime < version.logTime) {
-      versions.add(count, version);
-    } else if (replacesAny || version.replacesVersion(versions.get(count - 1))) {
-      versions.set(count - 1, version);
+    int index = countVersionsThrough(version.logTime);
+    for (; index > 0 && versions.get(index - 1).logTime == version.logTime; index--) {
+      Version other = versions.get(index - 1);
+      if (other.origin == version.origin) {
+        if (version.offset >= other.offset) {
+          versions.set(index - 1, version);
+        }
+        return;
+      }
+      if (other.origin < version.origin) {
+        break;
+      }
     }
+    versions.add(index, version);
+  }
+
+  /** Replaces all versions with the same log time. */
+  void putVersion(Version version) {
+    for (int count = countVersionsThrough(version.logTime);
+        count > 0 && versions.get(count - 1).logTime == version.logTime;
+        count--) {
+      versions.remove(count - 1);
+    }
+    addVersion(version);
   }
 
   /** Returns the versions that affect a lookup from {@code minTime} on. */

@@ -26,8 +26,8 @@ final class VersionTable {
   private final Codec<Object> codec;
   private final long cacheBudgetBytes;
 
-  /** True if no keyed operator lies between the versions' sources and the join. */
-  private final boolean arrivesInOffsetOrder;
+  /** Null if a keyed operator lies between the versions' sources and the join. */
+  private final @Nullable ReplacedVersions replaced;
 
   private @Nullable VersionHistory[] slots = new VersionHistory[INITIAL_SLOT_COUNT];
   private RecentLookups lookups = new RecentLookups(INITIAL_SLOT_COUNT / 4);
@@ -35,8 +35,11 @@ final class VersionTable {
   private long cachedBytes;
 
   VersionTable(
-      KeyedStore store, Codec<Object> codec, long cacheBudgetBytes, boolean arrivesInOffsetOrder) {
-    this.arrivesInOffsetOrder = arrivesInOffsetOrder;
+      KeyedStore store,
+      Codec<Object> codec,
+      long cacheBudgetBytes,
+      @Nullable ReplacedVersions replaced) {
+    this.replaced = replaced;
     this.storage = new VersionStorage(store);
     this.deletedKeys = new DeletedKeys(store);
     this.codec = codec;
@@ -92,22 +95,15 @@ final class VersionTable {
     VersionHistory history = getHistory(key);
     long previousBytes = history.estimateHeapBytes();
     var version = new Version(record.logTime, record.origin, record.offset, cursor.getValue());
-    storeVersion(history, version, minLookupTime);
-    // The versions of a refuted jump can have later log times than those that follow in the log.
-    for (Version next = arrivesInOffsetOrder ? history.findVersionAfter(version.logTime) : null;
-        next != null && next.origin == version.origin && next.offset < version.offset;
-        next = history.findVersionAfter(next.logTime)) {
-      storeVersion(history, version.withLogTime(next.logTime), minLookupTime);
+    if (replaced != null) {
+      replaced.removeVersionsReplacedBy(version, history);
     }
-    lookups.removeKey(key);
-    accountChange(history, previousBytes);
-  }
-
-  private void storeVersion(VersionHistory history, Version version, long minLookupTime) {
     if (version.isDeletion()) {
       deletedKeys.addKey(history.key, version.logTime);
     }
     history.addVersion(version, minLookupTime);
+    lookups.removeKey(key);
+    accountChange(history, previousBytes);
   }
 
   /**

@@ -37,10 +37,16 @@ public final class LogTimeSorter implements Operator {
    * What a sorter's input and its consumer need.
    *
    * @param receivesUpdates true if the input has results of stateful functions
+   * @param arrivesInOffsetOrder true if no shuffle lies before the sorter's own. Otherwise the
+   *     source keeps the log times of each partition in order.
    * @param hasTimers true if the consumer's time must advance between two log times
    * @param forwardsBareRecords true if a record without a stamp has no header
    */
-  public record Options(boolean receivesUpdates, boolean hasTimers, boolean forwardsBareRecords) {}
+  public record Options(
+      boolean receivesUpdates,
+      boolean arrivesInOffsetOrder,
+      boolean hasTimers,
+      boolean forwardsBareRecords) {}
 
   /**
    * The stored form. Updates with the stamp of an earlier round were emitted before their function
@@ -54,7 +60,8 @@ public final class LogTimeSorter implements Operator {
   private final RecordCursor group;
   private long delegateTime = Times.UNKNOWN;
   private final Operator delegate;
-  private final MergeBuffer held;
+  private final OvertakenRecords overtaken = new OvertakenRecords();
+  private MergeBuffer held;
   private final RecordCursor released;
   private long inputTime = Times.UNKNOWN;
 
@@ -69,8 +76,7 @@ public final class LogTimeSorter implements Operator {
                 .reduce(CheckpointIds.getFirstId(context.deployment().attempt()), Math::min));
     group = new RecordCursor(context.record());
     this.delegate = delegate;
-    held =
-        new MergeBuffer(context.storage(), () -> Math.min(MAX_HEAP_BYTES, context.memoryBytes()));
+    held = createBuffer(context);
     released = new RecordCursor(context.record());
     streamRecords(context).map(resets::limitLogTimes).forEach(this::restoreRecords);
   }
@@ -82,6 +88,11 @@ public final class LogTimeSorter implements Operator {
   /** Returns the restored records without their sort keys. */
   static Stream<byte[]> readHeldRecords(OperatorContext context) {
     return streamRecords(context).map(Records::removeStamps);
+  }
+
+  private static MergeBuffer createBuffer(OperatorContext context) {
+    return new MergeBuffer(
+        context.storage(), () -> Math.min(MAX_HEAP_BYTES, context.memoryBytes()));
   }
 
   private static Stream<byte[]> streamRecords(OperatorContext context) {
@@ -106,8 +117,12 @@ public final class LogTimeSorter implements Operator {
       boolean unsorted =
           options.receivesUpdates() && context.record().getStamp().getRound() < start.firstRound();
       addRecord(cursor.getArray(), position, unsorted, buffer);
+      if (options.arrivesInOffsetOrder()) {
+        overtaken.addRecord(cursor.getArray(), position, false);
+      }
     }
     held.finishRun();
+    overtaken.restoreOffsetOrder(this::visitRecords);
   }
 
   @Override
@@ -232,15 +247,35 @@ public final class LogTimeSorter implements Operator {
         position += Records.getLength(records, position)) {
       if (!context.restored().isRescaled()
           || context.getKeyGroups().containsHash(Records.computeKeyHash(records, position))) {
-
-        addRecord(
-            records,
-            position,
-            Records.getStamp(records, position).compareTo(UNSORTED) == 0,
-            buffer);
+        addRecord(records, position, isUnsorted(records, position), buffer);
+        overtaken.addRecord(records, position, true);
       }
     }
     held.finishRun();
+  }
+
+  private void visitRecords(OvertakenRecords.Visitor visitor) {
+    MergeBuffer previous = held;
+    held = createBuffer(context);
+    var maxKey = new Stamp(Long.MAX_VALUE, Long.MAX_VALUE);
+    var chunk = new ByteWriter();
+    var buffer = new ByteWriter();
+    while (previous.hasRecordBefore(maxKey)) {
+      chunk.setPosition(0);
+      previous.releaseRecords(maxKey, chunk);
+      byte[] records = chunk.getArray();
+      for (int position = 0;
+          position < chunk.getPosition();
+          position += Records.getLength(records, position)) {
+        visitor.visitRecord(records, position);
+        addRecord(records, position, isUnsorted(records, position), buffer);
+      }
+    }
+    held.finishRun();
+  }
+
+  private static boolean isUnsorted(byte[] records, int position) {
+    return Records.getStamp(records, position).compareTo(UNSORTED) == 0;
   }
 
   private void addRecord(byte[] array, int position, boolean unsorted, ByteWriter buffer) {

@@ -87,7 +87,9 @@ public final class Membership {
       checkLoggedReplicaIds();
     }
     ClusterIdentity.checkConditionalWrites(store);
-    registerReplica(store, local.isPresent());
+    checkRegistration(store, local.isPresent());
+    // Also an equal registration is written, so that an earlier release refuses its format version.
+    ReplicaRegistry.writeRegistration(store, settings.replicaId(), registration);
     if (local.isEmpty()) {
       Files.write(
           getIdentityFile(),
@@ -133,7 +135,7 @@ public final class Membership {
     }
   }
 
-  private void registerReplica(ObjectStore store, boolean hasLocalIdentity)
+  private void checkRegistration(ObjectStore store, boolean hasLocalIdentity)
       throws IOException, InterruptedException {
     Optional<ReplicaRegistry.Registration> stored =
         ReplicaRegistry.readRegistration(store, settings.replicaId());
@@ -150,7 +152,6 @@ public final class Membership {
     if (stored.isPresent()) {
       ReplicaRegistry.checkStopped(store, List.of(settings.replicaId()), sleeper);
     }
-    ReplicaRegistry.writeRegistration(store, settings.replicaId(), registration);
   }
 
   private boolean hasOtherSecret(ObjectStore store) throws IOException {

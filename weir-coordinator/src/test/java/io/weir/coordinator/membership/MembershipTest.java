@@ -3,6 +3,8 @@ package io.weir.coordinator.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.api.io.Bytes;
+import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.raft.LogWitness;
@@ -20,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +53,27 @@ class MembershipTest {
     for (String id : IDS) {
       assertThat(startReplica(id, "host-" + id, "secret", id + "-empty")).isEqualTo(identity);
     }
+  }
+
+  /** Release 0.2.0 reads versions 1 and 2, and reads its registration before its first write. */
+  @Test
+  void raisesFormatVersionOfRegistrationAndKeepsIdentityObject() throws Exception {
+    running.clear();
+    String registrationName = ReplicaRegistry.REGISTRATION_PREFIX + "a";
+    for (String name : List.of(registrationName, ClusterIdentity.OBJECT_NAME)) {
+      byte[] bytes = store.readObject(name);
+      bytes[0] = 2;
+      var checksum = new CRC32C();
+      checksum.update(bytes, 0, bytes.length - Integer.BYTES);
+      Bytes.putInt(bytes, bytes.length - Integer.BYTES, (int) checksum.getValue());
+      store.putObject(name, ObjectContent.wrapBytes(bytes));
+    }
+    byte[] storedIdentity = store.readObject(ClusterIdentity.OBJECT_NAME);
+
+    assertThat(startReplica("a", "host-a", "secret", "a")).isEqualTo(storedIdentity);
+
+    assertThat(store.readObject(registrationName)[0]).isGreaterThan((byte) 2);
+    assertThat(store.readObject(ClusterIdentity.OBJECT_NAME)).isEqualTo(storedIdentity);
   }
 
   @Test

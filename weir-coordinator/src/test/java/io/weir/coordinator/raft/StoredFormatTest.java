@@ -149,6 +149,18 @@ final class StoredFormatTest {
         .containsExactly(FINAL_STATE);
   }
 
+  /** Release 0.2.0 reads versions 1 and 2, and would misread the checkpoints of this release. */
+  @Test
+  void writesJobRecordAndSavepointInVersionThatEarlierReleasesRefuse() throws IOException {
+    var store = new MemoryStore(() -> {});
+    new JobStore(store).putRecord(RECORD);
+    SAVEPOINT.writeTo(store);
+    assertThat(store.listObjects("", ""))
+        .hasSize(2)
+        .allSatisfy(
+            object -> assertThat(store.readObject(object.name())[0]).isGreaterThan((byte) 2));
+  }
+
   @Test
   void refusesOtherVersionsAndDamagedBytes() {
     byte[] bytes = StoredFormat.encodeValue(JobRecord.class, RECORD);

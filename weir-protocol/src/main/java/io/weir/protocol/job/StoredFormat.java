@@ -16,9 +16,12 @@ import java.util.zip.CRC32C;
  *
  * <p>Version 1 is read through its frozen schemas, which match components by name. A component that
  * version 1 lacks gets the value that {@link io.weir.codec.DefaultFor} states.
+ *
+ * <p>Versions 2 and 3 have one layout. The version also rises with the data that the records refer
+ * to, such as checkpoints, so that an earlier release refuses a store or savepoint at its start.
  */
 public final class StoredFormat {
-  private static final byte FORMAT_VERSION = 2;
+  private static final byte FORMAT_VERSION = 3;
   private static final String VERSION_1_SCHEMAS = "version-1-schemas.properties";
   private static final ClassValue<Codec<?>> VERSION_1_CODECS =
       new ClassValue<>() {

@@ -29,6 +29,9 @@ final class AdaptiveMapState<M, V> implements MapState<M, V> {
   private final long namespace;
   private final StateKey ownerKey;
 
+  /** That of the indexed form, as of the last {@link #readSmallForm}. */
+  private int generation;
+
   AdaptiveMapState(StateAccess<V> access, Codec<M> keyCodec, long namespace, StateKey ownerKey) {
     this.access = access;
     this.keyCodec = keyCodec;
@@ -66,6 +69,7 @@ final class AdaptiveMapState<M, V> implements MapState<M, V> {
     if (small.getRemaining() - getLength(small, oldStart) + addedLength > MAX_SMALL_BYTES) {
       Map<M, V> mappings = decodeMappings(small);
       mappings.put(key, value);
+      generation = access.getClearedMaps().findFreeGeneration(namespace, ownerKey);
       mappings.forEach(openIndexed()::put);
       return;
     }
@@ -130,7 +134,11 @@ final class AdaptiveMapState<M, V> implements MapState<M, V> {
       access.clearBuffer().writeInt(0);
       entry = access.readBuffer();
     }
-    return entry.readInt() == 0 ? entry : null;
+    if (entry.readInt() == 0) {
+      return entry;
+    }
+    generation = entry.getRemaining() > 0 ? entry.readInt() : 0;
+    return null;
   }
 
   private ByteWriter encodeKey(M key) {
@@ -177,7 +185,7 @@ final class AdaptiveMapState<M, V> implements MapState<M, V> {
   }
 
   private MapState<M, V> openIndexed() {
-    return new IndexedMapState<>(access, keyCodec, namespace, ownerKey);
+    return new IndexedMapState<>(access, keyCodec, namespace, ownerKey, generation);
   }
 
   private static int getLength(ByteReader small, int start) {

@@ -12,24 +12,26 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map built from point reads and writes. Each map has three kinds of entries: its size, index to
- * map key, and map key to (index, value). A removal moves the last index into the gap.
+ * A map built from point reads and writes. Each map has three kinds of entries: its size and any
+ * generation, index to map key, and map key to (index, value). A removal moves the last index into
+ * the gap.
  */
 final class IndexedMapState<M, V> implements MapState<M, V> {
-  private static final byte BY_MAP_KEY = 0;
-  private static final byte BY_INDEX = 1;
-
   private final StateAccess<V> access;
   private final Codec<M> keyCodec;
   private final long namespace;
   private final StateKey ownerKey;
-  private final DerivedKey derivedKey = new DerivedKey();
+  private final int generation;
+  private final MapKeys keys;
 
-  IndexedMapState(StateAccess<V> access, Codec<M> keyCodec, long namespace, StateKey ownerKey) {
+  IndexedMapState(
+      StateAccess<V> access, Codec<M> keyCodec, long namespace, StateKey ownerKey, int generation) {
     this.access = access;
     this.keyCodec = keyCodec;
     this.namespace = namespace;
     this.ownerKey = ownerKey;
+    this.generation = generation;
+    this.keys = new MapKeys(ownerKey, generation);
   }
 
   @Override
@@ -50,6 +52,8 @@ final class IndexedMapState<M, V> implements MapState<M, V> {
     if (entry == null) {
       putSize(index + 1);
       putIndex(index, key);
+      // Cleared mappings thus disappear faster than new ones appear.
+      access.getClearedMaps().deleteMappings(2);
     }
     putEntry(key, index, value);
   }
@@ -68,7 +72,7 @@ final class IndexedMapState<M, V> implements MapState<M, V> {
       putIndex(index, lastKey);
     }
     access.table.removeEntry(namespace, createEntryKey(key));
-    access.table.removeEntry(namespace, createIndexKey(lastIndex));
+    access.table.removeEntry(namespace, keys.createIndexKey(lastIndex));
     putSize(lastIndex);
   }
 
@@ -90,16 +94,13 @@ final class IndexedMapState<M, V> implements MapState<M, V> {
 
   @Override
   public void clear() {
-    for (int index = size() - 1; index >= 0; index--) {
-      M key = getKeyAt(index);
-      access.table.removeEntry(namespace, createEntryKey(key));
-      access.table.removeEntry(namespace, createIndexKey(index));
-    }
+    access.getClearedMaps().addMap(namespace, ownerKey, generation, size());
     putSize(0);
   }
 
   private M getKeyAt(int index) {
-    return keyCodec.readValue(requireNonNull(access.readEntry(namespace, createIndexKey(index))));
+    return keyCodec.readValue(
+        requireNonNull(access.readEntry(namespace, keys.createIndexKey(index))));
   }
 
   private void putEntry(M key, int index, V value) {
@@ -111,29 +112,24 @@ final class IndexedMapState<M, V> implements MapState<M, V> {
 
   private void putIndex(int index, M key) {
     keyCodec.writeValue(key, access.clearBuffer());
-    access.putBuffer(namespace, createIndexKey(index));
+    access.putBuffer(namespace, keys.createIndexKey(index));
   }
 
   private void putSize(int size) {
     if (size == 0) {
       access.table.removeEntry(namespace, ownerKey);
     } else {
-      access.clearBuffer().writeInt(size);
+      ByteWriter entry = access.clearBuffer();
+      entry.writeInt(size);
+      if (generation != 0) {
+        entry.writeInt(generation);
+      }
       access.putBuffer(namespace, ownerKey);
     }
   }
 
   private StateKey createEntryKey(M key) {
-    ByteWriter suffix = derivedKey.startKey(ownerKey);
-    suffix.writeByte(BY_MAP_KEY);
-    keyCodec.writeValue(requireNonNull(key, "map key is null"), suffix);
-    return derivedKey.finishKey();
-  }
-
-  private StateKey createIndexKey(int index) {
-    ByteWriter suffix = derivedKey.startKey(ownerKey);
-    suffix.writeByte(BY_INDEX);
-    suffix.writeInt(index);
-    return derivedKey.finishKey();
+    keyCodec.writeValue(requireNonNull(key, "map key is null"), keys.startEntryKey());
+    return keys.finishKey();
   }
 }

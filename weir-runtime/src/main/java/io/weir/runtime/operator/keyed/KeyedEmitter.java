@@ -18,11 +18,15 @@ import io.weir.runtime.plan.StateCatalog;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
+import java.util.Arrays;
 import java.util.List;
 
 /** The context of a keyed function: its outputs, its current key and that key's declared state. */
 public class KeyedEmitter extends Emitter implements KeyedContext<Object, Object> {
+  private static final int DELETIONS_PER_CALL = 16;
+
   private final Codec<?> keyCodec;
+  private final ClearedMaps[] clearedMaps;
   private final StateAccess<?>[] accesses;
   private final ByteReader keyReader = new ByteReader();
   private StateKey key = new StateKey();
@@ -41,12 +45,23 @@ public class KeyedEmitter extends Emitter implements KeyedContext<Object, Object
             .toArray(StateAccess<?>[]::new);
     for (String name : StateCatalog.listDroppedStates(context.vertex())) {
       store.getTable(name, KeyedStore.NO_LIST).removeNamespacesBelow(StateTable.NO_NAMESPACE);
+      store
+          .getTable(ClearedMaps.getTableName(name), KeyedStore.NO_LIST)
+          .removeNamespacesBelow(StateTable.NO_NAMESPACE);
     }
+    this.clearedMaps =
+        Arrays.stream(accesses)
+            .filter(access -> access.spec instanceof MapSpec)
+            .map(StateAccess::getClearedMaps)
+            .toArray(ClearedMaps[]::new);
   }
 
-  /** Sets the key for the next call of the function. */
+  /** Sets the key for the next call of the function, and deletes a part of any cleared maps. */
   public final void setKey(StateKey key) {
     this.key = key;
+    for (ClearedMaps maps : clearedMaps) {
+      maps.deleteMappings(DELETIONS_PER_CALL);
+    }
   }
 
   final StateKey getKeyBytes() {
@@ -124,10 +139,10 @@ public class KeyedEmitter extends Emitter implements KeyedContext<Object, Object
 
   private static StateAccess<?> createAccess(
       OperatorContext context, KeyedStore store, StateSpec spec) {
-    int maxListLength = spec instanceof ListSpec<?> list ? list.maxLength() : KeyedStore.NO_LIST;
     String name = StateCatalog.getStateName(spec);
     return new StateAccess<>(
-        store.getTable(name, maxListLength),
+        store,
+        name,
         StateCatalog.createCodec(context.vertex(), name, spec.valueType()),
         spec,
         context.record());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
+import io.weir.api.state.ListSpec;
 import io.weir.api.state.ListState;
 import io.weir.api.state.MapSpec;
 import io.weir.api.state.MapState;
@@ -15,6 +16,7 @@ import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Times;
 import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
+import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +32,7 @@ final class StateAccess<V> {
   final ByteWriter mapping = new ByteWriter();
 
   private final @Nullable Codec<?> mapKeyCodec;
+  private final @Nullable ClearedMaps clearedMaps;
   private final CurrentRecord record;
 
   /** 0 if values do not expire. */
@@ -39,9 +42,12 @@ final class StateAccess<V> {
   private final ByteReader reader = new ByteReader();
 
   /** Opens {@code spec}, whose values expire relative to the timestamp of {@code record}. */
-  StateAccess(StateTable table, Codec<V> codec, StateSpec spec, CurrentRecord record) {
+  StateAccess(KeyedStore store, String name, Codec<V> codec, StateSpec spec, CurrentRecord record) {
     this.spec = spec;
-    this.table = table;
+    this.table =
+        store.getTable(
+            name, spec instanceof ListSpec<?> list ? list.maxLength() : KeyedStore.NO_LIST);
+    this.clearedMaps = spec instanceof MapSpec ? new ClearedMaps(store, name) : null;
     this.codec = codec;
     this.mapKeyCodec = spec instanceof MapSpec<?, ?> map ? Codecs.forType(map.keyType()) : null;
     this.record = record;
@@ -134,6 +140,10 @@ final class StateAccess<V> {
   @SuppressWarnings("unchecked")
   <M> MapState<M, V> createMapState(long namespace, StateKey key) {
     return new AdaptiveMapState<>(this, (Codec<M>) requireNonNull(mapKeyCodec), namespace, key);
+  }
+
+  ClearedMaps getClearedMaps() {
+    return requireNonNull(clearedMaps);
   }
 
   private void recycleBuffer() {

@@ -10,7 +10,7 @@
 
 - A loading task does not exceed its credit. It grants more from a bounded reserve, so P4 stands as written.
 - A checkpoint log lets output continue briefly without the store.
-- Without a majority, only a running worker can end its Kafka transaction after 2 s. A dead worker's lasts until its replacement or its timeout. The job publishes nothing meanwhile in either case.
+- Without a majority, only a running worker can end its Kafka transaction after 2 s. That a dead worker's lasts longer is [a known issue](bug-dead-worker-transaction-stays-open.md).
 
 **Test.** None can show a contradiction in prose. `DocumentationTest` checks the links.
 

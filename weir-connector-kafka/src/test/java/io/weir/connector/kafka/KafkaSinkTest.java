@@ -6,9 +6,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gridcheck.kafka.Polling;
 import io.weir.api.connector.FencedException;
 import io.weir.api.connector.SinkWriter;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -205,6 +208,18 @@ final class KafkaSinkTest {
         .doesNotContain(TransactionState.ONGOING)
         .containsAnyOf(TransactionState.PREPARE_ABORT, TransactionState.COMPLETE_ABORT);
     assertThat(readValues()).isEmpty();
+  }
+
+  /** Like a dead worker's, this writer gets no further call, and has no replacement. */
+  @Test
+  @ExpectedFailure("dead-worker-transaction-stays-open")
+  void endsTheTransactionOfADeadWriterWithinSeconds() throws IOException {
+    openWriter(1, 1).prepareChunks(List.of(createChunk(sink, 1, List.of("a"))), 1);
+
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofSeconds(4), () -> !listStates().contains(TransactionState.ONGOING)))
+        .isTrue();
   }
 
   /** FLINK-40689. */

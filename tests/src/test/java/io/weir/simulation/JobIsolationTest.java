@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.coordinator.leader.JobView;
+import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
@@ -12,6 +13,7 @@ import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -139,7 +141,7 @@ final class JobIsolationTest {
 
     JobView stalled = scenario.getView();
     assertThat(stalled.stallCause()).contains("lacks the committed checkpoint", "reset-sink");
-    var _ =
+    CompletableFuture<?> answer =
         cluster.callLeader(
             leader ->
                 leader.repairJob(
@@ -149,6 +151,12 @@ final class JobIsolationTest {
     assertThat(cluster.getLastRecord().deployment().attempt())
         .isGreaterThan(CheckpointIds.getAttempt(stalled.committedCheckpointId()));
     assertThat(cluster.getLastRecord().deployment().repairs()).hasSize(2);
+
+    // Without workers, the request ends with the repair pending.
+    cluster.workerIds.forEach(id -> cluster.restartNode(id, 600_000));
+    scenario.waitUntil(answer::isDone);
+    var entry = (JobRecord.RepairEntry) ((Optional<?>) answer.join()).orElseThrow();
+    assertThat(entry.repair().operatorId()).isEqualTo("healthy");
   }
 
   @Test

@@ -45,14 +45,15 @@ final class JobRepairs {
             _ -> new HaltRequest.ApplyRepair(repair, unanimous),
             unanimous ? JobUpdate.selectCut(job.getSpec()) : JointRequest.Cut.UNUSED,
             JointRequest.RecordFactory.UNCHANGED_REGIONS)
-        .thenApply(_ -> combineResults(job, copies));
+        .thenApply(_ -> combineResults(job, copies, repair));
   }
 
   /** A copy that is past the cause may refuse a repair that another copy needs. */
-  private static JobRecord.RepairEntry combineResults(RegionGroup job, List<JobSupervisor> copies) {
+  private static JobRecord.RepairEntry combineResults(
+      RegionGroup job, List<JobSupervisor> copies, Repair requested) {
     JobRecord.RepairEntry entry =
         copies.stream()
-            .map(region -> region.createCurrentRecord().repairs().getLast())
+            .map(region -> findLastEntry(region.createCurrentRecord(), requested.operatorId()))
             .reduce(JobRecord.RepairEntry::mergeWith)
             .orElseThrow();
     if (entry.state() == JobRecord.RepairState.REFUSED) {
@@ -63,5 +64,13 @@ final class JobRepairs {
               + entry.reason());
     }
     return entry;
+  }
+
+  /** After a lost checkpoint, one request resets all sinks of the region. */
+  private static JobRecord.RepairEntry findLastEntry(JobRecord record, String operatorId) {
+    return record.repairs().reversed().stream()
+        .filter(entry -> entry.repair().operatorId().equals(operatorId))
+        .findFirst()
+        .orElse(record.repairs().getLast());
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
@@ -21,7 +22,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -114,6 +117,53 @@ final class CheckpointLogSimulationTest {
     queue.runUntil(10_000, () -> false);
 
     resetSinks();
+    finishJob();
+  }
+
+  /** A logged checkpoint that needs no object after the backup is a valid base. */
+  @Test
+  void recoversFromNoLoggedCheckpointWhoseReferencesABackupLacks() throws IOException {
+    int stallCount = 0;
+    for (int seed = 0; seed < 6; seed++) {
+      startJob(seed);
+      cluster.acceptsLostCommits = true;
+      Runnable restoreBackup = cluster.store.createBackup();
+      queue.runUntil(4000, () -> false);
+      cluster.nodes.keySet().forEach(id -> cluster.restartNode(id, 100));
+      restoreBackup.run();
+
+      if (!queue.runUntil(5000, () -> getRegion().attempt() > 1)) {
+        String stallCause = fetchView().regions().get(1).stallCause();
+        assertThat(stallCause).contains("the store lacks", "reset-sink");
+        stallCount += stallCause.matches(".*lacks object=.*backup.*") ? 1 : 0;
+        resetSinks();
+      }
+
+      for (String name : listBaseObjects()) {
+        assertThat(cluster.store.readObject(name)).isNotEmpty();
+      }
+    }
+    assertThat(stallCount).isPositive();
+  }
+
+  @SeededTest(seedCount = 4)
+  void ignoresRecordsOfTheSameAttemptThatPrecedeItsBinding(long seed) throws IOException {
+    createCluster(seed);
+    var written = new AtomicBoolean();
+    cluster.store.writeListener =
+        name -> {
+          if (name.contains("/checkpoints/")
+              && name.startsWith(StoreLayout.getJobPrefix(getRegion().job().id()))
+              && !written.getAndSet(true)) {
+            cluster.checkpointLogs.addDiscardedCheckpoint(
+                getRegion(), CheckpointIds.getFirstId(1) + 100_000);
+          }
+        };
+    submitJob(List.of());
+    assertThat(queue.runUntil(3000, () -> cluster.checkpointLogs.appendCount > 0)).isTrue();
+
+    restartWorkers();
+
     finishJob();
   }
 
@@ -223,15 +273,18 @@ final class CheckpointLogSimulationTest {
       restartWorkers();
 
       assertThat(queue.runUntil(10_000, () -> getRegion().attempt() > 1)).isTrue();
-      Deployment.Base base = getRegion().base();
-      var references =
-          new CheckpointReferences(
-              cluster.store,
-              getRegion().job().id(),
-              base.checkpointId(),
-              base.placement().countObjects());
-      assertThat(references.listRequiredNames()).noneMatch(hiddenNames::contains);
+      assertThat(listBaseObjects()).noneMatch(hiddenNames::contains);
     }
+  }
+
+  private Set<String> listBaseObjects() throws IOException {
+    Deployment.Base base = getRegion().base();
+    return new CheckpointReferences(
+            cluster.store,
+            getRegion().job().id(),
+            base.checkpointId(),
+            base.placement().countObjects())
+        .listRequiredNames();
   }
 
   private JobView fetchView() {
@@ -244,6 +297,12 @@ final class CheckpointLogSimulationTest {
   }
 
   private void startJob(long seed, List<String> transports) {
+    createCluster(seed);
+    submitJob(transports);
+    assertThat(queue.runUntil(3000, cluster.checkpointLogs::endsWithCommittedRecord)).isTrue();
+  }
+
+  private void createCluster(long seed) {
     queue = new EventQueue(seed);
     cluster =
         new SimulatedCluster(
@@ -252,10 +311,12 @@ final class CheckpointLogSimulationTest {
             (events, commits, sinkFaults) ->
                 new RegionJob(events, commits, sinkFaults).separateJoinedSink());
     queue.runUntil(600, () -> false);
+  }
+
+  private void submitJob(List<String> transports) {
     var parameters = Map.of(RuntimeParameters.CHECKPOINT_LOG, SimulatedLogTransport.NAME);
     var spec = new JobSpec("", 0, "job", "", parameters, transports, 2);
     assertThat(callLeader(leader -> leader.submitJob(spec))).isCompleted();
-    assertThat(queue.runUntil(3000, cluster.checkpointLogs::endsWithCommittedRecord)).isTrue();
   }
 
   private <T> CompletableFuture<?> callLeader(Function<Leader, CompletableFuture<T>> operation) {

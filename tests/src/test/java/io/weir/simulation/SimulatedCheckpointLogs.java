@@ -1,6 +1,7 @@
 package io.weir.simulation;
 
 import io.weir.api.transport.CheckpointLog;
+import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.StoreLayout;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -67,6 +68,17 @@ final class SimulatedCheckpointLogs {
         .map(topic -> topic.records.getLast().getKey())
         .anyMatch(
             name -> StoreLayout.parseCheckpointId(name) == commits.getOwner(name).getCommittedId());
+  }
+
+  /** Adds the records that a history has left which the restore of a backup has discarded. */
+  void addDiscardedCheckpoint(Deployment region, long checkpointId) {
+    Topic topic = topics.computeIfAbsent(region.job().id(), _ -> new Topic());
+    for (int index = 0; index < region.placement().countObjects(); index++) {
+      topic.records.add(
+          Map.entry(
+              StoreLayout.getCheckpointObject(region.job().id(), checkpointId, index),
+              new byte[0]));
+    }
   }
 
   int countTopics() {

@@ -52,7 +52,13 @@ final class LogRecovery {
    * @param committedId the last commit in the replicated log
    */
   CompletableFuture<Optional<Deployment.Base>> findBase(long committedId) {
-    return storeObjects(log -> LogTail.readNewest(store.getObjectStore(), log, deployment))
+    return storeObjects(
+            log -> {
+              Map<String, byte[]> objects =
+                  LogTail.readNewest(store.getObjectStore(), log, deployment);
+              store.checkReferences(deployment, objects);
+              return objects;
+            })
         .thenCompose(
             _ ->
                 context.callStore(

@@ -12,7 +12,9 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.PinnedCheckpoints;
+import io.weir.state.checkpoint.ReferenceVerifier;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -146,6 +148,36 @@ public final class JobStore {
   }
 
   /**
+   * Checks that the store has what the checkpoint log's {@code objects} refer to. The log is no
+   * part of a backup, so its records can be later than the store.
+   */
+  public void checkReferences(Deployment deployment, Map<String, byte[]> objects)
+      throws IOException {
+    if (objects.isEmpty()) {
+      return;
+    }
+    long storedId = findDurableCheckpoint(deployment, 0);
+    Deployment.Base base = deployment.base();
+    for (Map.Entry<String, byte[]> object : objects.entrySet()) {
+      long checkpointId = StoreLayout.parseCheckpointId(object.getKey());
+      int objectIndex = StoreLayout.parseLastNumber(object.getKey());
+      var verifier =
+          new ReferenceVerifier(
+              store,
+              deployment.job().id(),
+              Math.max(storedId, base == null ? 0 : base.checkpointId()),
+              storedId == 0 ? List.of() : List.of(objectIndex));
+      try {
+        verifier.verifyParts(checkpointId, objectIndex, List.of(object.getValue()));
+      } catch (ReferenceVerifier.MissingObjectException exception) {
+        throw createMissingReference(exception.objectName, checkpointId);
+      } catch (NoSuchFileException exception) {
+        throw createMissingReference(exception.getFile(), checkpointId);
+      }
+    }
+  }
+
+  /**
    * Returns the id of the newest checkpoint from {@code firstCheckpointId} on that all workers of
    * the attempt have written, or 0.
    */
@@ -206,6 +238,14 @@ public final class JobStore {
       PinnedCheckpoints.deleteUnpinned(store, StoreLayout.getJobPrefix(regionId));
     }
     PinnedCheckpoints.collectGarbage(store);
+  }
+
+  private static MissingCheckpointException createMissingReference(
+      String objectName, long checkpointId) {
+    return new MissingCheckpointException(
+        "the store lacks object=%s of the checkpoint log's checkpoint=%d"
+            .formatted(objectName, checkpointId),
+        true);
   }
 
   private boolean hasObjects(String jobId, Deployment.Base base) throws IOException {

@@ -7,6 +7,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.LogBinding;
 import io.weir.protocol.job.StoreLayout;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -38,11 +39,12 @@ public final class LogTail {
   /** Returns, by name, the objects that complete the newest durable checkpoint in the store. */
   public static Map<String, byte[]> readNewest(
       ObjectStore store, CheckpointLog log, Deployment deployment) throws IOException {
-    Set<String> logIds = LogBinding.listLogIds(store, deployment);
+    List<LogBinding> bindings = LogBinding.listBindings(store, deployment);
+    Set<String> logIds = LogBinding.selectLogIds(bindings);
     if (logIds.isEmpty()) {
       return Map.of();
     }
-    CheckpointLog.Range range = fetchValidRange(log, logIds);
+    CheckpointLog.Range range = skipEarlierRecords(fetchValidRange(log, logIds), bindings);
     long suffixOffset = range.endOffset() - SUFFIX_LENGTH * deployment.placement().countObjects();
     var tail = new LogTail(deployment, Long.MAX_VALUE);
     log.readObjects(
@@ -69,7 +71,9 @@ public final class LogTail {
             .count();
     var tail = new LogTail(deployment, checkpoint.checkpointId());
     if (storedCount < objectCount) {
-      log.readObjects(fetchRange(log), tail::addObject);
+      log.readObjects(
+          skipEarlierRecords(fetchRange(log), LogBinding.listBindings(store, deployment)),
+          tail::addObject);
     }
     return tail.selectObjects();
   }
@@ -116,6 +120,21 @@ public final class LogTail {
       }
     }
     return selected;
+  }
+
+  /** Returns the part of {@code range} that follows the attempt's first binding to that log. */
+  private static CheckpointLog.Range skipEarlierRecords(
+      CheckpointLog.Range range, List<LogBinding> bindings) {
+    long startOffset =
+        bindings.stream()
+            .filter(binding -> binding.logId().equals(range.logId()))
+            .mapToLong(LogBinding::startOffset)
+            .min()
+            .orElse(range.endOffset());
+    return new CheckpointLog.Range(
+        range.logId(),
+        Math.clamp(startOffset, range.startOffset(), range.endOffset()),
+        range.endOffset());
   }
 
   private static CheckpointLog.Range fetchRange(CheckpointLog log) throws IOException {

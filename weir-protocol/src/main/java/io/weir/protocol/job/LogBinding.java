@@ -5,28 +5,45 @@ import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
  * Names the log that a worker appends to from {@code checkpointId} on. It is an empty object in the
  * store, from which a recovery learns whether it needs a log, and whether that has been replaced.
+ *
+ * @param startOffset the log's end before the worker's first append. A store from a backup reuses
+ *     attempts, so an earlier record may have the name of one of this attempt's objects.
  */
-public record LogBinding(String jobId, long checkpointId, int objectIndex, String logId) {
+public record LogBinding(
+    String jobId, long checkpointId, int objectIndex, String logId, long startOffset) {
   /** The worker writes only to the store. Its name sorts first within a checkpoint. */
   public static final String NO_LOG = "";
 
-  /** Returns the ids of the logs that the workers of {@code deployment} are bound to. */
-  public static Set<String> listLogIds(ObjectStore store, Deployment deployment)
+  /** Returns the bindings of the workers of {@code deployment}, the oldest first. */
+  public static List<LogBinding> listBindings(ObjectStore store, Deployment deployment)
       throws IOException {
-    String prefix = getPrefix(deployment.job().id());
-    var logIdsByObjectIndex = new HashMap<String, String>();
-    for (ObjectInfo object : store.listObjects(prefix, "")) {
-      String[] fields = object.name().substring(prefix.length()).split("-", -1);
-      if (CheckpointIds.getAttempt(Long.parseLong(fields[0])) == deployment.attempt()) {
-        logIdsByObjectIndex.put(fields[1], fields[2]);
-      }
-    }
+    String jobId = deployment.job().id();
+    String prefix = getPrefix(jobId);
+    return store.listObjects(prefix, "").stream()
+        .map(object -> object.name().substring(prefix.length()).split("-", -1))
+        .map(
+            fields ->
+                new LogBinding(
+                    jobId,
+                    Long.parseLong(fields[0]),
+                    Integer.parseInt(fields[1]),
+                    fields[2],
+                    fields.length > 3 ? Long.parseLong(fields[3]) : 0))
+        .filter(binding -> CheckpointIds.getAttempt(binding.checkpointId) == deployment.attempt())
+        .toList();
+  }
+
+  /** Returns the ids of the logs that the workers are bound to after {@code bindings}. */
+  public static Set<String> selectLogIds(List<LogBinding> bindings) {
+    var logIdsByObjectIndex = new HashMap<Integer, String>();
+    bindings.forEach(binding -> logIdsByObjectIndex.put(binding.objectIndex, binding.logId));
     var logIds = new TreeSet<>(logIdsByObjectIndex.values());
     logIds.remove(NO_LOG);
     return logIds;
@@ -44,7 +61,13 @@ public record LogBinding(String jobId, long checkpointId, int objectIndex, Strin
 
   public void writeTo(ObjectStore store) throws IOException {
     store.putObject(
-        getPrefix(jobId) + StoreLayout.formatId(checkpointId) + "-" + objectIndex + "-" + logId,
+        getPrefix(jobId)
+            + StoreLayout.formatId(checkpointId)
+            + "-"
+            + objectIndex
+            + "-"
+            + logId
+            + (startOffset == 0 ? "" : "-" + startOffset),
         ObjectContent.wrapBytes(new byte[0]));
   }
 

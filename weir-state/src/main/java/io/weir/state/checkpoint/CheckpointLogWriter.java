@@ -196,11 +196,13 @@ public final class CheckpointLogWriter {
     State result = State.BOUND;
     try {
       if (!boundLogId.equals(LogBinding.NO_LOG)) {
-        new LogBinding(jobId, checkpointId, objectIndex, LogBinding.NO_LOG).writeTo(store);
+        new LogBinding(jobId, checkpointId, objectIndex, LogBinding.NO_LOG, 0).writeTo(store);
         boundLogId = LogBinding.NO_LOG;
       }
-      boundLogId = log.ensureLog().logId();
-      new LogBinding(jobId, checkpointId, objectIndex, boundLogId).writeTo(store);
+      CheckpointLog.Range range = log.ensureLog();
+      boundLogId = range.logId();
+      new LogBinding(jobId, checkpointId, objectIndex, boundLogId, range.endOffset())
+          .writeTo(store);
       LOGGER.info("job={} appends its checkpoints to logId={}", jobId, boundLogId);
     } catch (IOException | RuntimeException exception) {
       recordFailure(exception);

@@ -21,6 +21,20 @@ import org.jspecify.annotations.Nullable;
  * only the checkpoint object. One instance serves one object index of one attempt. Blocking.
  */
 public final class ReferenceVerifier {
+  /** The store answers, and lacks an object that a checkpoint refers to. */
+  public static final class MissingObjectException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public final String objectName;
+
+    MissingObjectException(String objectName, long checkpointId) {
+      super(
+          "this worker's store lacks object=%s of checkpoint=%d, so a worker has written to a copy of the store: give all nodes one store, and add to it the objects under jobs/ that only the other has"
+              .formatted(objectName, checkpointId));
+      this.objectName = objectName;
+    }
+  }
+
   private final ObjectStore store;
   private final String jobId;
   private final Collection<Integer> baseObjectIndexes;
@@ -146,9 +160,7 @@ public final class ReferenceVerifier {
       String prefix = name.substring(0, name.indexOf('-', name.lastIndexOf('/')));
       store.scanObjects(prefix, object -> names.remove(object.name()));
       if (names.contains(name)) {
-        throw new IOException(
-            "this worker's store lacks object=%s of checkpoint=%d, so a worker has written to a copy of the store: give all nodes one store, and add to it the objects under jobs/ that only the other has"
-                .formatted(name, checkpointId));
+        throw new MissingObjectException(name, checkpointId);
       }
     }
     verifiedId = checkpointId;

@@ -5,9 +5,10 @@
 - **Cause.** A stateful function on the way to a keyed sink merges its channels by stamp, so it waits for the slowest one. The credits and markers are not involved:
   the same job with an unkeyed sink keeps 106% of its throughput (`benchmarks/flow delayed-channel-unkeyed --duration 4 --rate 10000`, one run on a busy machine). The published 109% predated stamps.
 - **No fix keeps both promises.** A keyed sink gets each partition's records in offset order, and each function key's results in emission order, whatever the sink's key is.
-  Let partition S have the records s1 and s2, and partition I the records i1 and i2. Task A owns s2 and i1, and task B owns i2 and s1, whose channel is delayed. All four results have the same sink key.
+  Let partition S have the records s1 and s2, and partition I the records i1 and i2. s2 and i1 have one function key, in task A. i2 and s1 have another, in task B, and the channel of s1 is delayed. All four results have the same sink key.
   If no healthy channel may be delayed, A processes s2 when it arrives and later i1, and B processes i2 before s1. The sink then needs s1 < s2 < i1 < i2 < s1, which no order satisfies.
   The planner cannot exclude this case, since the sink's key is known only to its encoder. Weir keeps the order, because output may be late but not wrong.
+- **What the proof leaves.** An independent review (a model) noted that holding back s2 breaks the cycle too, so the records of I need not wait. The tasks would have to agree on which source is late and give its records later stamps. That protocol has not been tried.
 - **Rejected.** Spilling the healthy channels instead of pausing them would keep the source reading, but its records would wait just as long, and at this rate it would write 1.4 GB for each 2 s.
 - **Open,** for that graph shape. Its output waits for the delayed marker in any case, so what is lost is throughput.
 - **Test.** The expected failure `FlowControlTest.keepsThroughputBesideADelayedChannel`; any other violated condition fails it. The scenario `DELAYED_CHANNEL_UNKEYED` requires the promise without the merge.

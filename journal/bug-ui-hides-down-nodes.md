@@ -6,8 +6,8 @@
 
 **Cause.** The API listed only responsive workers and those with tasks, and the UI did not request the coordinators.
 
-**Fix.** The leader lists a missing worker for an hour unless it was drained. The workers' page lists the coordinators, which have the new field `responsive`.
+**Fix.** Every replica remembers a missing worker for an hour unless it was drained. The workers' page lists the coordinators, which have the new field `responsive`.
 
 **Test.** `BrowserTest.showsNodesThatAreDown`.
 
-**Cost.** The list is in the leader's memory, so an election clears it.
+**Cost.** The list is in each replica's memory, so one that has restarted since lacks the worker. The first fix kept it in the leader's monitor, and an election cleared it: `FaultDetectionTest.knowsAWorkerThatIsDownAfterAnElection`.

@@ -12,6 +12,7 @@ import io.weir.connector.file.FileFormat;
 import io.weir.connector.file.FileSink;
 import io.weir.connector.file.FileSource;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
@@ -19,8 +20,10 @@ import java.util.ArrayList;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Copies the rows in the directory {@code input}. At a negative id, it causes the {@code fault}. It
- * fails wherever its JAR's loader is not the context class loader.
+ * Copies the rows in the directory {@code input}, and fails wherever its JAR's loader is not the
+ * context class loader. It causes the {@code fault} at a negative id, or with the prefix {@code
+ * everywhere-} at the start of each task. A fault such as {@code attempt=2} is a pattern for the
+ * attempts that fail at their start.
  */
 public final class FaultyJob implements Job {
   record Row(long id) {}
@@ -64,6 +67,13 @@ public final class FaultyJob implements Job {
   public void buildGraph(Graph graph, Parameters parameters) {
     checkClassLoader();
     String fault = parameters.getString("fault", "none");
+    if (fault.startsWith("attempt") && Thread.currentThread().getName().matches(".* " + fault)) {
+      throw new IllegalStateException("injected");
+    }
+    if (fault.startsWith("everywhere-")
+        && !Thread.currentThread().getName().endsWith("attempt=0")) {
+      causeFault(fault.substring("everywhere-".length()));
+    }
     Path input = Path.of(parameters.getString("input"));
     Path output = Path.of(parameters.getString("output"));
     graph
@@ -113,6 +123,13 @@ public final class FaultyJob implements Job {
           System.class.getMethod("exit", int.class).invoke(null, 1);
         } catch (ReflectiveOperationException exception) {
           throw new IllegalStateException(exception);
+        }
+      }
+      case "kill" -> {
+        try {
+          new ProcessBuilder("sh", "-c", "kill -KILL $PPID").start().onExit().join();
+        } catch (IOException exception) {
+          throw new UncheckedIOException(exception);
         }
       }
       default -> {}

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.weir.http.Polling;
+import io.weir.testing.ExpectedFailure;
 import io.weir.testing.server.TestPorts;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A faulty job ends no worker, or is stopped after two, and a newer job with its JAR continues. */
 final class FaultyJobTest {
@@ -36,6 +38,18 @@ final class FaultyJobTest {
         assertThat(waitForCause(cluster, entry.getKey(), "failed")).contains(entry.getValue());
       }
       assertThat(countLiveWorkers(cluster)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void reportsRestartsOfARescaledJobOnlyIfTheyRepeat() throws IOException {
+    try (var cluster = new TestCluster(directory, false)) {
+      startCluster(cluster, 1);
+      submitJob(cluster, "job", "attempt=2").requireSuccess();
+      cluster.runWeir("job rescale job --parallelism 2").requireSuccess();
+      assertThat(cluster.getJobStatus("job").path("errors")).hasSize(1);
+      assertThat(cluster.runWeir("job update job --param fault=attempt=[1-9]").output())
+          .contains("keeps restarting", "injected");
     }
   }
 
@@ -63,6 +77,25 @@ final class FaultyJobTest {
     }
   }
 
+  /** The job's own SIGKILL stands for that of the kernel's OOM killer. */
+  @ParameterizedTest
+  @ValueSource(strings = {"everywhere-heap", "kill"})
+  @ExpectedFailure(value = "faulty-job-ends-all-workers", timingDependent = true)
+  void keepsAWorkerAfterSimultaneousOrUnreportedCrashes(String fault) throws IOException {
+    try (var cluster = new TestCluster(directory, false)) {
+      startCluster(cluster, fault.equals("kill") ? 3 : 2);
+      appendRow(-1);
+      var _ = cluster.startWeir(formatSubmission("faulty", fault));
+      Polling.waitUntil(
+          TestCluster.TIMEOUT,
+          "the job is not stopped",
+          () -> {
+            assertThat(countLiveWorkers(cluster)).isPositive();
+            return cluster.runWeir("job list").output().contains("STOPPED");
+          });
+    }
+  }
+
   private void startCluster(TestCluster cluster, int workerCount) throws IOException {
     Files.createDirectory(directory.resolve("input"));
     Files.writeString(directory.resolve("input/rows.csv"), "id\n1\n");
@@ -75,14 +108,17 @@ final class FaultyJobTest {
 
   private TestCluster.Result submitJob(TestCluster cluster, String name, String fault)
       throws IOException {
-    return cluster.runWeir(
-        "job submit %s --name %s --parallelism 1 --param fault=%s --param input=%s --param output=%s"
-            .formatted(
-                JobJars.writeJar(FaultyJob.class, directory),
-                name,
-                fault,
-                directory.resolve("input"),
-                directory.resolve(name)));
+    return cluster.runWeir(formatSubmission(name, fault));
+  }
+
+  private String formatSubmission(String name, String fault) throws IOException {
+    return "job submit %s --name %s --parallelism 1 --param fault=%s --param input=%s --param output=%s"
+        .formatted(
+            JobJars.writeJar(FaultyJob.class, directory),
+            name,
+            fault,
+            directory.resolve("input"),
+            directory.resolve(name));
   }
 
   private void appendRow(long id) throws IOException {

@@ -86,7 +86,15 @@ final class TestCluster implements AutoCloseable {
 
   /** Runs weir with space-separated {@code arguments} and this cluster's directory. */
   Result runWeir(String arguments) throws IOException {
-    return runWithoutCluster(arguments + " --directory " + directory.resolve("cluster"));
+    return startWeir(arguments).awaitResult();
+  }
+
+  /** Like {@link #runWeir}, without waiting for the command. */
+  Command startWeir(String arguments) throws IOException {
+    return startJava(
+        "weir-cli/target/weir-cli.jar",
+        "io.weir.cli.Main",
+        arguments + " --directory " + directory.resolve("cluster"));
   }
 
   Result runWithoutCluster(String arguments) throws IOException {

@@ -57,13 +57,19 @@ final class AlertRuleSimulationTest {
   private String sourceError = "";
   private MemoryStore.FaultInjector publicationFault = () -> {};
   private long publishedSequence;
+  private boolean usesWindows = true;
 
   private final class WindowJob extends CheckedJob {
     @Override
     public void buildGraph(Graph graph, Parameters parameters) {
-      graph
-          .readFrom("input", new ClockSource())
-          .keyBy(Long.class, time -> time % 2)
+      var keyed = graph.readFrom("input", new ClockSource()).keyBy(Long.class, time -> time % 2);
+      if (!usesWindows) {
+        keyed
+            .<Long>process("copy", Long.class, (time, context) -> context.emit(time))
+            .writeTo("output", new DiscardingSink());
+        return;
+      }
+      keyed
           .window(Windows.tumbling(Duration.ofSeconds(5)))
           .aggregate(Aggregation.count())
           .process("windows", Long.class, (window, _, context) -> context.emit(window.end()))
@@ -266,7 +272,19 @@ final class AlertRuleSimulationTest {
     inputEndMillis[1] = 0;
     startJob();
     observeJob(LONG_SECONDS);
-    assertThat(rules.getFiredNames()).containsExactly(STALE_EVENT_TIME);
+    assertThat(rules.getFiredNames()).containsExactlyInAnyOrder(STALE_OUTPUT, STALE_EVENT_TIME);
+    assertThat(status.stallCause()).contains("partition 1 of input", "it has had no record");
+  }
+
+  @Test
+  void reportsNoStallForAnEmptyPartitionThatNoOperatorWaitsFor() throws IOException {
+    inputEndMillis[1] = 0;
+    usesWindows = false;
+    startJob();
+    long sequence = publishedSequence;
+    observeJob(60);
+    assertThat(publishedSequence).isGreaterThan(sequence);
+    assertThat(status.stallCause()).isNull();
   }
 
   @Test

@@ -3,9 +3,12 @@ package io.weir.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.leader.Leader;
+import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +81,85 @@ final class FaultDetectionTest {
     cluster.advanceClock(60_000);
     assertThat(listMemberIds(cluster)).containsExactly("worker-1", "worker-2");
     assertThat(cluster.getJob("job").record().deployment().attempt()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesAnUnheardMemberOnceTheJobStalls(boolean stalls) throws IOException {
+    var cluster = new ScriptedCluster(3);
+    String jobId = cluster.submitJob("job");
+    cluster.nodes.get("worker-2").cutUntilNanos.put(cluster.raft.getLeaderId(), END_NANOS);
+    for (int checkpointId = 1; checkpointId <= 100; checkpointId++) {
+      cluster.commitCheckpoint(jobId, checkpointId);
+    }
+    assertThat(cluster.getJob("job").record().deployment().attempt()).isEqualTo(1);
+    assertThat(cluster.getJob("job").stallCause()).isNull();
+    if (stalls) {
+      cluster.advanceClock(5000);
+      assertThat(cluster.getJob("job").stallCause()).contains("worker-2 does not reach");
+      cluster.advanceClock(7000);
+    } else {
+      for (int checkpointId = 101;
+          listMemberIds(cluster).size() == 3 && checkpointId < 140;
+          checkpointId++) {
+        cluster.commitCheckpoint(jobId, checkpointId);
+      }
+    }
+    assertThat(listMemberIds(cluster)).containsExactly("worker-0", "worker-1");
+  }
+
+  @Test
+  void reportsAttemptsThatKeepLosingWorkersBetweenCommits() throws IOException {
+    var cluster = new ScriptedCluster(4);
+    String jobId = cluster.submitJob("job");
+    for (int index = 1; index <= 3; index++) {
+      SimulatedNode starved = cluster.nodes.get("worker-" + index);
+      cluster.nodes.get("worker-0").getLink(starved.getLocalAddress(), "auto");
+      commitCheckpoints(cluster, jobId, 1);
+      assertThat(cluster.getJob(jobId).stallCause()).isNull();
+      starved.pausedUntilNanos = END_NANOS;
+      cluster.advanceClock(5000);
+    }
+    commitCheckpoints(cluster, jobId, 1);
+    assertThat(cluster.getJob(jobId).stallCause())
+        .contains("keeps losing workers", "worker-3 is silent");
+    commitCheckpoints(cluster, jobId, 15);
+    assertThat(cluster.getJob(jobId).stallCause()).isNull();
+  }
+
+  /** The first worker of a write group stores the other members' checkpoints. */
+  @Test
+  void leavesAWorkerWithoutTheStoreWhileTheJobCommits() throws IOException {
+    var cluster = new ScriptedCluster(3);
+    String jobId = cluster.submitJob("job");
+    cluster.workers.getLast().reachesStore = false;
+    cluster.workers.getLast().stallCause = "a failed flush of its state";
+    commitCheckpoints(cluster, jobId, 12);
+    assertThat(listMemberIds(cluster)).containsExactly("worker-0", "worker-1");
+  }
+
+  private static void commitCheckpoints(ScriptedCluster cluster, String jobId, int count)
+      throws IOException {
+    for (int index = 0; index < count; index++) {
+      JobView view = cluster.getJob(jobId);
+      long firstId = CheckpointIds.getFirstId(view.record().deployment().attempt());
+      cluster.commitCheckpoint(jobId, Math.max(firstId, view.committedCheckpointId()) + 1);
+    }
+  }
+
+  @Test
+  void knowsAWorkerThatIsDownAfterAnElection() {
+    var cluster = new ScriptedCluster(2);
+    cluster.submitJob("job");
+    cluster.nodes.get("worker-1").killNode();
+    cluster.advanceClock(5000);
+    String formerId = cluster.raft.getLeaderId();
+    while (cluster.raft.getLeaderId().equals(formerId)) {
+      cluster.changeLeader();
+    }
+    assertThat(cluster.queryLeader(Leader::listKnownWorkers))
+        .extracting(NodeAddress::id)
+        .containsExactlyInAnyOrder("worker-0", "worker-1");
   }
 
   /** Only the root has links to the other side, so it has the most conflicts. */

@@ -42,6 +42,7 @@ final class ScriptedWorker implements JobHost {
   long heapBytes = 1L << 30;
   boolean reachesStore = true;
   boolean halted;
+  String stallCause;
 
   /** What the last plan request had to be compatible with. */
   JobPlan previousPlan;
@@ -227,7 +228,7 @@ final class ScriptedWorker implements JobHost {
                         0,
                         List.of(),
                         List.of(),
-                        null))
+                        stallCause))
             .toList();
     return new AttemptReport(
         deployment.job().id(), deployment.attempt(), true, 0, 0, tasks, List.of(), false);

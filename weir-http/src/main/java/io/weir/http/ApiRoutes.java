@@ -63,7 +63,6 @@ final class ApiRoutes {
   void sampleJobs() {
     try {
       monitor.addViews(control.listJobs());
-      monitor.addWorkers(control.listWorkers(), control.listExclusions());
     } catch (HttpException _) {
       // This replica does not lead.
       monitor.addViews(List.of());
@@ -84,7 +83,10 @@ final class ApiRoutes {
       case "GET /api/workers" ->
           Response.createJson(
               monitor.listWorkers(
-                  control.listWorkers(), control.listExclusions(), control.listJobs()));
+                  control.listKnownWorkers(),
+                  control.listWorkers(),
+                  control.listExclusions(),
+                  control.listJobs()));
       case "POST /api/workers/drain" -> setDrained(body, true);
       case "POST /api/workers/undrain" -> setDrained(body, false);
       case "GET /api/coordinators" -> Response.createJson(control.listReplicas());
@@ -220,7 +222,11 @@ final class ApiRoutes {
     metrics.addCoordinator(views.isPresent());
     if (views.isPresent()) {
       metrics.addWorkers(
-          monitor.listWorkers(control.listWorkers(), control.listExclusions(), views.get()));
+          monitor.listWorkers(
+              control.listKnownWorkers(),
+              control.listWorkers(),
+              control.listExclusions(),
+              views.get()));
       metrics.addJobs(
           views.get().stream()
               .filter(view -> view.record().isActive())

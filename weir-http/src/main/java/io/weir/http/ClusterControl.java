@@ -26,6 +26,8 @@ public interface ClusterControl {
 
   List<NodeAddress> listWorkers();
 
+  List<NodeAddress> listKnownWorkers();
+
   JobView getJob(String nameOrId);
 
   Map<NodeAddress, Exclusion> listExclusions();

@@ -59,6 +59,11 @@ public final class LeaderControl implements ClusterControl {
   }
 
   @Override
+  public List<NodeAddress> listKnownWorkers() {
+    return queryLeader(Leader::listKnownWorkers);
+  }
+
+  @Override
   public List<NodeAddress> listWorkers() {
     return queryLeader(Leader::listWorkers);
   }

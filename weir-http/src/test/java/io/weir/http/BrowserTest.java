@@ -187,6 +187,7 @@ class BrowserTest {
   @Test
   void showsNodesThatAreDown() throws IOException {
     control.idleWorkers = List.of(new NodeAddress("spare", 1, "host", Map.of()));
+    control.knownWorkers = control.idleWorkers;
     browser.get(url + "/#token=" + token);
     waitForText("#page", "sample");
     browser.findElement(By.linkText("Workers")).click();

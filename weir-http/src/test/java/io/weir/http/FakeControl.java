@@ -28,6 +28,8 @@ final class FakeControl implements ClusterControl {
   /** Responsive workers without tasks. */
   volatile List<NodeAddress> idleWorkers = List.of();
 
+  volatile List<NodeAddress> knownWorkers = List.of();
+
   volatile List<ReplicaStatus> replicas = List.of();
 
   /** Runs during each query of a job. */
@@ -48,6 +50,11 @@ final class FakeControl implements ClusterControl {
   @Override
   public List<JobView> listJobs() {
     return List.of(getJob("sample"));
+  }
+
+  @Override
+  public List<NodeAddress> listKnownWorkers() {
+    return knownWorkers;
   }
 
   @Override

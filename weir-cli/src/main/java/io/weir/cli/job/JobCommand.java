@@ -294,28 +294,12 @@ public final class JobCommand {
   }
 
   private static void waitUntilRunning(ApiClient client, String job) throws IOException {
-    int firstAttempt = fetchStatus(client, job).attempt();
+    var check = new StartCheck(fetchStatus(client, job).attempt());
     JobStatus started =
         Polling.waitUntilPresent(
             TRANSITION_TIMEOUT,
             "job " + job + " does not run yet",
-            () -> {
-              JobStatus status = fetchStatus(client, job);
-              if (status.state() != JobStatus.State.STARTING
-                  && status.state() != JobStatus.State.RESTARTING) {
-                return Optional.of(status);
-              }
-              for (JobStatus.Failure failure : status.errors()) {
-                if (failure.causedByJob() && failure.attempt() >= firstAttempt) {
-                  throw new IllegalStateException(
-                      "job "
-                          + status.name()
-                          + " keeps restarting until you repair, update, stop or cancel it; "
-                          + StatusText.formatFailure(failure));
-                }
-              }
-              return Optional.empty();
-            });
+            () -> Optional.of(fetchStatus(client, job)).filter(check::hasStarted));
     System.out.println(
         "job " + started.name() + " is " + started.state() + " with id " + started.id());
   }

@@ -49,6 +49,10 @@ public record ErrorFile(String text) {
             ? "java.lang.OutOfMemoryError: " + memory
             : "a crash of the JVM" + (signal.isEmpty() ? "" : " by " + signal);
     String frames = findGroup("^((?:Java|Native) frames:(?s:.*?))\\n\\n");
+    if (!memory.isEmpty()) {
+      // The JVM's own frames only report the failed allocation.
+      frames = frames.replaceAll("(?m)^V .*\\n", "");
+    }
     return new ControlMessage.CrashReport(
         workerId,
         AttemptId.parseThreadName(findGroup("^Current thread .*JavaThread \"(.*)\"")),

@@ -2,6 +2,7 @@ package io.weir.coordinator.leader;
 
 import io.weir.coordinator.session.ControlMessage;
 import io.weir.protocol.job.AttemptId;
+import io.weir.protocol.job.JobError;
 import io.weir.protocol.net.NodeAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class CrashHistory {
   private static final long RECENT_MILLIS = TimeUnit.MINUTES.toMillis(10);
   private static final int MAX_CRASH_COUNT = 1024;
+  private static final String END_PREFIX = "the process of ";
 
   /**
    * One crash.
@@ -79,15 +81,21 @@ final class CrashHistory {
     return List.copyOf(crashes);
   }
 
+  /** Returns true if the message of {@code error} is from {@link #describeEnd}. */
+  static boolean describesEnd(JobError error) {
+    return error.message().startsWith(END_PREFIX);
+  }
+
   /** Describes the end of a process, with its cause if that is known. */
   String describeEnd(NodeAddress address) {
-    return "the process of %s has ended%s"
-        .formatted(
-            address.id(),
-            crashes.stream()
-                .filter(crash -> address.equals(crash.address()))
-                .map(crash -> " with " + crash.report().cause())
-                .findFirst()
-                .orElse(""));
+    return END_PREFIX
+        + "%s has ended%s"
+            .formatted(
+                address.id(),
+                crashes.stream()
+                    .filter(crash -> address.equals(crash.address()))
+                    .map(crash -> " with " + crash.report().cause())
+                    .findFirst()
+                    .orElse(""));
   }
 }

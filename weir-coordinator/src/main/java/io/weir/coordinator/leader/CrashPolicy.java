@@ -53,7 +53,9 @@ final class CrashPolicy {
         "the job is stopped with its state, since it keeps ending workers: %s, and %s. Correct it with job update, or continue with job resume"
             .formatted(earlier.describeCrash(), crash.describeCrash());
     LOGGER.error("job={}: {}", job.getName(), message);
-    job.stopAfterCrashes(new JobError(message, crash.report().stackTrace(), "", "", true));
+    job.stopAfterCrashes(
+        new JobError(
+            message, crash.describeCrash() + "\n" + crash.report().stackTrace(), "", "", true));
     uncertainStops.remove(job);
     if (isUncertain(crash)) {
       resumeFormerSuspects(job, crash, history);

@@ -328,21 +328,28 @@ final class JobSupervisor {
     if (unequalEnd != null) {
       return unequalEnd;
     }
-    String linkStall = new LossDetector(context.workers, record.deployment()).findStallCause();
+    var losses = new LossDetector(context.workers, record.deployment());
+    String linkStall = losses.findStallCause();
     if (linkStall != null) {
       return linkStall;
     }
     String taskStall = reports.findStall();
-    if (taskStall != null || !isStalled()) {
+    if (taskStall != null) {
       return taskStall;
+    }
+    if (!isStalled()) {
+      return readHistory().findRepeatedLoss(context.services.scheduler().getEpochMillis());
     }
     if (root.verifier.getStoreError() != null) {
       return root.verifier.getStoreError();
     }
+    String unheard = losses.findUnheardMember();
     return !hasWorkers
         ? "no worker is available"
-        : "no checkpoint has committed for %d s"
-            .formatted(progress.getLastCommitAgeMillis(context.workers.getMillis()) / 1000);
+        : "no checkpoint has committed for %d s%s"
+            .formatted(
+                progress.getLastCommitAgeMillis(context.workers.getMillis()) / 1000,
+                unheard == null ? "" : ", and " + unheard);
   }
 
   private void reconcileAttempt() {

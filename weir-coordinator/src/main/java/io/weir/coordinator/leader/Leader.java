@@ -53,6 +53,11 @@ public final class Leader {
     return context.listAvailableWorkers();
   }
 
+  /** Returns the workers that this replica has heard in the last hour, except drained ones. */
+  public List<NodeAddress> listKnownWorkers() {
+    return context.workers.listKnown();
+  }
+
   /** Returns the job with this id, or else the latest with this name. */
   public JobView getJob(String nameOrId) {
     return jobs.findJob(nameOrId).createView();
@@ -161,10 +166,12 @@ public final class Leader {
   void reconcileJobs() {
     planning.reconcileRequests();
     prober.advanceRound(
-        planning.hasSlowRequest()
-            || jobs.listJobs().stream()
-                .flatMap(job -> job.listRegions().stream())
-                .anyMatch(JobSupervisor::isStalled));
+        () ->
+            planning.hasSlowRequest()
+                || jobs.listJobs().stream()
+                    .flatMap(job -> job.listRegions().stream())
+                    .anyMatch(
+                        region -> region.isStalled() || region.readReports().findStall() != null));
     jobs.listJobs().forEach(RegionGroup::reconcileRegions);
     jobs.listJobs().forEach(routingUpgrade::checkJob);
   }

@@ -52,6 +52,9 @@ final class LossDetector {
    */
   private static final long MAX_ROOT_SILENCE_MILLIS = 20_000;
 
+  /** How much longer a job that commits keeps a member whose stalls no status could show. */
+  private static final long MAX_UNHEARD_MILLIS = 120_000;
+
   /** Lets the other ends of a firewall's refusals report theirs too. */
   private static final long REFUSAL_DELAY_MILLIS = 1000;
 
@@ -87,8 +90,8 @@ final class LossDetector {
 
   /**
    * Returns why the attempt has lost a worker, or null. Silence towards the coordinator alone is no
-   * reason, since the job may be healthy; a responsive peer must have lost the worker too. The root
-   * is the exception, because nothing commits without it.
+   * reason at first, since the job may be healthy; a responsive peer must have lost the worker too,
+   * or the job must have stopped committing.
    */
   @Nullable Loss findLoss(long attemptMillis, boolean attemptCommitted, CommitProgress progress) {
     String fault = findDefiniteFault();
@@ -126,9 +129,19 @@ final class LossDetector {
     if (starting) {
       return null;
     }
-    if (isRootUnreachable()) {
+    if (allowsEviction(workers.getSilenceMillis(members.getFirst()))) {
       return new Loss(
           "the root " + members.getFirst().id() + " does not reach the coordinator", false);
+    }
+    long overdueMillis =
+        progress.getLastCommitAgeMillis(workers.getMillis())
+            - deployment.plan().checkpointIntervalMillis();
+    for (NodeAddress member : members) {
+      long silenceMillis = workers.getSilenceMillis(member);
+      if (allowsEviction(
+          Math.min(silenceMillis, Math.max(overdueMillis, silenceMillis - MAX_UNHEARD_MILLIS)))) {
+        return new Loss(describeUnheard(member), true);
+      }
     }
     Worker unreachable = findUnreachableMember(ROOT_SILENCE_MILLIS);
     if (unreachable != null && !workers.listAvailable().isEmpty()) {
@@ -149,6 +162,19 @@ final class LossDetector {
   @Nullable String findStallCause() {
     Worker unreachable = findUnreachableMember(SILENCE_MILLIS);
     return unreachable == null ? null : describeUnreachable(unreachable);
+  }
+
+  /** Names a member whose failure the leader would not hear of, or returns null. */
+  @Nullable String findUnheardMember() {
+    return members.stream()
+        .filter(member -> workers.getSilenceMillis(member) >= SILENCE_MILLIS)
+        .findFirst()
+        .map(LossDetector::describeUnheard)
+        .orElse(null);
+  }
+
+  private static String describeUnheard(NodeAddress member) {
+    return member.id() + " does not reach the coordinator";
   }
 
   /** The root needs the leader's commit notices, and the other members only their deployment. */
@@ -258,14 +284,12 @@ final class LossDetector {
   }
 
   /** At first it requires workers for half of the placement, in case this leader is cut off. */
-  private boolean isRootUnreachable() {
-    Worker root = workers.getWorker(members.getFirst());
-    if (root != null && workers.getMillis() - root.lastSeenMillis <= ROOT_SILENCE_MILLIS) {
+  private boolean allowsEviction(long silenceMillis) {
+    if (silenceMillis <= ROOT_SILENCE_MILLIS) {
       return false;
     }
     int stableCount = workers.listStable(ROOT_SILENCE_MILLIS).size();
     return 2 * stableCount >= members.size()
-        || (stableCount > 0
-            && workers.getSilenceMillis(members.getFirst()) > MAX_ROOT_SILENCE_MILLIS);
+        || (stableCount > 0 && silenceMillis > MAX_ROOT_SILENCE_MILLIS);
   }
 }

@@ -25,6 +25,8 @@ record RegionHistory(
     long committedCheckpointId,
     long durableCheckpointId) {
   private static final int MAX_ERROR_COUNT = 8;
+  private static final int REPEATED_LOSS_COUNT = 3;
+  private static final long REPEATED_LOSS_MILLIS = 60_000;
 
   /**
    * Returns the plan that an update must be compatible with. A release that fails before its first
@@ -79,6 +81,28 @@ record RegionHistory(
             && !record.errors().isEmpty()
             && record.errors().getLast().attempt() == record.deployment().attempt()
         ? record.errors().getLast().error()
+        : null;
+  }
+
+  /**
+   * Returns a cause while attempts keep losing running workers, as in an overload. Each may commit
+   * the checkpoint of its start, and still process little. It lasts for as long as those losses
+   * took.
+   */
+  @Nullable String findRepeatedLoss(long epochMillis) {
+    List<JobRecord.Failure> losses =
+        listErrors().stream()
+            .filter(loss -> !loss.error().causedByJob() && !CrashHistory.describesEnd(loss.error()))
+            .toList();
+    if (losses.size() < REPEATED_LOSS_COUNT) {
+      return null;
+    }
+    JobRecord.Failure last = losses.getLast();
+    long spanMillis =
+        last.epochMillis() - losses.get(losses.size() - REPEATED_LOSS_COUNT).epochMillis();
+    return spanMillis < REPEATED_LOSS_MILLIS && epochMillis - last.epochMillis() < spanMillis
+        ? "the job keeps losing workers, and attempt %d failed: %s"
+            .formatted(last.attempt(), last.error().message())
         : null;
   }
 

@@ -5,10 +5,11 @@ import io.weir.protocol.net.NodeAddress;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * Finds workers that cannot write to the store while the others can. It probes only while a job
- * does not commit or a plan is overdue, and until such workers have recovered.
+ * does not commit, a task is stalled or a plan is overdue, and until such workers have recovered.
  */
 final class StoreProber {
   private static final long ROUND_MILLIS = 1000;
@@ -42,7 +43,7 @@ final class StoreProber {
    * A round counts against a worker only if some have replied, so that an outage of the store
    * blames none.
    */
-  void advanceRound(boolean jobStalled) {
+  void advanceRound(BooleanSupplier stallCheck) {
     if (context.workers.getMillis() - roundStartMillis
         < Math.max(ROUND_MILLIS, ROUND_MILLIS_PER_WORKER * probedWorkers.size())) {
       return;
@@ -56,6 +57,7 @@ final class StoreProber {
           .forEach(worker -> worker.missedProbeCount++);
     }
     repliedWorkers.clear();
+    boolean jobStalled = stallCheck.getAsBoolean();
     probedWorkers =
         context.workers.listResponsive().stream()
             .filter(worker -> jobStalled || worker.missedProbeCount > 0)

@@ -44,6 +44,9 @@ public final class WorkerTable {
    */
   private static final long REFUTED_MILLIS = 120_000;
 
+  /** A worker that was not drained stays known for this long after its last heartbeat. */
+  private static final long MISSING_WORKER_MILLIS = TimeUnit.HOURS.toMillis(1);
+
   /** One worker process. */
   public static final class Worker {
     public final NodeAddress address;
@@ -101,6 +104,10 @@ public final class WorkerTable {
 
   private final Scheduler scheduler;
   private final Map<NodeAddress, Worker> workers = new LinkedHashMap<>();
+
+  /** The last heard process of each id, also if it has ended. */
+  private final Map<String, Worker> latestById = new HashMap<>();
+
   private final Set<NodeAddress> ended = new HashSet<>();
   private final Map<NodeAddress, Long> firstRefusalMillis = new HashMap<>();
   private final long startMillis;
@@ -124,6 +131,7 @@ public final class WorkerTable {
       worker.regularSinceMillis = getMillis();
     }
     worker.lastSeenMillis = getMillis();
+    latestById.put(sender.id(), worker);
     worker.heartbeat = heartbeat;
     worker.stalls.recordScore(heartbeat.stallScore(), getMillis());
     if (worker.starvationEndMillis >= getMillis() && isStarved(sender)) {
@@ -292,10 +300,18 @@ public final class WorkerTable {
 
   /** Returns the last heard process with this id, or null. */
   @Nullable Worker findLatest(String workerId) {
-    return workers.values().stream()
-        .filter(worker -> worker.address.id().equals(workerId))
-        .max(Comparator.comparingLong(worker -> worker.lastSeenMillis))
-        .orElse(null);
+    return latestById.get(workerId);
+  }
+
+  /** Returns the workers of the last hour, running or not, except the drained ones. */
+  List<NodeAddress> listKnown() {
+    latestById
+        .values()
+        .removeIf(worker -> getMillis() - worker.lastSeenMillis > MISSING_WORKER_MILLIS);
+    return latestById.values().stream()
+        .filter(worker -> worker.heartbeat.exclusion() != Exclusion.DRAINED)
+        .map(worker -> worker.address)
+        .toList();
   }
 
   /** Returns the latest reports of an attempt by worker index, with null where none has arrived. */

@@ -11,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
@@ -20,13 +19,7 @@ import java.util.stream.Collectors;
  * Thread-safe.
  */
 public final class ClusterMonitor {
-  /** A worker that was not drained stays listed for this long after its last heartbeat. */
-  private static final long MISSING_WORKER_MILLIS = TimeUnit.HOURS.toMillis(1);
-
-  private record Sighting(NodeAddress address, long epochMillis) {}
-
   private final LongSupplier epochMillisClock;
-  private final Map<String, Sighting> sightingByWorkerId = new HashMap<>();
   private final Map<String, JobMonitor> jobs = new HashMap<>();
 
   public ClusterMonitor(LongSupplier epochMillisClock) {
@@ -49,31 +42,14 @@ public final class ClusterMonitor {
         .orElseThrow();
   }
 
-  /** Remembers the responsive workers. Call it about once per second. */
-  public synchronized void addWorkers(
-      List<NodeAddress> available, Map<NodeAddress, Exclusion> exclusions) {
-    long nowMillis = epochMillisClock.getAsLong();
-    exclusions.forEach(
-        (address, exclusion) -> {
-          if (exclusion == Exclusion.DRAINED) {
-            sightingByWorkerId.remove(address.id());
-          } else {
-            sightingByWorkerId.put(address.id(), new Sighting(address, nowMillis));
-          }
-        });
-    available.forEach(
-        address -> sightingByWorkerId.put(address.id(), new Sighting(address, nowMillis)));
-    sightingByWorkerId
-        .values()
-        .removeIf(sighting -> nowMillis - sighting.epochMillis() > MISSING_WORKER_MILLIS);
-  }
-
   /** Returns the responsive workers, the missing ones and all others that have tasks, by id. */
   public synchronized List<WorkerStatus> listWorkers(
-      List<NodeAddress> available, Map<NodeAddress, Exclusion> exclusions, List<JobView> views) {
-    addWorkers(available, exclusions);
+      List<NodeAddress> known,
+      List<NodeAddress> available,
+      Map<NodeAddress, Exclusion> exclusions,
+      List<JobView> views) {
     var addresses = new TreeMap<String, NodeAddress>();
-    sightingByWorkerId.forEach((id, sighting) -> addresses.put(id, sighting.address()));
+    known.forEach(address -> addresses.put(address.id(), address));
     List<JobView> running =
         views.stream()
             .flatMap(view -> view.listRegions().stream())

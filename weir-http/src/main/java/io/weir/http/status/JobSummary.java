@@ -66,7 +66,9 @@ final class JobSummary {
         deployment.job().id(),
         deployment.job().name(),
         getState(),
-        view.stallCause() == null ? null : mask.maskText(view.stallCause()),
+        view.stallCause() == null
+            ? WatermarkSearch.findStallCause(plan, holder)
+            : mask.maskText(view.stallCause()),
         deployment.attempt(),
         view.committedCheckpointId(),
         region.commitAgeMillis(),

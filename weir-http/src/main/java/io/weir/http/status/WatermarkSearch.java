@@ -2,6 +2,7 @@ package io.weir.http.status;
 
 import io.weir.protocol.job.AttemptReport.PartitionReport;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.OperatorDescription;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,6 +14,9 @@ final class WatermarkSearch {
   private static final long MIN_LAG_MILLIS = 5000;
 
   private static final long MIN_SILENCE_MILLIS = 5000;
+
+  /** Leaves room for a producer's start and for a usual idle timeout. */
+  private static final long STALL_SILENCE_MILLIS = 30_000;
 
   private record Candidate(TaskStatus task, PartitionReport partition) {}
 
@@ -68,6 +72,25 @@ final class WatermarkSearch {
         partition.silenceMillis(),
         "partition %d of %s on %s holds the watermark: %s"
             .formatted(partition.partition(), source, oldest.task().worker(), reason));
+  }
+
+  /** Returns a cause if an operator waits for a {@code holder} that has never had a record. */
+  static @Nullable String findStallCause(JobPlan plan, JobStatus.@Nullable WatermarkHolder holder) {
+    if (holder == null
+        || holder.lagMillis() != null
+        || holder.silenceMillis() < STALL_SILENCE_MILLIS) {
+      return null;
+    }
+    return plan.operators().stream()
+        .filter(
+            operator ->
+                operator instanceof OperatorDescription.Keyed keyed
+                    && keyed.usesEventTime()
+                    && keyed.ports().stream()
+                        .anyMatch(port -> port.upstreamIds().contains(holder.source())))
+        .map(operator -> "operator " + operator.id() + " waits, since " + holder.description())
+        .findFirst()
+        .orElse(null);
   }
 
   /**

@@ -126,6 +126,45 @@ final class JobRescueTest {
     scenario.finishJob();
   }
 
+  @SeededTest(seedCount = 6)
+  void publishesTheOutputOfAStoppedJobBeforeItCancels(long seed) {
+    RescueScenario scenario = stopWithoutProgress(seed);
+    scenario.callLeader(leader -> leader.createSavepoint("job", savepoint));
+    long healthyCount = scenario.countUnpublishedLines(scenario.healthyOutput);
+
+    assertThat(cancelJob(scenario, false)).isTrue();
+
+    assertThat(scenario.cluster.getLastRecord().state()).isEqualTo(JobRecord.State.CANCELLED);
+    assertThat(scenario.countUnpublishedLines(scenario.unreliableOutput)).isEqualTo(healthyCount);
+    restoreJob(scenario, 0);
+    scenario.finishJob();
+  }
+
+  @SeededTest(seedCount = 6)
+  void staysStoppedAfterACancellationThatIsRefusedOrInterrupted(long seed) {
+    RescueScenario scenario = stopWithoutProgress(1 + seed * 3);
+    SimulatedCluster cluster = scenario.cluster;
+    long checkpointId = cluster.getLastRecord().deployment().base().checkpointId();
+    scenario.sinkAvailable = false;
+
+    if (seed % 3 == 0) {
+      assertThatThrownBy(() -> cancelJob(scenario, false))
+          .hasMessageContainingAll("injected outage", "--allow-dropped-output");
+    } else {
+      var _ = cluster.callLeader(leader -> leader.cancelJob("job", false));
+      scenario.advanceClock(scenario.queue.random.nextInt(2000));
+      (seed % 3 == 1 ? SimulatedCluster.COORDINATOR_IDS : cluster.workerIds)
+          .forEach(id -> cluster.restartNode(id, 100));
+    }
+    scenario.advanceClock(20_000);
+
+    assertThat(cluster.getLastRecord().state()).isEqualTo(JobRecord.State.STOPPED);
+    assertThat(cluster.getLastRecord().deployment().base().checkpointId()).isEqualTo(checkpointId);
+    scenario.sinkAvailable = true;
+    scenario.callLeader(leader -> leader.updateJob("job", spec -> spec));
+    scenario.finishJob();
+  }
+
   @SeededTest(seedCount = 3)
   void savesLastCommittedCheckpointOfFailingJob(long seed) {
     var scenario = new RescueScenario(seed, directory);

@@ -5,6 +5,7 @@ import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
@@ -161,7 +162,11 @@ public final class ApiServer implements AutoCloseable {
       return routes.handleRequest(method, path, body == null ? new byte[0] : body);
     }
     if (exchange.getRequestHeaders().containsKey(LEADER_ONLY_HEADER)) {
-      throw HttpException.createNoLeader();
+      throw new HttpException(
+          HTTP_UNAVAILABLE,
+          "this coordinator does not lead, and header="
+              + LEADER_ONLY_HEADER
+              + " disables forwarding");
     }
     return peers.forwardRequest(path, body);
   }

@@ -41,6 +41,11 @@ public record JobRequest(
     } catch (IllegalArgumentException exception) {
       throw new RefusalException(String.valueOf(exception.getMessage()));
     }
+    if (name != null && !name.equals(spec.name())) {
+      throw new RefusalException(
+          "name=\"%s\" is not that of job %s: an update cannot rename a job"
+              .formatted(name, spec.name()));
+    }
     var merged = new TreeMap<>(spec.parameters());
     merged.remove(RuntimeParameters.ALLOW_DROPPED_STATE);
     merged.remove(RuntimeParameters.ALLOW_DROPPED_OUTPUT);

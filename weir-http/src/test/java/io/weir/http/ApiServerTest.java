@@ -117,6 +117,27 @@ class ApiServerTest {
   }
 
   @Test
+  void namesTheHeaderThatKeepsAFollowerFromForwarding() throws Exception {
+    HttpResponse<String> response =
+        http.send(
+            HttpRequest.newBuilder(URI.create(urls.getFirst() + "/api/leader"))
+                .header("Authorization", "Bearer " + token)
+                .header(ApiServer.LEADER_ONLY_HEADER, "true")
+                .build(),
+            HttpResponse.BodyHandlers.ofString());
+    assertThat(response.statusCode()).isEqualTo(503);
+    assertThat(response.body()).contains(ApiServer.LEADER_ONLY_HEADER);
+  }
+
+  @Test
+  void refusesAnUpdateWithAnotherName() throws Exception {
+    HttpResponse<String> response =
+        sendRequest("/api/jobs/sample/update", token, "{\"name\":\"other\"}");
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(response.body()).contains("cannot rename");
+  }
+
+  @Test
   void waitsForElection() throws Exception {
     var client = new ApiClient(urls, secret);
     assertThat(client.findLeaderUrl()).contains(urls.getLast());

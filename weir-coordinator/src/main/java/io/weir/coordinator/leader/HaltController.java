@@ -235,9 +235,13 @@ final class HaltController {
       return null;
     }
     if (base != null && base.unpublished()) {
-      if (!job.isStopped() && job.hasWorkers() && !progress.hasPublicationFailed(job)) {
+      boolean stopped = job.record().getTargetState() == JobRecord.State.STOPPED;
+      if ((!stopped || (state == JobRecord.State.CANCELLED && !job.isStoppedAfterCrashes()))
+          && job.hasWorkers()
+          && !progress.hasPublicationFailed(job)) {
         return Successor.keepJob(job.record(), () -> enterPhase(Phase.PUBLISHING))
-            .withMode(Deployment.Mode.PUBLISH);
+            .withState(JobRecord.State.RUNNING)
+            .withMode(stopped ? Deployment.Mode.PUBLISH_STOPPED : Deployment.Mode.PUBLISH);
       }
       if (state == JobRecord.State.CANCELLED) {
         refuseDroppingOutput(job);
@@ -317,11 +321,13 @@ final class HaltController {
         requireNonNull(pending).request instanceof HaltRequest.Update(JobChange change)
             ? change.describeConflict(change.plan(), job.record().deployment().plan())
             : "";
+    String remedy =
+        isCancelling() && job.record().getTargetState() == JobRecord.State.STOPPED
+            ? ", or pass --allow-dropped-output. That loses nothing, and needs no repair, if a job from the stopped job's savepoint continues its output"
+            : ", or pass --allow-dropped-output";
     refuseRequest(
         "may hold committed output that is not published (%s): repeat the command after its publication%s"
-            .formatted(
-                job.describePublicationFailure(),
-                conflict.isEmpty() ? ", or pass --allow-dropped-output" : conflict));
+            .formatted(job.describePublicationFailure(), conflict.isEmpty() ? remedy : conflict));
   }
 
   /**

@@ -27,6 +27,11 @@ record JobObservation(
     return record.state() == JobRecord.State.STOPPED;
   }
 
+  /** Returns true if {@link CrashPolicy} forbids running the job's code. */
+  boolean isStoppedAfterCrashes() {
+    return new RegionHistory(record, null, 0, 0).findStopError() != null;
+  }
+
   /** Returns true if no further checkpoint can be expected. */
   boolean isStoppedOrFailing() {
     return isStopped() || blocked || (error != null && error.causedByJob());
@@ -34,11 +39,11 @@ record JobObservation(
 
   /** Returns true if the attempt only had to publish the output of its base, and has done so. */
   boolean hasPublishedBase() {
-    return record.deployment().mode() == Deployment.Mode.PUBLISH && started;
+    return record.deployment().mode().isPublishing() && started;
   }
 
   String describePublicationFailure() {
-    if (isStopped()) {
+    if (isStopped() && hasWorkers) {
       return "job resume publishes it";
     }
     if (error != null) {

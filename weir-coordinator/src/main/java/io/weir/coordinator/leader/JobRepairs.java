@@ -34,7 +34,7 @@ final class JobRepairs {
             .toList();
     // The log time decides which records are late, so all copies or none must reset it.
     boolean unanimous = copies.size() > 1 && repair.action() == Repair.Action.RESET_TIME;
-    if (unanimous && copies.getFirst().getRecord().state() == JobRecord.State.STOPPED) {
+    if (unanimous && copies.getFirst().getRecord().getTargetState() == JobRecord.State.STOPPED) {
       throw new RefusalException(
           "job "
               + job.getName()

@@ -110,7 +110,7 @@ final class JobUpdate {
       Deployment current = region.getRecord().deployment();
       Deployment expected = deployments.get(region.getRole().name());
       if (expected == null
-          || (!resumes && region.getRecord().state() != JobRecord.State.RUNNING)
+          || (!resumes && region.getRecord().getTargetState() != JobRecord.State.RUNNING)
           || !current.plan().equals(expected.plan())
           || !current.job().equals(expected.job())) {
         throw new RefusalException("job " + spec.name() + " was changed by another request");

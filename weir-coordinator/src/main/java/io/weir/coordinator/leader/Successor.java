@@ -25,10 +25,10 @@ record Successor(
         JobRecord.State.RUNNING, change, Deployment.Mode.PROCESS, List.of(), false, listener);
   }
 
-  /** Returns a successor with the state, spec and plan of {@code record}. */
+  /** Returns a successor with the target state, spec and plan of {@code record}. */
   static Successor keepJob(JobRecord record, Runnable listener) {
     return runJob(JobChange.keepDeployment(record.deployment()), listener)
-        .withState(record.state());
+        .withState(record.getTargetState());
   }
 
   Successor withState(JobRecord.State replacement) {

@@ -98,6 +98,13 @@ public record JobRecord(
     return deployment.job().id();
   }
 
+  /** Returns the state without the attempt that only publishes a stopped job's output. */
+  public State getTargetState() {
+    return state == State.RUNNING && deployment.mode() == Deployment.Mode.PUBLISH_STOPPED
+        ? State.STOPPED
+        : state;
+  }
+
   /** Returns true if the job owns its name and its state. */
   public boolean isActive() {
     return state == State.RUNNING || state == State.STOPPED;

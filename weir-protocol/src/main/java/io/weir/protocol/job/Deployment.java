@@ -35,7 +35,13 @@ public record Deployment(
      */
     PUBLISH,
     /** The tasks restore their state, which tests the repairs, and stop. No checkpoint starts. */
-    TRIAL
+    TRIAL,
+    /** Like {@link #PUBLISH}, for a stopped job. No attempt that processes records follows it. */
+    PUBLISH_STOPPED;
+
+    public boolean isPublishing() {
+      return this == PUBLISH || this == PUBLISH_STOPPED;
+    }
   }
 
   /**

@@ -3,7 +3,6 @@ package io.weir.runtime.checkpoint;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CommitProposal;
-import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobHost;
 import io.weir.protocol.job.SharedPosition;
 import io.weir.protocol.job.SourceDirective;
@@ -85,8 +84,7 @@ public final class CheckpointRoot {
         new GarbageCollector(
             context, () -> durableId, () -> tree.accept(new TreeMessage.RewriteManifests()));
     nextCheckpointId = CheckpointIds.getFirstId(context.deployment().attempt());
-    state =
-        context.deployment().mode() == Deployment.Mode.PUBLISH ? State.FINISHED : State.REQUESTED;
+    state = context.deployment().mode().isPublishing() ? State.FINISHED : State.REQUESTED;
     triggerNanos = context.scheduler().getNanoTime();
     suspensionEndNanos = triggerNanos;
   }

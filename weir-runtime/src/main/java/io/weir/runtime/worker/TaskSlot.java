@@ -83,7 +83,7 @@ final class TaskSlot {
         task =
             switch (context.deployment().mode()) {
               case PROCESS -> createTask(reserveBytes, readyListener);
-              case PUBLISH -> createPublishingTask(readyListener);
+              case PUBLISH, PUBLISH_STOPPED -> createPublishingTask(readyListener);
               case TRIAL ->
                   createTask(
                       0,

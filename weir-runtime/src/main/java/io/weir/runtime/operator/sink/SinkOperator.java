@@ -98,9 +98,7 @@ public final class SinkOperator implements Operator {
     ownership = state.ownership();
     boolean unconfirmed = inheritsUnconfirmedPublication(context);
     boolean needsWriter =
-        unconfirmed
-            || context.deployment().mode() != Deployment.Mode.PUBLISH
-            || !state.packs().isEmpty();
+        unconfirmed || !context.deployment().mode().isPublishing() || !state.packs().isEmpty();
     if (needsWriter && !ownership.conflict().isEmpty()) {
       throw createConflictError();
     }
@@ -116,7 +114,7 @@ public final class SinkOperator implements Operator {
     backlogBytes = staged.getByteCount();
     claimDeferred =
         context.deployment().startsFromSavepoint()
-            && context.deployment().mode() != Deployment.Mode.PUBLISH
+            && !context.deployment().mode().isPublishing()
             && !ownership.predecessors().isEmpty();
     if (claimDeferred) {
       publishing = true;
@@ -357,7 +355,7 @@ public final class SinkOperator implements Operator {
   private void handlePublication(ShardOwnership current, long publishedSequence) {
     ownership = current;
     if (!ownership.conflict().isEmpty()) {
-      if (context.deployment().mode() == Deployment.Mode.PUBLISH) {
+      if (context.deployment().mode().isPublishing()) {
         throw createConflictError();
       }
       return;

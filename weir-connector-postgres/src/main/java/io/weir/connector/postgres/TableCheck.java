@@ -40,16 +40,25 @@ final class TableCheck {
                  WHERE attrelid = relation AND attnum = ANY (indkey[0:indnkeyatts - 1])) AS columns
       WHERE indisunique AND NOT indimmediate AND indexed @> keys AND indexed <@ keys""";
 
-  /** Lists the fields of a composite type, or of an array or domain of one. */
-  private static final String LIST_FIELDS =
+  /** Defines {@code types} as a type with the types of its arrays' elements and domains' bases. */
+  private static final String WITH_NESTED_TYPES =
       """
       WITH RECURSIVE types AS (
-        SELECT typelem, typbasetype, typrelid FROM pg_type WHERE oid = ?::regtype
+        SELECT oid, typelem, typbasetype, typrelid FROM pg_type WHERE oid = ?::regtype
         UNION
-        SELECT e.typelem, e.typbasetype, e.typrelid
+        SELECT e.oid, e.typelem, e.typbasetype, e.typrelid
         FROM types t JOIN pg_type e ON e.oid IN (t.typelem, t.typbasetype))
-      SELECT attname, format_type(atttypid, atttypmod) FROM types JOIN pg_attribute ON attrelid = typrelid
-      WHERE attnum > 0 AND NOT attisdropped ORDER BY attnum""";
+      """;
+
+  /** Lists the fields of a composite type, or of an array or domain of one. */
+  private static final String LIST_FIELDS =
+      WITH_NESTED_TYPES
+          + """
+          SELECT attname, format_type(atttypid, atttypmod) FROM types JOIN pg_attribute ON attrelid = typrelid
+          WHERE attnum > 0 AND NOT attisdropped ORDER BY attnum""";
+
+  private static final String FIND_INTERVAL =
+      WITH_NESTED_TYPES + "SELECT oid FROM types WHERE oid = 'interval'::regtype";
 
   private static final String FIND_CATEGORY =
       "SELECT typcategory FROM pg_type WHERE oid = ?::regtype";
@@ -109,6 +118,15 @@ final class TableCheck {
       Session session, String path, String sqlType, Type type, String relation, String key)
       throws SQLException {
     List<String> samples = createSamples(type);
+    // PostgreSQL reads a number as seconds, unless the type names a field such as "interval day".
+    if (samples.stream().anyMatch(sample -> sample.matches("\\[*[0-9].*"))
+        && !sqlType.matches("interval [a-z]+.*")
+        && !session.executeSql(FIND_INTERVAL, sqlType).isEmpty()) {
+      throw new SQLException(
+          "column=%s of type=%s has no unit for a component of type=%s: write a String such as \"1500 milliseconds\", or for seconds alter the type to \"interval second\""
+              .formatted(path, sqlType, type.getTypeName()),
+          "42804");
+    }
     // An enum takes only its labels, and a range or geometric type only lists of its own length.
     if (samples.isEmpty()
         || session

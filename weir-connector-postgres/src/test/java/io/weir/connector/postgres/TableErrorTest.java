@@ -120,6 +120,25 @@ class TableErrorTest extends TableTest {
     assertThat(createAppendSink(Interval.class).fetchPartitionCount()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"interval", "interval(3)", "duration"})
+  void refusesANumberForAnIntervalWithoutAUnit(String type) throws Exception {
+    server.executeSql(
+        "CREATE DOMAIN duration AS interval; CREATE TABLE target (meter text, time %s, energy float8, bounds %1$s[])"
+            .formatted(type));
+    Sink<Reading> sink = createAppendSink(Reading.class);
+
+    assertThatThrownBy(sink::fetchPartitionCount).hasMessageContainingAll("column=time", "no unit");
+    assertThatThrownBy(createAppendSink(Interval.class)::fetchPartitionCount)
+        .hasMessageContainingAll("column=bounds", "no unit");
+
+    server.executeSql(
+        "ALTER TABLE target ALTER time TYPE interval second, ALTER meter TYPE interval USING meter::interval");
+    assertThat(sink.fetchPartitionCount()).isOne();
+    publishRecords(sink, new Reading("1500 milliseconds", 90, 0.5));
+    assertThat(readRows().toString()).contains("00:00:01.5", "00:01:30");
+  }
+
   @Test
   void refusesACompositeFieldThatItsComponentNeverFits() throws Exception {
     server.executeSql(

@@ -2,10 +2,27 @@
 
 **Found by** an independent test of the changes to event time (a model).
 
-**Symptom.** After an outage of an hour, one version and then one record from before the outage arrive. The version takes effect an hour early. Conversely, a misdated batch above 4 MiB whose date is in the past reaches a keyed sink behind a version function after its successors.
+**Symptom.** After an outage of an hour, one version and then one record from before the outage arrived. The version took effect an hour early, and a record in its place got the version from before the outage.
+Conversely, a misdated batch above 4 MiB whose date is in the past reached a keyed sink behind a version function after its successors.
 
-**Cause.** The first log also results from one version that is dated an hour ahead, which must not wait for its date. The second starts like a correct batch after a pause, and a source holds at most 4 MiB.
+**Cause.** The first log also results from one record that is dated an hour ahead, and a refuted record got the log time. The second starts like a correct batch after a pause, and a source emitted what exceeded 4 MiB before the decision.
 
-**Status.** Open. Any rule that decides after a bounded number of records or bytes misjudges one of two logs with that prefix. Keeping the own time within four reporting intervals, and beyond 4 MiB unless it is in the future, has narrowed both cases. Emitting every large batch at the log time kept the order, and gave correct input wrong versions.
+**Fix.** A refuted record keeps its own time unless that is ahead of the wall clock, or more than 30 days ahead of the log time. A source spills what exceeds 4 MiB, and emits it after the decision, one record at a time (`SpilledHeldRecords`).
 
-**Test.** `HeldVersionsTest.keepsTheTimeOfAVersionBetweenAnOutageAndALateRecord` and `keepsTheOrderOfALargeMisdatedBatchInABacklog`, both expected to fail.
+**Other attempts.** Emitting every large batch at the log time kept the order, and gave correct input wrong versions.
+
+**Test.** `HeldVersionsTest.keepsTheTimeOfAVersionBetweenAnOutageAndALateRecord`, `joinsARecordBetweenAnOutageAndALateRecordAtItsOwnTime` and `keepsTheOrderOfALargeMisdatedBatchInABacklog`; `SpilledJumpTest`.
+
+**Cost.** A record in a backlog that is misdated by up to 30 days waits in the join until the versions reach its date or until a `reset-time`, and so does the ordered output behind it.
+A replay joins it at its own time, where the live run used the log time. A large batch after a pause waits for its confirmation like a small one. Source snapshots have a new section, `time-jump-spills`.
+
+**Open.** Let the log be `…, t, T, t`, with `T` in the past and far beyond the lateness. Either `T` is correct and the last record late, or `T` is misdated and the last record correct.
+Any finite continuation fits both: further records near `t` can be a gateway's delayed buffer, and further records near `T` the same wrong clock.
+
+- If a version function also feeds a keyed sink, it must take `T` before the last record for the sink's order, and in log time order for the versions. So either `T` gets the log time `t`, which is wrong in the first case,
+  or the last record is late, which is wrong in the second. No output suits both, and waiting brings no evidence. `T` gets the log time, which loses no record.
+  Stopping would let every misdated record in a backlog stop the job. `withoutJumpConfirmation()` selects the other result, and a function of its own for the join avoids the conflict.
+- Versions behind [two shuffles](bug-misdated-version-overrides-successors.md) get the log time too, since the join cannot tell which of them a later one replaces.
+- After an outage of more than 30 days, `T` gets the log time in any source. Without that limit, one wrong year in a backlog would hold a partition's ordered output for a year of input.
+
+`HeldVersionsTest.keepsTheTimeOfALoggedVersionBetweenAnOutageAndALateRecord` is expected to fail.

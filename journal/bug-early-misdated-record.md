@@ -12,4 +12,4 @@
 
 **Test.** `CorrectInputTest.acceptsTheRecordsAfterAnEarlyMisdatedOne` and `acceptsTheRecordsAfterAMisdatedHeartbeat`.
 
-**Cost.** A record that is misdated, yet in the past and last in its log when it is read, is still trusted, and a replay can decide otherwise. The copies of a source that regions share must agree at a cut, so they use no clock: they still trust a short jump among the first 4 advances, and wait for successors afterwards. Waiting from the start held the only record of a partition forever. A record that is late by under 5 minutes can refute a young partition's jumps, and is then accepted.
+**Cost.** A record that is misdated, yet in the past and last in its log when it is read, is still trusted, and a replay can decide otherwise. The copies of a source that regions share need [one clock](bug-shared-source-single-heartbeat.md). A record that is late by under 5 minutes can refute a young partition's jumps, and is then accepted.

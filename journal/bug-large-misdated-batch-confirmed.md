@@ -6,10 +6,10 @@
 
 **Cause.** A run that held more than 4 MiB was confirmed, to bound its memory.
 
-**Fix.** Its records leave with their own times, as they would without confirmation, and the run stays undecided.
+**Fix.** The run stays undecided, and its further records [wait on disk](bug-ambiguous-time-jumps.md).
 
 **Other attempts.** Emitting them at the log time would give correct large records after a pause an old version.
 
 **Test.** `CorrectInputTest.refutesABatchOfLargeMisdatedRecords`.
 
-**Cost.** If they are misdated, they wait in the join until their date or a `reset-time`, and so does the ordered output behind them.
+**Cost.** Checkpoints store those records.

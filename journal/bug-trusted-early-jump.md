@@ -2,10 +2,22 @@
 
 **Found by** a review of the journal's limits (a model).
 
-**Symptom.** A heartbeat, or a record within a partition's first 16 advances, is dated up to 5 minutes ahead of its successors, but not of the wall clock. If it is last in its log when it is read, those successors are rejected as late. A source that regions share trusts any such jump among its first 4 advances.
+**Symptom.** A heartbeat, or a record within a partition's first 16 advances, is dated up to 5 minutes ahead of its successors, but not of the wall clock. Those successors were rejected as late.
 
-**Cause.** The same log can be complete, and then that record must close its windows.
+| cause | fix | test in `SharedSourceJumpTest` |
+| --- | --- | --- |
+| A source that regions share trusted any such jump among its first 4 advances. | It follows the rules of other sources, with [one clock for all copies](bug-shared-source-single-heartbeat.md). | `refutesAnEarlyJumpOfASharedSource` |
+| The clock confirmed an old jump at once, although its producer was still writing. | Unless the jump has the present time, its partition must be silent for 1 s. | `refutesAJumpInThePastWhileItsProducerWrites` |
 
-**Status.** Open. No rule can tell the two apart; `bug-early-misdated-record.md` has the attempts.
+**Cost.** The windows that an old last record closes fire 1 s later.
 
-**Test.** `HeldVersionsTest.acceptsTheSuccessorOfAMisdatedRecordThatEndedTheLog` and `SharedSourceJumpTest.refutesAnEarlyJumpOfASharedSource`, both expected to fail.
+**Open: the producer pauses after the misdated record.** No fix is possible. Take one-minute windows, a lateness of 5 s, and the input `0`, `4 min`, a silence, `1 s`, all in the past.
+
+1. If the silence never ends, the input is correct and complete, and the first window must be published after some finite time. The tutorial depends on it, and so does any closing heartbeat.
+2. Let the silence last longer than that time. If `4 min` is correct, `1 s` is late: it must be rejected, and the job must continue.
+3. If `4 min` is misdated, `1 s` belongs in the published window.
+
+Cases 2 and 3 have the same records and timing, and demand different outputs. Waiting violates case 1, and stopping violates case 2, which is also how a job's test provokes a late record.
+So the record is rejected, and never dropped: it goes to `getRejects()`, or stops a job that does not consume those. `reset-time` lowers the time for the records that follow.
+
+**Test.** `HeldVersionsTest.acceptsTheSuccessorOfAMisdatedRecordThatEndedTheLog` is case 3, and expected to fail.

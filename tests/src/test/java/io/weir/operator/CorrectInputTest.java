@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -149,6 +151,37 @@ final class CorrectInputTest {
       assertThat(driver.readOutput("results", String.class))
           .containsExactly(START / MINUTE + ":60");
     }
+  }
+
+  /** Meters report in bursts, and a few readings are ahead by more than the lateness. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void countsTheSuccessorsOfAMisdatedRecordInTheirOwnWindows(int seed) {
+    var random = new Random(seed);
+    Duration lateness = Duration.ofSeconds(seed % 2 == 0 ? 5 : 60);
+    EventTime<Event> eventTime =
+        switch (seed % 3) {
+          case 0 -> EventTime.ofLogTime();
+          case 1 -> EventTime.withinLogTime(Event::time, lateness, Duration.ZERO);
+          default -> createEventTime(lateness.toMillis());
+        };
+    long[] times =
+        LongStream.range(0, 20 * METER_COUNT)
+            .map(index -> START + index / METER_COUNT * QUARTER + index % METER_COUNT * 2_000)
+            .toArray();
+    for (int quarter = 2; quarter < 20; quarter += 3) {
+      times[quarter * METER_COUNT + random.nextInt(3)] += random.nextLong(2 * MINUTE, 10 * MINUTE);
+    }
+    Map<Long, Long> counts =
+        LongStream.of(times)
+            .boxed()
+            .collect(
+                Collectors.groupingBy(time -> time / MINUTE, TreeMap::new, Collectors.counting()));
+    assertThat(runCount(eventTime, times))
+        .isEqualTo(
+            counts.entrySet().stream()
+                .map(count -> count.getKey() + ":" + count.getValue())
+                .toList());
   }
 
   @Test

@@ -143,13 +143,36 @@ final class HeldVersionsTest {
   }
 
   @Test
-  @ExpectedFailure("ambiguous-time-jumps")
   void keepsTheTimeOfAVersionBetweenAnOutageAndALateRecord() {
     try (var driver = createDriver(EVENT_TIME)) {
       LongStream.range(0, 30).forEach(second -> pipeVersion(driver, "other", 1000 * second, ""));
       pipeVersion(driver, "key", HOUR, "new");
       pipeVersion(driver, "delayed", 29_000, "");
       assertThat(lookUpVersions(driver, MINUTE, HOUR)).containsExactly("=initial", "=new");
+    }
+  }
+
+  @Test
+  void joinsARecordBetweenAnOutageAndALateRecordAtItsOwnTime() {
+    try (var driver = createDriver(EVENT_TIME)) {
+      pipeVersion(driver, "key", 5 * HOUR, "new");
+      long[] millis =
+          LongStream.concat(
+                  LongStream.range(0, 30).map(second -> 1000 * second),
+                  LongStream.of(6 * HOUR, 30_000))
+              .toArray();
+      assertThat(lookUpVersions(driver, millis)).endsWith("=new", "=initial");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("ambiguous-time-jumps")
+  void keepsTheTimeOfALoggedVersionBetweenAnOutageAndALateRecord() {
+    try (var driver = new JobTestDriver(LOGGING_JOB, Map.of())) {
+      LongStream.range(0, 30).forEach(second -> pipeVersion(driver, "key", 1000 * second, "old"));
+      pipeVersion(driver, "key", HOUR, "new");
+      pipeVersion(driver, "delayed", 29_000, "");
+      assertThat(lookUpVersions(driver, MINUTE, HOUR)).containsExactly("=old", "=new");
     }
   }
 
@@ -179,13 +202,14 @@ final class HeldVersionsTest {
       pipeVersion(driver, "first", 0, "");
       pipeVersion(driver, "first", 0, "");
       pipeLargeBatch(driver, misdatedMillis);
+      driver.updateJob(LOGGING_JOB, Map.of());
       pipeVersion(driver, "last", 1, "");
       driver.finishInput();
       assertThat(driver.readOutput("log", String.class)).hasSize(33).endsWith("last");
     }
   }
 
-  /** The batch exceeds the size that a source holds. */
+  /** The batch exceeds the size that a source holds on the heap. */
   private static void pipeLargeBatch(JobTestDriver driver, long millis) {
     for (int index = 0; index < 30; index++) {
       pipeVersion(driver, "large", millis, "x".repeat(200_000));

@@ -45,6 +45,11 @@ record ControlledSource<T>(Source<T> source, UpdateScenario scenario, String reg
       }
 
       @Override
+      public CompletableFuture<Long> fetchEndOffset(int partition) {
+        return reader.fetchEndOffset(partition);
+      }
+
+      @Override
       public CompletableFuture<Integer> fetchPartitionCount() {
         if (!scenario.countsInPolls) {
           return reader.fetchPartitionCount();

@@ -9,9 +9,11 @@ import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -26,12 +28,13 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   boolean reachable = true;
   int requestCount;
   long clockOffsetMillis;
+  int valueBytes = 1;
 
   /** True if the log's own timestamps are those of its items. */
   boolean hasTimestamps;
 
-  /** The id of the item that is read as a heartbeat. */
-  int heartbeatId = -1;
+  /** The ids of the items that are read as heartbeats. */
+  final Set<Integer> heartbeatIds = new HashSet<>();
 
   private final EventQueue queue;
   private final List<List<Item>> partitions = new ArrayList<>();
@@ -110,6 +113,7 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
     private final Runnable wakeUp;
     private final Map<Integer, Integer> offsets = new TreeMap<>();
     private final Map<Integer, String> identities = new TreeMap<>();
+    private final List<CompletableFuture<?>> responses = new ArrayList<>();
     private boolean closed;
 
     Reader(Runnable wakeUp) {
@@ -135,12 +139,12 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
 
     @Override
     public CompletableFuture<Long> fetchEndOffset(int partition) {
-      return respondLater(() -> (long) partitions.get(partition).size(), new CompletableFuture<>());
+      return respondLater(() -> (long) partitions.get(partition).size(), createResponse());
     }
 
     @Override
     public CompletableFuture<Integer> fetchPartitionCount() {
-      return respondLater(partitions::size, new CompletableFuture<>());
+      return respondLater(partitions::size, createResponse());
     }
 
     @Override
@@ -157,8 +161,8 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
           record.partition = position.getKey();
           record.offset = position.setValue(position.getValue() + 1);
           record.nextOffset = position.getValue();
-          record.array = new byte[1];
-          record.valueLength = item.id() == heartbeatId ? -1 : 1;
+          record.array = new byte[valueBytes];
+          record.valueLength = heartbeatIds.contains(item.id()) ? -1 : valueBytes;
           if (hasTimestamps) {
             record.keyLength = -1;
             record.timestamp = item.timestamp();
@@ -177,6 +181,17 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
     @Override
     public void close() {
       closed = true;
+      responses.forEach(
+          response ->
+              response.completeExceptionally(new IllegalStateException("reader is closed")));
+    }
+
+    /** As with Kafka, closing the reader fails the result. */
+    private <R> CompletableFuture<R> createResponse() {
+      var response = new CompletableFuture<R>();
+      responses.removeIf(CompletableFuture::isDone);
+      responses.add(response);
+      return response;
     }
 
     private void checkPosition(int partition, int offset) throws InvalidPositionException {

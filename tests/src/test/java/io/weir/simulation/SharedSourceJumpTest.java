@@ -1,36 +1,44 @@
 package io.weir.simulation;
 
+import static io.weir.simulation.UpdateScenario.REGION_NAME;
 import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.Aggregation;
+import io.weir.api.DataStream;
 import io.weir.api.EventTime;
 import io.weir.api.SourceStream;
 import io.weir.api.Windows;
+import io.weir.protocol.job.JobSpec;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
-import io.weir.testing.ExpectedFailure;
+import io.weir.store.MemoryStore;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A source that regions share decides a time jump as any other source does. */
+/**
+ * A source that regions share decides a time jump as any other source does, once for all copies.
+ */
 final class SharedSourceJumpTest {
   private static final Map<String, String> REGIONS = Map.of(REGION_PARAMETER, "copy");
+  private static final EventTime<Item> EVENT_TIME =
+      EventTime.withinLogTime(Item::timestamp, Duration.ZERO, Duration.ZERO);
 
   @TempDir private Path directory;
 
   @Test
   void closesAWindowWithOneHeartbeat() {
-    assertClosesWindow(Map.of());
+    assertClosesWindow(startJob(Map.of(), 20));
   }
 
   @Test
-  @ExpectedFailure("shared-source-single-heartbeat")
   void closesAWindowWithOneHeartbeatOfASharedSource() {
-    assertClosesWindow(REGIONS);
+    assertClosesWindow(startJob(REGIONS, 20));
   }
 
   @Test
@@ -39,27 +47,172 @@ final class SharedSourceJumpTest {
   }
 
   @Test
-  @ExpectedFailure("trusted-early-jump")
   void refutesAnEarlyJumpOfASharedSource() {
     assertRefutesEarlyJump(REGIONS);
   }
 
-  private void assertClosesWindow(Map<String, String> parameters) {
-    UpdateScenario scenario = startJob(parameters, 20);
+  @Test
+  void rejectsTheSameRecordInACopyThatReadsItTogetherWithTheHeartbeat() {
+    UpdateScenario scenario = appendLateItemWhileRegionPauses();
+    scenario.pausedRegionName = "";
+    assertRejectedLateItem(scenario);
+  }
+
+  @Test
+  void keepsTheDecisionInASavepointWithoutACut() {
+    UpdateScenario scenario = appendLateItemWhileRegionPauses();
+    var location = new MemoryStore(() -> {});
+    JobSpec spec = scenario.cluster.getLastRecord().deployment().job();
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    assertThat(scenario.callLeader(leader -> leader.createSavepoint("job", location)))
+        .isCompleted();
+    assertThat(scenario.callLeader(leader -> leader.cancelJob("job", false))).isCompleted();
+    scenario.pausedRegionName = "";
+    var restored = new JobSpec("", 0, "job", "", REGIONS, List.of(), spec.parallelism());
+    assertThat(scenario.callLeader(leader -> leader.restoreJob(restored, location, null)))
+        .isCompleted();
+    assertRejectedLateItem(scenario);
+  }
+
+  @Test
+  void confirmsNoJumpWhileItsSuccessorIsUnreachable() {
+    UpdateScenario scenario = startJob(Map.of(), 2);
+    appendItem(scenario, 20_000);
+    scenario.advanceClock(500);
+    scenario.versions.reachable = false;
+    scenario.appendVersion();
     scenario.advanceClock(30_000);
-    scenario.versions.heartbeatId = scenario.versions.appendItem(0).id();
+    scenario.versions.reachable = true;
+    scenario.advanceClock(5_000);
+    assertThat(scenario.readColumn("copy", "id")).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void refutesAJumpInThePastWhileItsProducerWrites() {
+    UpdateScenario scenario = startJob(Map.of(), 0);
+    scenario.advanceClock(100_000);
+    for (int index = 0; index < 6; index++) {
+      appendItem(scenario, index == 3 ? -10_000 : -90_000);
+      scenario.advanceClock(700);
+    }
+    scenario.advanceClock(5_000);
+    assertThat(scenario.readColumn("copy", "id")).containsExactly(0, 1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void acknowledgesNoHeldRecordOfASharedSource() {
+    var scenario =
+        new UpdateScenario(
+            1,
+            directory,
+            (self, builder) -> {
+              DataStream<Item> items = builder.readLog("items", self.readings, EVENT_TIME);
+              builder.writeRows(builder.joinItems(items, false), "main", Item.class);
+              builder.writeRows(items, "copy", Item.class);
+            });
+    scenario.readings.hasTimestamps = true;
+    scenario.submitJob(REGIONS);
+    scenario.appendReading(0);
+    scenario.readings.clockOffsetMillis = 60_000;
+    scenario.appendReading(0);
+    scenario.advanceClock(40_000);
+    assertThat(scenario.acknowledgedOffset).isEqualTo(1);
+    scenario.advanceClock(30_000);
+    assertThat(scenario.acknowledgedOffset).isEqualTo(2);
+  }
+
+  /** The sink behind the join moves between the regions, so both must hold the same records. */
+  @SeededTest(seedCount = 6)
+  void acceptsTheSameRecordsInAllCopies(long seed) {
+    var scenario =
+        new UpdateScenario(
+            seed,
+            directory,
+            (self, builder) -> {
+              SourceStream<Item> items = builder.readLog("items", self.readings, EVENT_TIME);
+              builder.writeRows(
+                  items.getRejects().map(Counted.class, _ -> new Counted(0, 0)),
+                  "rejects",
+                  Counted.class);
+              DataStream<Item> joined = builder.joinItems(items, false);
+              for (String sinkId : List.of("main", "copy", "moved")) {
+                builder.writeRows(joined, sinkId, Item.class);
+              }
+            });
+    ScriptedLog log = scenario.readings;
+    log.hasTimestamps = true;
+    scenario.submitJob(REGIONS);
+    var random = new Random(seed);
+    int itemCount = 0;
+    for (int step = 1; step <= 40; step++) {
+      log.clockOffsetMillis =
+          new int[] {0, 0, 0, 0, -3_000, 2_000, 100_000, 305_000}[random.nextInt(8)];
+      int id = log.appendItem(random.nextInt(2)).id();
+      if (random.nextInt(3) == 0) {
+        log.heartbeatIds.add(id);
+      } else {
+        itemCount++;
+      }
+      scenario.versions.appendItem(0);
+      scenario.pausedRegionName = List.of("", "main", REGION_NAME).get(random.nextInt(3));
+      if (step % 10 == 0) {
+        scenario.pausedRegionName = "";
+        assertThat(
+                scenario.updateJob(
+                    step % 20 == 0 ? REGIONS : Map.of(REGION_PARAMETER, "copy,moved")))
+            .isCompleted();
+      } else if (step % 10 == 5) {
+        scenario.cluster.store.startErrors(2_000, 2);
+        scenario.cluster.restartNode(scenario.cluster.workerIds.getFirst(), 100);
+        scenario.advanceClock(10_000);
+      }
+      scenario.advanceClock(random.nextInt(random.nextBoolean() ? 300 : 8_000));
+    }
+    scenario.versions.clockOffsetMillis = 1_000_000;
+    scenario.appendVersion();
+    scenario.inputEnded = true;
+    scenario.advanceClock(20_000);
+    List<Integer> ids = scenario.readColumn("main", "id");
+    assertThat(ids).hasSize(itemCount - scenario.readRows("rejects").size());
+    assertThat(scenario.readColumn("copy", "id")).containsExactlyInAnyOrderElementsOf(ids);
+    assertThat(scenario.readColumn("moved", "id")).containsExactlyInAnyOrderElementsOf(ids);
+  }
+
+  /** The main region closes a window with a heartbeat, which the other has not read. */
+  private UpdateScenario appendLateItemWhileRegionPauses() {
+    UpdateScenario scenario = startJob(REGIONS, 20);
+    scenario.pausedRegionName = REGION_NAME;
+    assertClosesWindow(scenario);
+    appendItem(scenario, -60_000);
+    scenario.appendVersion();
+    return scenario;
+  }
+
+  private static void assertRejectedLateItem(UpdateScenario scenario) {
+    scenario.advanceClock(10_000);
+    assertThat(scenario.readColumn("copy", "id")).endsWith(19, 22);
+  }
+
+  private static void assertClosesWindow(UpdateScenario scenario) {
+    scenario.advanceClock(30_000);
+    scenario.versions.heartbeatIds.add(scenario.versions.appendItem(0).id());
     scenario.advanceClock(30_000);
     assertThat(scenario.readColumn("counts", "count")).containsExactly(20);
   }
 
   private void assertRefutesEarlyJump(Map<String, String> parameters) {
     UpdateScenario scenario = startJob(parameters, 2);
-    scenario.versions.clockOffsetMillis = 240_000;
-    scenario.appendVersion();
-    scenario.versions.clockOffsetMillis = 0;
+    appendItem(scenario, 240_000);
+    scenario.advanceClock(500);
     scenario.appendVersion();
     scenario.advanceClock(5_000);
     assertThat(scenario.readColumn("copy", "id")).containsExactly(0, 1, 2, 3);
+  }
+
+  private static void appendItem(UpdateScenario scenario, long clockOffsetMillis) {
+    scenario.versions.clockOffsetMillis = clockOffsetMillis;
+    scenario.versions.appendItem(0);
+    scenario.versions.clockOffsetMillis = 0;
   }
 
   /** Starts a job on the log with one partition, and appends {@code itemCount} items. */
@@ -69,11 +222,7 @@ final class SharedSourceJumpTest {
             1,
             directory,
             (self, builder) -> {
-              SourceStream<Item> items =
-                  builder.readLog(
-                      "items",
-                      self.versions,
-                      EventTime.withinLogTime(Item::timestamp, Duration.ZERO, Duration.ZERO));
+              SourceStream<Item> items = builder.readLog("items", self.versions, EVENT_TIME);
               items.getRejects().discard();
               builder.writeRows(items, "copy", Item.class);
               builder.writeRows(

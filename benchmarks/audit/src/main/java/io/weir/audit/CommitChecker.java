@@ -79,7 +79,7 @@ final class CommitChecker {
     }
   }
 
-  /** The closing heartbeats follow each partition's records. */
+  /** One heartbeat follows each partition's records. */
   private void checkAcknowledgment(
       Rows.Acknowledged row, long observedMillis, long[] latestReadMillis) {
     int lastOffset = (int) Math.min(row.nextOffset(), latestReadMillis.length) - 1;
@@ -87,7 +87,7 @@ final class CommitChecker {
       long readMillis = latestReadMillis[lastOffset];
       report.checkRule(
           "P1 an acknowledged record is never read again",
-          row.nextOffset() <= latestReadMillis.length + LoadGenerator.CLOSING_HEARTBEAT_COUNT
+          row.nextOffset() <= latestReadMillis.length + 1
               && readMillis <= observedMillis + clockErrorMillis,
           () -> row + " at millis=" + observedMillis + " has readMillis=" + readMillis);
       checkConfirmation(

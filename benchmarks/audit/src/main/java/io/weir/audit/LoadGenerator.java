@@ -20,9 +20,6 @@ final class LoadGenerator {
 
   private static final int HOT_GROUP_COUNT = 8;
 
-  /** The closing heartbeats are a time jump, which fewer of them would not confirm. */
-  static final int CLOSING_HEARTBEAT_COUNT = 4;
-
   /** Counts distinct pairs of key and window, given that only two windows are open at a time. */
   private static final class WindowCounter {
     private final long[] lastWindows;
@@ -80,13 +77,11 @@ final class LoadGenerator {
     }
   }
 
-  /** Ends each partition with heartbeats that close all windows, and waits for the broker. */
+  /** Ends each partition with a heartbeat that closes all windows, and waits for the broker. */
   void finishInput() {
-    for (int index = 0; index < CLOSING_HEARTBEAT_COUNT; index++) {
-      timestamp += TimeUnit.MINUTES.toMillis(1);
-      sendHeartbeats(AuditJob.INPUT_TOPIC, AuditJob.PARTITION_COUNT);
-      sendHeartbeats(AuditJob.VERSION_TOPIC, AuditJob.VERSION_PARTITION_COUNT);
-    }
+    timestamp += TimeUnit.MINUTES.toMillis(1);
+    sendHeartbeats(AuditJob.INPUT_TOPIC, AuditJob.PARTITION_COUNT);
+    sendHeartbeats(AuditJob.VERSION_TOPIC, AuditJob.VERSION_PARTITION_COUNT);
     producer.close();
     if (failure.get() != null) {
       throw new IllegalStateException("the broker refused an input record", failure.get());
@@ -99,7 +94,7 @@ final class LoadGenerator {
 
   /** Returns the number of input offsets after {@link #finishInput}. */
   long getOffsetCount() {
-    return recordCount + CLOSING_HEARTBEAT_COUNT * AuditJob.PARTITION_COUNT;
+    return recordCount + AuditJob.PARTITION_COUNT;
   }
 
   long getExpectedOutputCount() {

@@ -103,7 +103,7 @@ final class CutSearch {
 
   private void compareOffsets() {
     var sources = new SharedSources(regions.stream().map(JobSupervisor::describeCopy).toList());
-    if (sources.hasEqualOffsets() && sources.hasEqualTimes()) {
+    if (sources.hasEqualOffsets() && sources.hasEqualTimes() && sources.hasEqualLogTimes()) {
       state = State.REACHED;
       for (JobSupervisor region : regions) {
         CommitProposal.Aligned aligned = requireNonNull(region.findAligned());

@@ -15,6 +15,7 @@ import io.weir.protocol.job.SavepointLink;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.CheckpointCopy;
 import io.weir.state.checkpoint.CheckpointReferences;
+import io.weir.state.checkpoint.JumpDecisionLog;
 import io.weir.state.checkpoint.PinningStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -126,13 +127,20 @@ final class Savepoints {
         link == null
             ? CompletableFuture.completedFuture(null)
             : context.runInStore(() -> link.writeTo(target.store(), jobId));
-    return linked.thenCompose(
-        _ ->
-            copyCheckpoint(
-                new Location(source, Savepoint.getRegionId(spec.region().name())),
-                base,
-                target,
-                link));
+    CompletableFuture<?> decided =
+        spec.region().isDeclared()
+            ? CompletableFuture.completedFuture(null)
+            : context.runInStore(
+                () ->
+                    JumpDecisionLog.copyDecisions(source, Savepoint.JOB_ID, target.store(), jobId));
+    return CompletableFuture.allOf(linked, decided)
+        .thenCompose(
+            _ ->
+                copyCheckpoint(
+                    new Location(source, Savepoint.getRegionId(spec.region().name())),
+                    base,
+                    target,
+                    link));
   }
 
   /** Throws a RefusalException if {@code store} lacks an object that {@code base} refers to. */
@@ -188,7 +196,16 @@ final class Savepoints {
                 .toArray(CompletableFuture<?>[]::new));
     JobRecord record = regions.getFirst().record();
     Deployment.Base base = regions.getFirst().base();
-    CompletableFuture<?> recorded = context.runInStore(() -> exportLimitRemovals(regions, target));
+    CompletableFuture<?> recorded =
+        context.runInStore(
+            () -> {
+              exportLimitRemovals(regions, target);
+              JumpDecisionLog.copyDecisions(
+                  jobStore.getObjectStore(),
+                  record.deployment().job().getSubmissionId(),
+                  target,
+                  Savepoint.JOB_ID);
+            });
     // A savepoint does not depend on a worker.
     return planning
         .describePlan(base.plan(), record.deployment())

@@ -90,6 +90,23 @@ final class SharedSources {
     return true;
   }
 
+  /**
+   * Returns true unless only some copies have applied the confirmation of a jump, and have emitted
+   * its records.
+   */
+  boolean hasEqualLogTimes() {
+    return regions.stream()
+        .flatMap(SharedSources::streamPositions)
+        .filter(position -> position.phase() == SharedPosition.Phase.READING)
+        .collect(
+            Collectors.groupingBy(
+                position -> List.of(position.sourceId(), position.partition()),
+                Collectors.mapping(SharedPosition::logTime, Collectors.toSet())))
+        .values()
+        .stream()
+        .allMatch(logTimes -> logTimes.size() == 1);
+  }
+
   /** Describes a partition that one copy has read beyond the end that another found, or null. */
   @Nullable String findUnequalEnd() {
     var endOffsets = new TreeMap<String, Map<Integer, Long>>();
@@ -156,7 +173,7 @@ final class SharedSources {
         // A region that has finished without the partition starts it at the end of time.
         complete &= position != null || (committed != null && committed.finished());
         proposed |= position != null && position.phase() == SharedPosition.Phase.PROPOSED;
-        minOffset = Math.min(minOffset, position == null ? -1 : position.nextOffset());
+        minOffset = Math.min(minOffset, position == null ? -1 : position.processedOffset());
         maxStartTime =
             Math.max(maxStartTime, position == null ? Long.MAX_VALUE : position.startTime());
       }

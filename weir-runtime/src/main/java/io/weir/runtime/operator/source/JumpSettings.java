@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * @param disorderMillis how far a record can be behind a jump without contradicting it
  * @param minLogTime lower timestamps are clamped to it
  * @param confirmsFirstTime true if each partition's first record is a jump
- * @param shared true if other regions read the source, so that no decision may depend on timing
+ * @param shared true if other regions read the source, so that all need the same wall clock
  * @param submissionMillis replaces the log time in the jump limit of a partition that has none
  */
 record JumpSettings(
@@ -67,9 +67,9 @@ record JumpSettings(
     return minJumpMillis < getMaxJumpMillis();
   }
 
-  /** Returns the highest time that is not ahead of the wall clock. */
-  long getMaxCurrentTime() {
-    return Times.addMillis(Math.max(submissionMillis, epochMillis.getAsLong()), getMaxJumpMillis());
+  /** Returns the highest time that is not ahead of a wall clock at {@code clockMillis}. */
+  long getMaxCurrentTime(long clockMillis) {
+    return Times.addMillis(Math.max(submissionMillis, clockMillis), getMaxJumpMillis());
   }
 
   /** Returns the highest time of a first record that is not ahead of the job's submission. */

@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.source;
 
+import io.weir.api.connector.SourceCursor;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
@@ -8,10 +9,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
@@ -27,6 +30,9 @@ final class LimitedReader implements SourceReader<Object> {
 
     /** Returns the offsets at which another copy has finished partitions, which may have grown. */
     Map<Integer, Long> getEndOffsets();
+
+    /** Returns the lowest offset of a record that must wait. Each record can change it. */
+    long getDecisionLimit(int partition);
   }
 
   private final Supplier<SourceReader<Object>> factory;
@@ -39,6 +45,11 @@ final class LimitedReader implements SourceReader<Object> {
   /** The identities at the task's positions, or "" if the reader has passed one within a poll. */
   private final Map<Integer, String> logIdentities = new HashMap<>();
 
+  /** By overrun partition, the first discarded offset, if it lay at the decision limit. */
+  private final Map<Integer, Long> waitingOffsets = new HashMap<>();
+
+  private final Map<CompletableFuture<Long>, Integer> endOffsetRequests = new LinkedHashMap<>();
+  private final AtomicInteger replacementCount = new AtomicInteger();
   private SourceReader<Object> reader;
   private CompletableFuture<Integer> partitionCount = CompletableFuture.completedFuture(0);
   private Map<Integer, Long> acknowledgedOffsets = Map.of();
@@ -61,17 +72,22 @@ final class LimitedReader implements SourceReader<Object> {
                     overrunPartitions.contains(partition.index) && !isAtLimit(partition))) {
       replaceReader();
     }
-    if (!limits.hasLimits() && overrunPartitions.isEmpty() && limits.getEndOffsets().isEmpty()) {
-      return reader.pollRecords(output);
-    }
+    endOffsetRequests.keySet().removeIf(CompletableFuture::isDone);
     // A reader may answer only in a poll, and the task's time waits for the answer.
-    if (partitionCount.isDone() && partitions.stream().allMatch(this::isAtLimit)) {
+    if (isLimited()
+        && partitionCount.isDone()
+        && endOffsetRequests.isEmpty()
+        && partitions.stream().allMatch(this::isAtLimit)) {
       return false;
     }
     for (SourcePartition partition : partitions) {
-      logIdentities.put(
-          partition.index,
-          isAtLimit(partition) && !partition.finished ? getLogIdentity(partition.index) : "");
+      if (!partition.finished
+          && (isAtLimit(partition)
+              || partition.nextOffset >= limits.getDecisionLimit(partition.index))) {
+        logIdentities.put(partition.index, getLogIdentity(partition.index));
+      } else {
+        logIdentities.remove(partition.index);
+      }
     }
     var limited = new LimitedOutput(output);
     boolean hasMore = reader.pollRecords(limited);
@@ -79,6 +95,11 @@ final class LimitedReader implements SourceReader<Object> {
       replaceReader();
     }
     return hasMore || limited.truncated;
+  }
+
+  /** Returns the offset at which {@code partition} has more input than it may read, or -1. */
+  long getWaitingOffset(int partition) {
+    return waitingOffsets.getOrDefault(partition, -1L);
   }
 
   /** Continues with a new reader at the positions of the unfinished partitions. */
@@ -89,6 +110,8 @@ final class LimitedReader implements SourceReader<Object> {
       logIdentities.put(partition.index, getLogIdentity(partition.index));
     }
     overrunPartitions.clear();
+    waitingOffsets.clear();
+    replacementCount.incrementAndGet();
     reader.close();
     reader = factory.get();
     reader.setFetchInterval(fetchInterval);
@@ -104,8 +127,14 @@ final class LimitedReader implements SourceReader<Object> {
       reader.acknowledgeOffsets(acknowledgedOffsets);
     }
     if (!partitionCount.isDone()) {
-      requestPartitionCount(partitionCount);
+      forwardResult(reader.fetchPartitionCount(), partitionCount);
     }
+    endOffsetRequests.forEach(
+        (request, index) -> {
+          if (unfinished.stream().anyMatch(partition -> partition.index == index)) {
+            forwardResult(reader.fetchEndOffset(index), request);
+          }
+        });
   }
 
   @Override
@@ -128,13 +157,19 @@ final class LimitedReader implements SourceReader<Object> {
 
   @Override
   public CompletableFuture<Long> fetchEndOffset(int partition) {
-    return reader.fetchEndOffset(partition);
+    var request = new CompletableFuture<Long>();
+    endOffsetRequests.put(request, partition);
+    // A reader without end offsets takes the discarded records for read.
+    long minOffset = overrunPartitions.contains(partition) ? findPosition(partition) + 1 : 0;
+    forwardResult(
+        reader.fetchEndOffset(partition).thenApply(offset -> Math.max(offset, minOffset)), request);
+    return request;
   }
 
   @Override
   public CompletableFuture<Integer> fetchPartitionCount() {
     partitionCount = new CompletableFuture<>();
-    requestPartitionCount(partitionCount);
+    forwardResult(reader.fetchPartitionCount(), partitionCount);
     return partitionCount;
   }
 
@@ -180,19 +215,34 @@ final class LimitedReader implements SourceReader<Object> {
     reader.close();
   }
 
-  private void requestPartitionCount(CompletableFuture<Integer> result) {
+  /** A reader may fail its requests when it is closed. Its successor then answers them. */
+  private <T> void forwardResult(CompletableFuture<T> source, CompletableFuture<T> result) {
+    int expectedCount = replacementCount.get();
     var _ =
-        reader
-            .fetchPartitionCount()
-            .handle(
-                (count, failure) ->
-                    failure == null
-                        ? result.complete(count)
-                        : result.completeExceptionally(failure));
+        source.handle(
+            (value, failure) ->
+                failure == null
+                    ? result.complete(value)
+                    : replacementCount.get() == expectedCount
+                        && result.completeExceptionally(failure));
+  }
+
+  private boolean isLimited() {
+    return limits.hasLimits() || !overrunPartitions.isEmpty() || !limits.getEndOffsets().isEmpty();
+  }
+
+  private long findPosition(int index) {
+    return partitions.stream()
+        .filter(partition -> partition.index == index)
+        .findFirst()
+        .orElseThrow()
+        .nextOffset;
   }
 
   private boolean isAtLimit(SourcePartition partition) {
-    return partition.finished || partition.nextOffset >= limits.getLimit(partition.index);
+    return partition.finished
+        || partition.nextOffset >= limits.getLimit(partition.index)
+        || getWaitingOffset(partition.index) >= limits.getDecisionLimit(partition.index);
   }
 
   private final class LimitedOutput implements SourceOutput<Object> {
@@ -209,15 +259,31 @@ final class LimitedReader implements SourceReader<Object> {
     @Override
     public boolean emitRecord(SourceRecord record, Decoder<Object> decoder) {
       finishAtEnd(record.partition, record.offset + 1);
-      return admitOffset(record.partition, record.nextOffset)
+      return admitDecided(record.partition, record.offset)
+          && admitOffset(record.partition, record.nextOffset)
           && output.emitRecord(record, decoder)
-          && record.nextOffset < limits.getLimit(record.partition);
+          && record.nextOffset < limits.getLimit(record.partition)
+          && record.nextOffset < limits.getDecisionLimit(record.partition);
+    }
+
+    /** The output ends the poll at a record that sets a decision limit. */
+    @Override
+    public boolean emitRecords(SourceCursor cursor, SourceRecord record, Decoder<Object> decoder)
+        throws IOException {
+      return isUnlimited(record.partition)
+          ? output.emitRecords(cursor, record, decoder)
+          : SourceOutput.super.emitRecords(cursor, record, decoder);
+    }
+
+    @Override
+    public boolean shouldDeferRecord(int partition, long timestamp) {
+      return isUnlimited(partition) && output.shouldDeferRecord(partition, timestamp);
     }
 
     @Override
     public void advanceOffset(int partition, long nextOffset) {
       finishAtEnd(partition, nextOffset);
-      if (admitOffset(partition, nextOffset)) {
+      if (admitDecided(partition, nextOffset - 1) && admitOffset(partition, nextOffset)) {
         output.advanceOffset(partition, nextOffset);
       }
     }
@@ -248,6 +314,20 @@ final class LimitedReader implements SourceReader<Object> {
         output.finishPartition(index);
         truncated = true;
       }
+    }
+
+    private boolean isUnlimited(int index) {
+      return !isLimited() && limits.getDecisionLimit(index) == Long.MAX_VALUE;
+    }
+
+    private boolean admitDecided(int index, long offset) {
+      if (offset < limits.getDecisionLimit(index)) {
+        return true;
+      }
+      if (offset >= findPosition(index) && overrunPartitions.add(index)) {
+        waitingOffsets.put(index, offset);
+      }
+      return false;
     }
 
     private boolean admitOffset(int index, long nextOffset) {

@@ -39,6 +39,7 @@ public final class SharedSource implements LimitedReader.Limits {
   record State(List<Start> starts) {}
 
   final LimitedReader reader;
+  final SharedJumpDecisions decisions;
   private final OperatorContext context;
   private final List<SourcePartition> partitions;
   private final Map<Integer, Start> starts = new TreeMap<>();
@@ -55,6 +56,7 @@ public final class SharedSource implements LimitedReader.Limits {
       List<SourcePartition> partitions) {
     this.context = context;
     this.partitions = partitions;
+    decisions = new SharedJumpDecisions(context, partitions);
     reader = new LimitedReader(readerFactory, partitions, this);
   }
 
@@ -66,6 +68,7 @@ public final class SharedSource implements LimitedReader.Limits {
     }
     var state = new RestoredState(List.of(snapshot), false);
     Map<Integer, Start> starts = readStarts(state);
+    Map<Integer, Long> heldOffsets = StoredTimeJumps.readFirstHeldOffsets(state);
     var result = new ArrayList<SharedPosition>();
     SourcePositions.State source =
         state.readSections(SourcePositions.SECTION, SourcePositions.State.class).getFirst().value();
@@ -81,7 +84,11 @@ public final class SharedSource implements LimitedReader.Limits {
               position.partition(),
               position.finished() ? SharedPosition.Phase.FINISHED : unfinished,
               position.nextOffset(),
+              Math.min(
+                  position.nextOffset(),
+                  heldOffsets.getOrDefault(position.partition(), Long.MAX_VALUE)),
               start.logTime(),
+              position.logTime(),
               source.time()));
     }
     return result;
@@ -105,6 +112,11 @@ public final class SharedSource implements LimitedReader.Limits {
     return offsetLimits == null
         ? Long.MAX_VALUE
         : offsetLimits.getOrDefault(partition, Long.MIN_VALUE);
+  }
+
+  @Override
+  public long getDecisionLimit(int partition) {
+    return decisions.getLimit(partitions.get(partition / context.vertex().parallelism()));
   }
 
   /**
@@ -159,6 +171,7 @@ public final class SharedSource implements LimitedReader.Limits {
       Long offset = directive.committedOffsets().get(partition.index);
       if (offset != null) {
         committedOffsets.put(partition.index, offset);
+        decisions.setCommittedOffset(partition, offset);
       }
     }
     if (!committedOffsets.isEmpty()) {

@@ -23,6 +23,7 @@ import java.lang.invoke.MethodHandles;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes a source's records, assigns their times, and emits or rejects them. */
@@ -36,6 +37,8 @@ abstract class SourceEmitter {
   private final OperatorContext context;
   private final Emitter output;
   private final SourceSetup setup;
+
+  final SpilledHeldRecords spilled;
 
   /** The records that the current poll can still take. */
   int remainingCount;
@@ -54,6 +57,7 @@ abstract class SourceEmitter {
     this.setup = setup;
     this.context = setup.context();
     this.output = new Emitter(context.record(), setup.targets());
+    this.spilled = new SpilledHeldRecords(context, setup.read().source().getRecordType());
   }
 
   static SourceEmitter createEmitter(SourceSetup setup) {
@@ -136,26 +140,47 @@ abstract class SourceEmitter {
       @Nullable String error) {
     TimeJumpFilter jumps = partition.jumps;
     boolean hasOutput = value != null || error != null || isTombstone(record);
+    boolean dependedOnClock = jumps.dependsOnClock();
     if (record.logAppendTime && !setup.read().eventTime().logTimeFromValues()) {
       jumps.advanceTrustedTime(time);
     }
-    if (hasOutput && jumps.mustHoldRecord(time)) {
+    if (hasOutput && (jumps.mustHoldRecord(time) || spilled.hasDecidedRecords())) {
       byte[] decodedValue = value == null ? null : getValueCodec().toBytes(value);
+      HeldRecord held = HeldRecord.copyRecord(partition, record, decodedValue, error);
       jumps.addRecord(
           new TimeJumpFilter.Entry(
-              time, HeldRecord.copyRecord(partition, record, decodedValue, error)),
+              time, jumps.mustSpillRecords() ? spilled.spillRecord(partition.index, held) : held),
           false);
     } else {
       emitDecoded(partition, record, value, error, time, jumps.addEmittedRecord(time, !hasOutput));
     }
+    if ((!dependedOnClock && jumps.dependsOnClock()) || spilled.hasDecidedRecords()) {
+      // The next record must wait, so this one ends the poll.
+      pollEndCount = getRecordCount() + 1;
+      remainingCount = 1;
+    }
   }
 
   final void emitHeldRecord(SourcePartition partition, TimeJumpFilter.Entry entry, long logTime) {
-    HeldRecord held = requireNonNull(entry.record());
+    if (!spilled.queueRecord(partition.index, entry, logTime)) {
+      emitCopy(partition, requireNonNull(entry.record()), entry.time(), logTime);
+    }
+  }
+
+  /** Emits the oldest spilled record that is decided. */
+  final void emitSpilledRecord(IntFunction<SourcePartition> getPartition) {
+    SpilledHeldRecords.DecidedRecord record = spilled.removeDecidedRecord();
+    emitCopy(
+        getPartition.apply(record.id().partition()),
+        spilled.removeRecord(record.id()),
+        record.time(),
+        record.logTime());
+  }
+
+  private void emitCopy(SourcePartition partition, HeldRecord held, long time, long logTime) {
     Object value =
         held.decodedValue() == null ? null : getValueCodec().fromBytes(held.decodedValue());
-    emitDecoded(
-        partition, held.toSourceRecord(partition), value, held.error(), entry.time(), logTime);
+    emitDecoded(partition, held.toSourceRecord(partition), value, held.error(), time, logTime);
   }
 
   private void emitDecoded(

@@ -88,7 +88,8 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
             context.wakeUp(),
             eventTime.idleTimeoutMillis(),
             sequential);
-    this.provisionalJumps = new ProvisionalJumps(context, reader);
+    this.provisionalJumps =
+        new ProvisionalJumps(context, reader, shared == null ? null : shared.decisions);
     this.discovery = new PartitionDiscovery(reader, context.wakeUp(), this::updatePartitionCount);
     this.positions = new SourcePositions(context, reader, shared, jumpSettings, partitions);
     time = positions.readStartTime();
@@ -107,11 +108,17 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
 
   @Override
   public boolean runPendingWork() {
-    if (alignment.mustPause(time) || (fusedOperator != null && !fusedOperator.acceptsInput(0))) {
+    if ((alignment.mustPause(time) && !emitter.spilled.hasDecidedRecords())
+        || (fusedOperator != null && !fusedOperator.acceptsInput(0))) {
       return false;
     }
     if (storedJumps.hasRestoredRuns()) {
       storedJumps.replayRuns(this::getPartition);
+    }
+    if (emitter.spilled.hasDecidedRecords()) {
+      emitter.emitSpilledRecord(this::getPartition);
+      updateTime();
+      return true;
     }
     if (fusedOperator != null && !eventTime.logTimeFromValues()) {
       deferral.startPoll(fusedOperator.getReleasedTime());
@@ -124,16 +131,16 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
       current.setDerived(0, 0);
       throw PositionErrors.createFailure(context, exception);
     }
-    // The copies of a shared source reach the end of a log at different offsets.
-    if (!hasMore && shared == null) {
-      provisionalJumps.confirmJumps(partitions);
+    provisionalJumps.confirmJumps(partitions, hasMore);
+    if (shared != null) {
+      shared.decisions.advanceDecisions(shared.reader);
     }
     if (eventTime.idleTimeoutMillis() > 0) {
       idleness.advanceIdlePartitions(partitions, hasMore);
     }
     deferral.finishPoll(hasMore);
     updateTime();
-    return hasMore;
+    return hasMore || emitter.spilled.hasDecidedRecords();
   }
 
   @Override
@@ -143,6 +150,10 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
 
   @Override
   public boolean prepareSnapshot() {
+    if (emitter.spilled.hasDecidedRecords() && context.signals().isDraining()) {
+      // A cut and a repair need all decided records behind the source.
+      return true;
+    }
     return fusedOperator != null
         && !context.signals().isDraining()
         && !alignment.mustPause(time)
@@ -213,6 +224,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
             frontier.lowerOffset(
                 partition.origin,
                 storedJumps.hasRestoredRuns() ? 0 : partition.findFrontierOffset()));
+    emitter.spilled.updateFrontier(frontier);
   }
 
   @Override
@@ -220,6 +232,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     positions.writeSnapshot(snapshot, time);
     deferral.handleSnapshot();
     storedJumps.writeRuns(partitions, snapshot);
+    emitter.spilled.writeSnapshot(snapshot);
     floor.writeSnapshot(snapshot);
     if (sequential != null) {
       sequential.writeSnapshot(snapshot);
@@ -237,11 +250,18 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   @Override
   public @Nullable String getStallCause() {
     String cause = reader.getStallCause();
-    return cause.isEmpty() ? null : cause;
+    if (!cause.isEmpty()) {
+      return cause;
+    }
+    return shared == null ? null : shared.decisions.getStallCause();
   }
 
   @Override
   public void close() {
+    if (shared != null) {
+      shared.decisions.close();
+    }
+    emitter.spilled.releaseBlobs();
     reader.close();
   }
 
@@ -329,6 +349,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   }
 
   private void updateTime() {
+    if (emitter.spilled.hasDecidedRecords()) {
+      return;
+    }
     long confirmedTime =
         eventTime.fixedPartitions() ? Times.END : discovery.confirmTime(time, findMinLogTime());
     // The confirmation can add partitions, which start at the previous time.

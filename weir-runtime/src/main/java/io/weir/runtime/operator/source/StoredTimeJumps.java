@@ -3,6 +3,7 @@ package io.weir.runtime.operator.source;
 import io.weir.api.io.Codec;
 import io.weir.codec.Codecs;
 import io.weir.runtime.operator.source.TimeJumpFilter.Entry;
+import io.weir.runtime.record.OrderedOffsets;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.runtime.upgrade.RetentionRules;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Stores and restores the histories and undecided runs of a source task's {@link TimeJumpFilter}s.
@@ -68,6 +70,22 @@ final class StoredTimeJumps {
     }
   }
 
+  /** Returns, by partition, the log's offset of the first record that {@code state} holds. */
+  static Map<Integer, Long> readFirstHeldOffsets(RestoredState state) {
+    var offsets = new TreeMap<Integer, Long>();
+    for (RestoredState.Section<State> section : state.readSections(SECTION, State.class)) {
+      for (Run run : section.value().runs()) {
+        for (Entry entry : run.entries()) {
+          if (entry.record() != null) {
+            offsets.putIfAbsent(
+                run.partition(), OrderedOffsets.getLogOffset(entry.record().offset()));
+          }
+        }
+      }
+    }
+    return offsets;
+  }
+
   void restoreHistories(IntFunction<SourcePartition> getPartition) {
     restoredHistories.forEach(
         stored -> getPartition.apply(stored.partition()).jumps.restoreHistory(stored.history()));
@@ -118,28 +136,40 @@ final class StoredTimeJumps {
     }
   }
 
-  private Run migrateRun(Run run, String schema, Map<String, String> jobParameters) {
+  /**
+   * Returns what converts a held record of {@code partition} from the stored {@code schema}. Throws
+   * an IllegalStateException if that needs a consent that {@code jobParameters} lack.
+   */
+  static UnaryOperator<HeldRecord> createMigration(
+      int partition, String schema, Class<Object> recordType, Map<String, String> jobParameters) {
     if (schema.equals(Codecs.getSchema(recordType))) {
-      return run;
+      return UnaryOperator.identity();
     }
     // The plan in a savepoint of an earlier release lacks the schema.
     String loss = RetentionRules.findHeldRecordLoss(schema, recordType, jobParameters);
     if (loss != null) {
       throw new IllegalStateException(
           "the records that partition=%d holds at a time jump %s, or return to their type until further records have decided the jump"
-              .formatted(run.partition(), loss));
+              .formatted(partition, loss));
     }
     Codec<Object> codec = Codecs.forStoredSchema(recordType, schema);
-    return new Run(
-        run.partition(), run.entries().stream().map(entry -> migrateEntry(entry, codec)).toList());
+    return record ->
+        record.decodedValue() == null
+            ? record
+            : record.withDecodedValue(codec.toBytes(codec.fromBytes(record.decodedValue())));
   }
 
-  private static Entry migrateEntry(Entry entry, Codec<Object> codec) {
-    HeldRecord record = entry.record();
-    if (record == null || record.decodedValue() == null) {
-      return entry;
-    }
-    byte[] migrated = codec.toBytes(codec.fromBytes(record.decodedValue()));
-    return new Entry(entry.time(), record.withDecodedValue(migrated));
+  private Run migrateRun(Run run, String schema, Map<String, String> jobParameters) {
+    UnaryOperator<HeldRecord> migration =
+        createMigration(run.partition(), schema, recordType, jobParameters);
+    return new Run(
+        run.partition(),
+        run.entries().stream()
+            .map(
+                entry ->
+                    entry.record() == null
+                        ? entry
+                        : new Entry(entry.time(), migration.apply(entry.record())))
+            .toList());
   }
 }

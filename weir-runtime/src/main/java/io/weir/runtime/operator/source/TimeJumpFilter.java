@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Advances the log time of one partition. A time beyond the jump limit starts a <em>run</em>, which
- * the following records confirm or refute. Apart from {@link #confirmProvisionalTime}, the
- * decisions depend only on the sequence of entries.
+ * the following records confirm or refute. The decisions depend only on the sequence of entries,
+ * except for {@link #confirmProvisionalTime} and the test whether a held record is in the future.
  */
 final class TimeJumpFilter {
   /** The time of a record that has none, such as a malformed one. */
@@ -24,6 +24,9 @@ final class TimeJumpFilter {
   static final int MAX_RUN_LENGTH = 1_000;
 
   private static final long MAX_HELD_BYTES = 4 * 1024 * 1024;
+
+  /** A longer lead that a record refutes is taken for a wrong date, such as a wrong year. */
+  private static final long MAX_OUTAGE_MILLIS = TimeUnit.DAYS.toMillis(30);
 
   /** The reporting interval that a partition may have until its history is complete. */
   private static final long INITIAL_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(15);
@@ -45,6 +48,12 @@ final class TimeJumpFilter {
 
   /** The highest jump of the run that needs no successor, or {@link #NO_TIME}. */
   private long provisionalTime = NO_TIME;
+
+  /** In a shared source, the wall clock of the decision that covers the next record. */
+  private long agreedMillis;
+
+  /** In a shared source, the wall clock that all copies use for the current record. */
+  private long sharedClockMillis;
 
   /** The indexes of the run's jumps. */
   private BitSet jumpIndexes = new BitSet();
@@ -110,11 +119,31 @@ final class TimeJumpFilter {
         && run.isEmpty()
         && isPlausible(time)
         && !settings.rules().keepsLogTimeOrder()) {
-      // Nothing would release the only record of a partition.
+      // A partition's only record does not wait for a decision in the store.
       return false;
     }
     return heldBytes > 0
         || (settings.rules().holdsJumpRecords() && (!run.isEmpty() || isJump(time)));
+  }
+
+  /**
+   * Returns true if the copies of a shared source must agree on a wall clock for the next record.
+   */
+  boolean dependsOnClock() {
+    return settings.shared()
+        && (provisionalTime != NO_TIME
+            || (heldBytes > 0
+                && maxJumpTime > settings.getMaxFirstTime()
+                && !isPlausible(maxJumpTime)));
+  }
+
+  void setAgreedMillis(long epochMillis) {
+    agreedMillis = epochMillis;
+  }
+
+  /** Returns true if the run's further records must leave the heap. */
+  boolean mustSpillRecords() {
+    return heldBytes > MAX_HELD_BYTES;
   }
 
   /** Returns the offset of the first held record, or {@code Long.MAX_VALUE}. */
@@ -132,8 +161,9 @@ final class TimeJumpFilter {
   long addEmittedRecord(long time, boolean heartbeat) {
     boolean jump = isJump(time);
     long clamped = partition.clampTime(time);
+    // A jump that this record contradicts may still be refuted, and so cannot make it late.
     long confirmedLogTime =
-        maxJumpTime <= Times.addMillis(clamped, findMaxStep())
+        maxJumpTime <= Times.addMillis(clamped, findMaxStep()) && !contradictsRun(clamped)
             ? Math.max(clamped, maxJumpTime)
             : clamped;
     addRecord(new Entry(time, null), heartbeat);
@@ -147,15 +177,10 @@ final class TimeJumpFilter {
 
   /** Adds the partition's next record. */
   void addRecord(Entry entry, boolean heartbeat) {
+    sharedClockMillis = dependsOnClock() ? agreedMillis : maxJumpTime;
     addEntry(entry);
     if (isJump(entry.time()) && !run.isEmpty() && needsNoSuccessor(entry.time(), heartbeat)) {
-      long time = partition.clampTime(entry.time());
-      if (!settings.shared()) {
-        provisionalTime = Math.max(provisionalTime, time);
-      } else if (history.stepCount() < MIN_CONFIRMATION_COUNT
-          && (heartbeat || partition.logTime != Times.UNKNOWN)) {
-        confirmRunThrough(time);
-      }
+      provisionalTime = Math.max(provisionalTime, partition.clampTime(entry.time()));
     }
   }
 
@@ -375,26 +400,25 @@ final class TimeJumpFilter {
     run.add(entry);
     heldBytes += entry.record() == null ? 0 : entry.record().getSizeBytes();
     boolean full = run.size() >= MAX_RUN_LENGTH;
-    boolean large = heldBytes > MAX_HELD_BYTES && run.size() >= MIN_CONFIRMATION_COUNT;
     boolean first = partition.logTime == Times.UNKNOWN;
     if ((jumpCount >= MIN_CONFIRMATION_COUNT
             && (full || first || maxJumpTime - minJumpTime >= MIN_CONFIRMATION_SPAN_MILLIS))
         || (first && (jumpCount > 1 || full) && isPlausible(minJumpTime))
         || (full && supported)) {
       confirmRun();
-    } else if (full || large) {
+    } else if (full) {
       releaseRun();
     }
   }
 
   /**
-   * Emits the held records with their own times, unless those are in the future. Their size is no
+   * Emits the held records with their own times, unless those are in the future. Their number is no
    * evidence, so the run stays undecided.
    */
   private void releaseRun() {
     emitRun(
         partition.logTime,
-        Math.max(settings.getMaxCurrentTime(), findMaxOwnTime(partition.logTime)),
+        Math.max(findMaxCurrentTime(), findMaxOwnTime(partition.logTime)),
         false);
     var entries = new ArrayList<Entry>();
     var indexes = new BitSet();
@@ -417,13 +441,19 @@ final class TimeJumpFilter {
   }
 
   /**
-   * Emits the run's jumps at {@code logTime}, except those that a pause or the reporting interval
+   * Emits the run's jumps at {@code logTime}, except those that an outage or the reporting interval
    * explains: the refuting record may be the one that is delayed.
    */
   private void refuteRun(long logTime) {
     provisionalTime = NO_TIME;
+    long maxOutageTime =
+        Math.min(findMaxCurrentTime(), Times.addMillis(logTime, MAX_OUTAGE_MILLIS));
     emitRun(
-        logTime, settings.rules().keepsLogTimeOrder() ? logTime : findMaxOwnTime(logTime), true);
+        logTime,
+        settings.rules().keepsLogTimeOrder()
+            ? logTime
+            : Math.max(findMaxOwnTime(logTime), maxOutageTime),
+        true);
     BitSet jumps = jumpIndexes;
     List<Entry> entries = takeRun();
     for (int index = jumps.nextClearBit(0);
@@ -433,6 +463,11 @@ final class TimeJumpFilter {
         advanceLogTime(entries.get(index).time());
       }
     }
+  }
+
+  private long findMaxCurrentTime() {
+    return settings.getMaxCurrentTime(
+        settings.shared() ? sharedClockMillis : settings.epochMillis().getAsLong());
   }
 
   /** Returns the highest time of a jump that a pause or the reporting interval explains. */

@@ -1,0 +1,53 @@
+package io.weir.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.EventTime;
+import io.weir.simulation.ScriptedLog.Item;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The records of a jump that exceed the heap limit survive failures, and keep their order. */
+final class SpilledJumpTest {
+  @TempDir private Path directory;
+
+  @SeededTest(seedCount = 12)
+  void joinsEachRecordOnceWhileWorkersRestart(long seed) {
+    var scenario =
+        new UpdateScenario(
+            seed,
+            directory,
+            (self, builder) ->
+                builder.writeRows(
+                    builder.joinItems(
+                        builder.readLog(
+                            "items",
+                            self.readings,
+                            EventTime.withBoundedDisorder(Item::timestamp, Duration.ZERO)),
+                        seed % 2 == 0),
+                    "sink",
+                    Item.class));
+    ScriptedLog log = scenario.readings;
+    scenario.submitJob(Map.of());
+    log.appendItem(0);
+    scenario.advanceClock(3_000);
+    log.valueBytes = 8_000;
+    log.clockOffsetMillis = 3_600_000;
+    IntStream.range(0, 900).forEach(_ -> log.appendItem(0));
+    scenario.advanceClock(1_000);
+    scenario.cluster.restartNode(scenario.cluster.workerIds.getLast(), 100);
+    scenario.advanceClock(5_000);
+    // The last record confirms the jump, or refutes it.
+    log.clockOffsetMillis = seed / 2 % 2 == 0 ? log.clockOffsetMillis : 0;
+    log.appendItem(0);
+    scenario.advanceClock(scenario.queue.random.nextInt(300));
+    scenario.cluster.workerIds.forEach(id -> scenario.cluster.restartNode(id, 100));
+    scenario.inputEnded = true;
+    scenario.waitUntil(() -> scenario.readRows("sink").size() >= 902);
+    assertThat(scenario.readColumn("sink", "id"))
+        .isEqualTo(IntStream.range(0, 902).boxed().toList());
+  }
+}

@@ -97,21 +97,7 @@ final class PositionRepairTest {
    */
   @SeededTest(seedCount = 4)
   void publishesPendingRecordsBeforeThoseOfTheNextLog(long seed) {
-    run =
-        new ScriptedLogRun(
-            seed,
-            directory,
-            time -> time,
-            items ->
-                items
-                    .keyBy(Integer.class, Item::id)
-                    .joinTemporal(
-                        "join",
-                        items.keyBy(Integer.class, Item::id),
-                        Item.class,
-                        (item, _, context) -> context.emit(item)));
-    run.appendToAll(10);
-    run.log.clockOffsetMillis = 1_000_000_000_000L;
+    startJobAtTimeJump(seed);
     Item pending = run.appendExpected(0);
     run.runFor(3000);
     assertThat(run.observedOffsets).doesNotContainKey(pending.id());
@@ -129,6 +115,32 @@ final class PositionRepairTest {
     assertThat(run.observedOffsets).containsEntry(pending.id(), 10L);
   }
 
+  /** With an odd seed, the items before it exceed the heap limit, so the record is spilled. */
+  @SeededTest(seedCount = 4)
+  void skipsARecordThatIsHeldAtATimeJump(long seed) {
+    startJobAtTimeJump(seed);
+    int earlierCount = seed % 2 == 0 ? 0 : 600;
+    run.log.valueBytes = 8_000;
+    for (int index = 0; index < earlierCount; index++) {
+      run.appendExpected(0);
+    }
+    run.poisonId = run.log.appendItem(0).id();
+    Item next = run.appendExpected(0);
+    run.runFor(3000);
+    assertThat(run.observedOffsets).doesNotContainKey(next.id());
+    for (int index = 0; index < 8; index++) {
+      run.appendToAll(1);
+      run.runFor(2000);
+    }
+    assertThat(run.waitForFailure()).contains("injected failure");
+
+    run.repairSource(SKIP_RECORD, 0, 10L + earlierCount).join();
+    restartWorkers();
+
+    run.waitForItem(next);
+    assertThat(run.observedOffsets).containsEntry(next.id(), 11L + earlierCount);
+  }
+
   @SeededTest(seedCount = 2)
   void refusesRepairsThatDoNotFit(long seed) {
     startJob(seed);
@@ -139,6 +151,26 @@ final class PositionRepairTest {
     assertThatThrownBy(run.repairSource(SKIP_RECORD, 1, 9L)::join)
         .hasMessageContaining("already contains");
     checkOutputAfterRestart();
+  }
+
+  /** Starts a job whose source holds the next items. */
+  private void startJobAtTimeJump(long seed) {
+    run =
+        new ScriptedLogRun(
+            seed,
+            directory,
+            time -> time,
+            items ->
+                items
+                    .map(Item.class, item -> run.checkItem(item))
+                    .keyBy(Integer.class, Item::id)
+                    .joinTemporal(
+                        "join",
+                        items.keyBy(Integer.class, Item::id),
+                        Item.class,
+                        (item, _, context) -> context.emit(item)));
+    run.appendToAll(10);
+    run.log.clockOffsetMillis = 1_000_000_000_000L;
   }
 
   private void startJob(long seed) {

@@ -150,7 +150,7 @@ final class ScriptedLogRun {
     };
   }
 
-  private Item checkItem(Item item) {
+  Item checkItem(Item item) {
     if (item.id() == poisonId) {
       throw new IllegalStateException("injected failure on " + item);
     }

@@ -22,6 +22,12 @@ import org.slf4j.LoggerFactory;
 
 /** Applies an attempt's repairs to the positions that a source task restores. May block. */
 final class PositionRepairs {
+  /** The restored records that wait for the decision on a time jump. */
+  interface HeldRecords {
+    /** Returns true if it has removed the record with that ordered offset. */
+    boolean removeRecord(int partition, long orderedOffset);
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(PositionRepairs.class);
   private static final Set<Repair.Action> ACTIONS =
       Set.of(
@@ -33,8 +39,11 @@ final class PositionRepairs {
   private final OperatorContext context;
   private final Source<?> source;
   private final List<Repair> repairs;
+  private final HeldRecords heldRecords;
 
-  PositionRepairs(OperatorContext context, Source<?> source, int partitionCount) {
+  PositionRepairs(
+      OperatorContext context, Source<?> source, int partitionCount, HeldRecords heldRecords) {
+    this.heldRecords = heldRecords;
     this.context = context;
     this.source = source;
     repairs =
@@ -119,9 +128,13 @@ final class PositionRepairs {
         start.adjustment());
   }
 
-  private static PartitionStart skipRecord(Repair repair, PartitionStart start) {
+  private PartitionStart skipRecord(Repair repair, PartitionStart start) {
     long offset = requireNonNull(repair.offset());
     if (offset < start.position().nextOffset()) {
+      if (heldRecords.removeRecord(
+          start.position().partition(), start.adjustment().offsetBase() + offset)) {
+        return start;
+      }
       throw new RepairException(
           repair,
           "the checkpoint is at offset=%d and already contains the record at offset=%d: update the job to handle it"

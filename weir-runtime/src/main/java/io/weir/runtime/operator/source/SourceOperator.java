@@ -93,7 +93,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     this.discovery = new PartitionDiscovery(reader, context.wakeUp(), this::updatePartitionCount);
     this.positions = new SourcePositions(context, reader, shared, jumpSettings, partitions);
     time = positions.readStartTime();
-    positions.restorePartitions(read.source(), time);
+    positions.restorePartitions(read.source(), time, this::removeHeldRecord);
     storedJumps.restoreHistories(this::getPartition);
     FinishedPartitions.checkRestore(context, partitions, read.source());
     floor = TimestampFloor.restoreFloor(context, time, eventTime.latenessMillis());
@@ -359,6 +359,12 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     if (fusedOperator != null) {
       fusedOperator.advanceTime(0, time);
     }
+  }
+
+  /** A spilled record of an undecided run is in both collections. */
+  private boolean removeHeldRecord(int partition, long orderedOffset) {
+    boolean spilled = emitter.spilled.discardRecord(partition, orderedOffset);
+    return storedJumps.discardRecord(partition, orderedOffset) || spilled;
   }
 
   private SourcePartition getPartition(int partition) {

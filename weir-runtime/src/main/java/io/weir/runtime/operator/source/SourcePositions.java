@@ -59,7 +59,7 @@ final class SourcePositions {
   }
 
   /** A partition without a stored position starts at the log time {@code time}. */
-  void restorePartitions(Source<?> source, long time) {
+  void restorePartitions(Source<?> source, long time, PositionRepairs.HeldRecords heldRecords) {
     var positions = new HashMap<Integer, SourcePartition.Position>();
     readStates()
         .forEach(
@@ -73,7 +73,7 @@ final class SourcePositions {
     Map<Integer, String> logIdentities = LogIdentities.readIdentities(context.restored());
     Map<Integer, OffsetAdjustment> adjustments =
         OffsetAdjustment.readAdjustments(context.restored());
-    var repairs = new PositionRepairs(context, source, partitionCount);
+    var repairs = new PositionRepairs(context, source, partitionCount, heldRecords);
     addPartitions(
         partitionCount,
         index ->

@@ -102,6 +102,18 @@ final class SpilledHeldRecords {
     return record;
   }
 
+  /** Returns true if it has discarded the record with that ordered offset. */
+  boolean discardRecord(int partition, long orderedOffset) {
+    var id = new RecordId(partition, orderedOffset);
+    Blob blob = blobs.remove(id);
+    if (blob == null) {
+      return false;
+    }
+    blob.releaseBlob();
+    decided.removeIf(record -> record.id().equals(id));
+    return true;
+  }
+
   void updateFrontier(Frontier frontier) {
     for (DecidedRecord record : decided) {
       frontier.lowerOffset(

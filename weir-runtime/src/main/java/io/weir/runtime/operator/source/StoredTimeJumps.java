@@ -93,6 +93,26 @@ final class StoredTimeJumps {
         (partition, evidence) -> getPartition.apply(partition).jumps.restoreEvidence(evidence));
   }
 
+  /**
+   * Returns true if it has discarded the restored record with that ordered offset. Its time stays
+   * in the run, so the other records keep their log times.
+   */
+  boolean discardRecord(int partition, long orderedOffset) {
+    for (int runIndex = 0; runIndex < restoredRuns.size(); runIndex++) {
+      Run run = restoredRuns.get(runIndex);
+      for (int index = 0; run.partition() == partition && index < run.entries().size(); index++) {
+        Entry entry = run.entries().get(index);
+        if (entry.record() != null && entry.record().offset() == orderedOffset) {
+          var entries = new ArrayList<>(run.entries());
+          entries.set(index, new Entry(entry.time(), null));
+          restoredRuns.set(runIndex, new Run(partition, entries));
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   boolean hasRestoredRuns() {
     return !restoredRuns.isEmpty();
   }

@@ -7,6 +7,10 @@
   - `OpenJarClassLoader` replaces exit calls by calls that throw an error. `JobScope` marks the threads of an attempt and those that they start, whose exceptions then fail that attempt. Errors of sinks and of `close` are caught like exceptions.
   - For the other causes, the worker sends a `CrashReport` with the attempt of the failed thread. After a crash or an exhausted heap it can run no Java code, so the JVM's `OnError` command suspends it and starts `CrashReporter`, which reads the thread's name from the error file.
   - `CrashPolicy` stops the job after crashes of two attempts on two workers. Every replica keeps the reports, and the stop is in the job's record.
+- **Failed attempts.** An independent review of the first fix (a model) found three more cases.
+  - A crash in a job's own thread counted for the newest job, and so stopped healthy jobs. `JobRegistry` now attributes it by the stack trace, and the leader makes no choice without evidence.
+  - A thread that inherited no mark, as from the common pool, counted as the worker's own and ended it. The outermost frame of its exception now decides.
+  - An update's warm-up ran the new JAR on all workers at once. One worker now tries it first, so a warm-up takes twice as long.
 - **Rejected designs.**
   - Counting the attempts that lose a process. Three quick kills and three crashes give the leader the same heartbeats and refused connections, so it would stop a healthy job in a rolling restart. All jobs lose the same workers, so it would not identify the job either.
   - Placing the suspects on separate workers. Each round costs a worker, and a large job on half of the workers can exhaust their heap itself.

@@ -36,6 +36,9 @@ public final class FaultyJob implements Job {
 
     @Override
     public SinkEncoder<Row> createEncoder() {
+      if (fault.equals("encoder")) {
+        causeFault("heap");
+      }
       return sink.createEncoder();
     }
 
@@ -91,6 +94,14 @@ public final class FaultyJob implements Job {
             "output", new CheckingSink(FileSink.of(output, FileFormat.ofCsv(Row.class)), fault));
   }
 
+  private static void runInThread(Thread.Builder builder, Runnable action) {
+    try {
+      builder.start(action).join();
+    } catch (InterruptedException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+
   private static void checkClassLoader() {
     ClassLoader loader = Thread.currentThread().getContextClassLoader();
     if (!FaultyJob.class.getClassLoader().equals(loader)) {
@@ -111,6 +122,12 @@ public final class FaultyJob implements Job {
         while (true) {
           LockSupport.park();
         }
+      }
+      case "thread-native" -> runInThread(Thread.ofPlatform(), () -> causeFault("native"));
+      case "unmarked-thread" -> {
+        runInThread(
+            Thread.ofPlatform().inheritInheritableThreadLocals(false), () -> causeFault("exit"));
+        throw new IllegalStateException("the worker has survived");
       }
       case "heap" -> {
         for (var arrays = new ArrayList<byte[]>(); ; ) {

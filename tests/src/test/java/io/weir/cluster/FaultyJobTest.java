@@ -27,7 +27,15 @@ final class FaultyJobTest {
   @Test
   void failsTheJobAtAnExitOrAnUncaughtException() throws IOException {
     Map<String, String> causesByFault =
-        Map.of("exit", "System.exit(1)", "sink", "Runtime.halt(2)", "thread", "injected");
+        Map.of(
+            "exit",
+            "System.exit(1)",
+            "sink",
+            "Runtime.halt(2)",
+            "thread",
+            "injected",
+            "unmarked-thread",
+            "survived");
     try (var cluster = new TestCluster(directory, false)) {
       startCluster(cluster, 1);
       for (String fault : causesByFault.keySet()) {
@@ -53,8 +61,22 @@ final class FaultyJobTest {
     }
   }
 
+  @Test
+  void refusesAnUpdateThatCrashesAWorkerInItsWarmUp() throws IOException {
+    try (var cluster = new TestCluster(directory, false)) {
+      startCluster(cluster, 3);
+      submitJob(cluster, "job", "none").requireSuccess();
+      Path jar = JobJars.writeJar(FaultyJob.class, directory, SinkOutageJob.class);
+      assertThat(cluster.runWeir("job update job --param fault=encoder --jar " + jar).output())
+          .contains("continues unchanged", "OutOfMemoryError");
+      assertThat(countLiveWorkers(cluster)).isGreaterThanOrEqualTo(2);
+      appendRow(2);
+      waitForOutput("job", "1", "2");
+    }
+  }
+
   @ParameterizedTest
-  @CsvSource({"heap, OutOfMemoryError", "native, SIGSEGV", "reflection, System.exit"})
+  @CsvSource({"heap, OutOfMemoryError", "thread-native, SIGSEGV", "reflection, System.exit"})
   void stopsTheJobThatKeepsEndingWorkers(String fault, String expectedCause) throws IOException {
     try (var cluster = new TestCluster(directory, false)) {
       startCluster(cluster, 3);

@@ -98,6 +98,15 @@ final class CrashPolicyTest {
     assertThat(listStoppedNames()).containsExactly("faulty");
   }
 
+  @Test
+  void stopsNoneOfSeveralJobsWithoutEvidence() {
+    cluster.submitJob("first");
+    cluster.submitJob("second");
+    crashWorker(0, null, false);
+    crashWorker(1, null, false);
+    assertThat(listStoppedNames()).isEmpty();
+  }
+
   @SeededTest(seedCount = 8)
   void continuesExactlyAfterTheStop(long seed, @TempDir Path directory) {
     var scenario = new RescueScenario(seed, directory);
@@ -134,6 +143,7 @@ final class CrashPolicyTest {
         new ControlMessage.CrashReport(
             node.getLocalAddress().id(),
             deployment == null ? null : new AttemptId(deployment.job().id(), deployment.attempt()),
+            List.of(),
             outOfMemory,
             "an injected crash",
             "");

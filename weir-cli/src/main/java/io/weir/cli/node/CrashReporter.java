@@ -79,7 +79,11 @@ public final class CrashReporter {
   }
 
   /** Makes this worker survive its jobs' threads, and report the ends that its jobs cause. */
-  static void installHandlers(Network network, List<NodeAddress> coordinators) {
+  static void installHandlers(Network network, NodeOptions options) throws IOException {
+    List<NodeAddress> coordinators = options.getCoordinators();
+    var registry = new JobRegistry(options.dataDirectory);
+    registry.clearFile();
+    JobScope.setUsageListener(registry);
     Thread.UncaughtExceptionHandler terminator = Thread.getDefaultUncaughtExceptionHandler();
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> {
@@ -111,6 +115,7 @@ public final class CrashReporter {
           new ControlMessage.CrashReport(
               network.getLocalAddress().id(),
               attempt,
+              List.of(),
               failure instanceof OutOfMemoryError,
               cause,
               stackTrace);
@@ -126,6 +131,8 @@ public final class CrashReporter {
     if (report == null) {
       return;
     }
+    List<String> suspects =
+        new JobRegistry(options.dataDirectory).findSuspects(report.stackTrace());
     ClusterStore store = ClusterStore.waitForIdentity(ObjectStores.openStore(options.store));
     String id = options.id + " crash reporter";
     var network =
@@ -138,7 +145,7 @@ public final class CrashReporter {
             options.loadTlsContext());
     network.startNetwork();
     var _ = SameStoreNetwork.announceProcess(network, store.store(), new ThreadScheduler(id, 1));
-    sendReport(network, options.getCoordinators(), report, REPLY_TIMEOUT);
+    sendReport(network, options.getCoordinators(), report.withSuspects(suspects), REPLY_TIMEOUT);
   }
 
   /** Waits for all replicas or the timeout, and ignores all further control messages. */

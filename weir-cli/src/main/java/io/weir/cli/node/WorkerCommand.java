@@ -113,7 +113,7 @@ public final class WorkerCommand {
     StateBackend backend =
         createBackend(options.dataDirectory, store, plan, diskCacheGib, scheduler);
     MemoryGuard.startGuard(plan, backend.getMemory(), scheduler);
-    CrashReporter.installHandlers(network, options.getCoordinators());
+    CrashReporter.installHandlers(network, options);
     session.startSession(
         new WorkerRuntime(
             scheduler,

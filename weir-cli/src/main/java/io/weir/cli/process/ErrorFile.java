@@ -56,6 +56,7 @@ public record ErrorFile(String text) {
     return new ControlMessage.CrashReport(
         workerId,
         AttemptId.parseThreadName(findGroup("^Current thread .*JavaThread \"(.*)\"")),
+        List.of(),
         !memory.isEmpty() || signal.isEmpty(),
         cause,
         frames.substring(0, Math.min(frames.length(), MAX_STACK_TRACE_LENGTH)));

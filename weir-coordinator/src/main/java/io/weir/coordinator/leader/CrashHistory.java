@@ -81,6 +81,10 @@ final class CrashHistory {
     return List.copyOf(crashes);
   }
 
+  boolean hasCrashed(NodeAddress address) {
+    return crashes.stream().anyMatch(crash -> address.equals(crash.address()));
+  }
+
   /** Returns true if the message of {@code error} is from {@link #describeEnd}. */
   static boolean describesEnd(JobError error) {
     return error.message().startsWith(END_PREFIX);

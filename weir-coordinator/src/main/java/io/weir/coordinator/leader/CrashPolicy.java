@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,19 +64,35 @@ final class CrashPolicy {
     }
   }
 
-  /** Without a marked thread, it prefers a job that other crashes name, and then the newest. */
+  /**
+   * Without a marked thread, it prefers a job that other crashes name, and then the newest. It
+   * chooses among several only if something points to the job.
+   */
   private @Nullable RegionGroup findSuspect(Crash crash, List<Crash> history) {
     if (crash.report().threadAttempt() != null) {
       return findThreadJob(crash);
     }
-    return jobs.listJobs().stream()
-        .filter(job -> isRunning(job) && !listAttempts(crash, job).isEmpty())
+    ToLongFunction<RegionGroup> countNamings =
+        job -> history.stream().filter(other -> job.equals(findThreadJob(other))).count();
+    List<RegionGroup> candidates =
+        jobs.listJobs().stream().filter(job -> isCandidate(crash, job)).toList();
+    return candidates.stream()
+        .filter(CrashPolicy::isRunning)
+        .filter(
+            job ->
+                candidates.size() == 1
+                    || !crash.report().suspectJobIds().isEmpty()
+                    || countNamings.applyAsLong(job) > 0)
         .max(
-            Comparator.comparingLong(
-                    (RegionGroup job) ->
-                        history.stream().filter(other -> job.equals(findThreadJob(other))).count())
+            Comparator.comparingLong(countNamings)
                 .thenComparingLong(job -> job.getSpec().sequence()))
         .orElse(null);
+  }
+
+  private static boolean isCandidate(Crash crash, RegionGroup job) {
+    List<String> suspectIds = crash.report().suspectJobIds();
+    return !listAttempts(crash, job).isEmpty()
+        && (suspectIds.isEmpty() || suspectIds.stream().anyMatch(id -> job.findRegion(id) != null));
   }
 
   /**
@@ -85,7 +102,7 @@ final class CrashPolicy {
     List<AttemptId> attempts = listAttempts(earlier, job);
     RegionGroup named = findThreadJob(earlier);
     boolean implicated =
-        earlier.report().threadAttempt() == null
+        (earlier.report().threadAttempt() == null && isCandidate(earlier, job))
             || job.equals(named)
             || (named != null && isUncertain(earlier) && !isRunning(named));
     return implicated

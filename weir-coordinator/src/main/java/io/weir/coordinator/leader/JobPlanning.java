@@ -49,7 +49,7 @@ final class JobPlanning {
   private final Map<Long, Request> requests = new LinkedHashMap<>();
 
   /** By JAR, for the workers that have been asked to load it. */
-  private final Map<String, Map<NodeAddress, CompletableFuture<?>>> warmUps = new HashMap<>();
+  private final Map<String, Map<NodeAddress, CompletableFuture<Boolean>>> warmUps = new HashMap<>();
 
   private long lastRequestId;
 
@@ -97,20 +97,32 @@ final class JobPlanning {
 
   /**
    * Has the available workers load what {@code spec} needs, so that no record waits for that. It
-   * skips those that run the same JAR in {@code current}, and asks each only once. Never fails.
+   * skips those that run the same JAR in {@code current}, and asks each only once. One worker is
+   * first: the others follow only if it answers, and the result fails only if it crashes.
    */
   CompletableFuture<?> warmUpWorkers(JobSpec spec, JobPlan plan, Deployment current) {
-    Map<NodeAddress, CompletableFuture<?>> byWorker =
-        warmUps.computeIfAbsent(spec.jarObject(), _ -> new HashMap<>());
-    Set<NodeAddress> warm =
-        spec.jarObject().equals(current.job().jarObject())
-            ? new HashSet<>(current.placement().workers())
-            : Set.of();
-    return CompletableFuture.allOf(
-        context.listAvailableWorkers().stream()
-            .filter(worker -> !warm.contains(worker))
-            .map(worker -> byWorker.computeIfAbsent(worker, _ -> warmUpWorker(worker, spec, plan)))
-            .toArray(CompletableFuture<?>[]::new));
+    NodeAddress first =
+        listOtherWorkers(spec, current).stream()
+            .filter(worker -> !getWarmUps(spec).containsKey(worker))
+            .findFirst()
+            .orElse(null);
+    if (first == null) {
+      return warmUpAll(spec, plan, current);
+    }
+    return getWarmUps(spec)
+        .computeIfAbsent(first, _ -> warmUpWorker(first, spec, plan))
+        .thenCompose(
+            answered -> {
+              if (!answered && context.workers.crashes.hasCrashed(first)) {
+                throw new RefusalException(
+                    "job %s continues unchanged: while it created the tasks of the update, %s"
+                        .formatted(spec.name(), context.workers.crashes.describeEnd(first)));
+              }
+              return CompletableFuture.allOf(
+                  answered
+                      ? warmUpAll(spec, plan, current)
+                      : CompletableFuture.completedFuture(null));
+            });
   }
 
   /** Fails if a sink of {@code region} would repeat output after the savepoint {@code base}. */
@@ -181,7 +193,32 @@ final class JobPlanning {
         .sum();
   }
 
-  private CompletableFuture<?> warmUpWorker(NodeAddress worker, JobSpec spec, JobPlan plan) {
+  private CompletableFuture<?> warmUpAll(JobSpec spec, JobPlan plan, Deployment current) {
+    return CompletableFuture.allOf(
+        listOtherWorkers(spec, current).stream()
+            .map(
+                worker ->
+                    getWarmUps(spec).computeIfAbsent(worker, _ -> warmUpWorker(worker, spec, plan)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private Map<NodeAddress, CompletableFuture<Boolean>> getWarmUps(JobSpec spec) {
+    return warmUps.computeIfAbsent(spec.jarObject(), _ -> new HashMap<>());
+  }
+
+  /** Returns the available workers that do not run the JAR of {@code spec} in {@code current}. */
+  private List<NodeAddress> listOtherWorkers(JobSpec spec, Deployment current) {
+    Set<NodeAddress> warm =
+        spec.jarObject().equals(current.job().jarObject())
+            ? new HashSet<>(current.placement().workers())
+            : Set.of();
+    return context.listAvailableWorkers().stream()
+        .filter(worker -> !warm.contains(worker))
+        .toList();
+  }
+
+  /** The result is true if the worker has answered in time. */
+  private CompletableFuture<Boolean> warmUpWorker(NodeAddress worker, JobSpec spec, JobPlan plan) {
     var deployment =
         new Deployment(spec, 0, plan, Placer.placeTasks(plan, List.of(worker), null), null);
     return callWorker(
@@ -189,7 +226,7 @@ final class JobPlanning {
             requestId -> new ControlMessage.WarmUpRequest(requestId, deployment),
             WARM_UP_TIMEOUT_SECONDS,
             false)
-        .handle((_, _) -> worker);
+        .handle((_, failure) -> failure == null);
   }
 
   private CompletableFuture<PlannedJob> callAnyWorker(

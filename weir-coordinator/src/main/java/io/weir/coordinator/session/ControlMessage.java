@@ -88,14 +88,20 @@ public sealed interface ControlMessage {
    * Says why a worker ends by itself. Each replica answers with {@link CrashRecorded}.
    *
    * @param threadAttempt the one that the failed thread worked for, or null if that is unknown
+   * @param suspectJobIds in the latter case, the regions whose code that thread may have run
    */
   record CrashReport(
       String workerId,
       @Nullable AttemptId threadAttempt,
+      List<String> suspectJobIds,
       boolean outOfMemory,
       String cause,
       String stackTrace)
-      implements ControlMessage {}
+      implements ControlMessage {
+    public CrashReport withSuspects(List<String> jobIds) {
+      return new CrashReport(workerId, threadAttempt, jobIds, outOfMemory, cause, stackTrace);
+    }
+  }
 
   record CrashRecorded() implements ControlMessage {}
 

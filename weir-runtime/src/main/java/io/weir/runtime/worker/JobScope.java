@@ -3,6 +3,8 @@ package io.weir.runtime.worker;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.protocol.job.AttemptId;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,13 @@ import org.slf4j.LoggerFactory;
 public final class JobScope implements Scheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobScope.class);
 
+  /** Is told, repeatedly, that a job's class is in use and that the job creates a thread. */
+  public interface UsageListener {
+    void recordUsage(String jobId, Class<?> jobClass, boolean startsThread);
+  }
+
+  private static volatile UsageListener usageListener = (_, _, _) -> {};
+
   /** {@code inherited} is true in a thread that the job has started. */
   private record Binding(JobScope scope, boolean inherited) {}
 
@@ -23,7 +32,11 @@ public final class JobScope implements Scheduler {
       new InheritableThreadLocal<>() {
         @Override
         protected @Nullable Binding childValue(@Nullable Binding parent) {
-          return parent == null ? null : new Binding(parent.scope(), true);
+          if (parent == null) {
+            return null;
+          }
+          parent.scope().handleThreadCreation();
+          return new Binding(parent.scope(), true);
         }
       };
 
@@ -31,7 +44,8 @@ public final class JobScope implements Scheduler {
   private final AttemptId attemptId;
   private final String threadNameSuffix;
   private final Binding binding = new Binding(this, false);
-  private volatile @Nullable ClassLoader classLoader;
+  private volatile @Nullable Class<?> jobClass;
+  private volatile boolean hasCreatedThread;
   private volatile @Nullable Consumer<Throwable> failureListener;
 
   /** The attempt is 0 for planning and the other calls outside an attempt. */
@@ -39,6 +53,11 @@ public final class JobScope implements Scheduler {
     this.scheduler = scheduler;
     this.attemptId = attemptId;
     threadNameSuffix = attemptId.formatThreadNameSuffix();
+  }
+
+  /** Sets the listener of this process. */
+  public static void setUsageListener(UsageListener listener) {
+    usageListener = listener;
   }
 
   /** Returns the attempt that the current thread works for or has failed in, or null. */
@@ -54,7 +73,9 @@ public final class JobScope implements Scheduler {
   public static boolean handleUncaughtException(Throwable failure) {
     Thread thread = Thread.currentThread();
     Binding current = BINDING.get();
-    if (current == null ? !(thread instanceof ForkJoinWorkerThread) : !current.inherited()) {
+    if (current == null
+        ? !(thread instanceof ForkJoinWorkerThread || startsInJobCode(failure))
+        : !current.inherited()) {
       return false;
     }
     Consumer<Throwable> listener = current == null ? null : current.scope().failureListener;
@@ -77,9 +98,10 @@ public final class JobScope implements Scheduler {
   }
 
   /** Applies to the current action, which must be one of this scope, and to all later ones. */
-  void setClassLoader(ClassLoader loader) {
-    classLoader = loader;
-    Thread.currentThread().setContextClassLoader(loader);
+  void setJobClass(Class<?> loadedClass) {
+    jobClass = loadedClass;
+    Thread.currentThread().setContextClassLoader(loadedClass.getClassLoader());
+    reportUsage(false);
   }
 
   @Override
@@ -119,6 +141,40 @@ public final class JobScope implements Scheduler {
     scheduler.scheduleAction(delayNanos, action);
   }
 
+  /** Returns true if the outermost frame outside the JDK is not from the worker's class path. */
+  private static boolean startsInJobCode(Throwable failure) {
+    String workerLoaderName = JobScope.class.getClassLoader().getName();
+    return List.of(failure.getStackTrace()).reversed().stream()
+        .filter(frame -> frame.getModuleName() == null)
+        .limit(1)
+        .anyMatch(frame -> !Objects.equals(frame.getClassLoaderName(), workerLoaderName));
+  }
+
+  /** Ignores the threads of Weir's connectors. */
+  private void handleThreadCreation() {
+    ClassLoader workerLoader = JobScope.class.getClassLoader();
+    if (!hasCreatedThread
+        && StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+            .walk(
+                frames ->
+                    frames
+                        .map(StackWalker.StackFrame::getDeclaringClass)
+                        .dropWhile(type -> type.getNestHost().equals(JobScope.class))
+                        .filter(type -> !type.getModule().isNamed())
+                        .limit(1)
+                        .anyMatch(type -> !workerLoader.equals(type.getClassLoader())))) {
+      hasCreatedThread = true;
+      reportUsage(true);
+    }
+  }
+
+  private void reportUsage(boolean startsThread) {
+    Class<?> loadedClass = jobClass;
+    if (loadedClass != null) {
+      usageListener.recordUsage(attemptId.jobId(), loadedClass, startsThread);
+    }
+  }
+
   /**
    * An event-loop thread keeps the name after the action, since each change is a system call. An
    * exception leaves the binding to the uncaught exception handler.
@@ -129,9 +185,9 @@ public final class JobScope implements Scheduler {
       thread.setName(AttemptId.removeThreadNameSuffix(thread.getName()) + threadNameSuffix);
     }
     ClassLoader previous = thread.getContextClassLoader();
-    ClassLoader loader = classLoader;
-    if (loader != null) {
-      thread.setContextClassLoader(loader);
+    Class<?> loadedClass = jobClass;
+    if (loadedClass != null) {
+      thread.setContextClassLoader(loadedClass.getClassLoader());
     }
     BINDING.set(binding);
     action.run();

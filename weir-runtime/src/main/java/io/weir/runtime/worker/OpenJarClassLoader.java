@@ -65,7 +65,8 @@ final class OpenJarClassLoader extends URLClassLoader {
   protected Class<?> findClass(String name) throws ClassNotFoundException {
     JarEntry entry = jar.getJarEntry(toResourceName(name));
     if (entry == null) {
-      throw new ClassNotFoundException(name);
+      // The manifest's Class-Path can name further JARs.
+      return super.findClass(name);
     }
     try (InputStream input = jar.getInputStream(entry)) {
       byte[] replaced = ExitCalls.replaceCalls(input.readAllBytes());
@@ -108,8 +109,8 @@ final class OpenJarClassLoader extends URLClassLoader {
   public @Nullable URL findResource(String name) {
     URL location = super.findResource(name);
     try {
-      return location == null
-          ? null
+      return location == null || jar.getEntry(name) == null
+          ? location
           : URL.of(URI.create(location.toString()), createHandler(name, location.getFile()));
     } catch (MalformedURLException exception) {
       throw new IllegalArgumentException("resource name=" + name + " has no URL", exception);

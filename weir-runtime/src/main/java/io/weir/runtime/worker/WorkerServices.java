@@ -35,7 +35,7 @@ record WorkerServices(
   PhysicalGraph buildGraph(JobSpec job) throws IOException {
     Job instance = jobLoader.loadJob(job);
     if (scheduler instanceof JobScope scope) {
-      scope.setClassLoader(instance.getClass().getClassLoader());
+      scope.setJobClass(instance.getClass());
     }
     return new PhysicalGraph(instance, job.parameters(), job.region().name());
   }

@@ -70,6 +70,19 @@ final class OpenJarClassLoaderTest {
     }
   }
 
+  @Test
+  void followsTheClassPathOfTheManifest(@TempDir Path directory) throws Exception {
+    String source = "public class Library {}";
+    createLoader(directory, Map.of("Library.java", source)).close();
+    Path manifest = Files.writeString(directory.resolve("manifest"), "Class-Path: job.jar\n");
+    Path jar = directory.resolve("other.jar");
+    runTool("jar", "cfm", jar.toString(), manifest.toString());
+    try (var loader = new OpenJarClassLoader(jar)) {
+      assertThat(loader.loadClass("Library").getClassLoader()).isSameAs(loader);
+      assertThat(loader.getResourceAsStream("Library.java")).hasContent(source);
+    }
+  }
+
   /** The branch and the handler need stack maps, which merge one of the JAR's classes. */
   @ParameterizedTest
   @ValueSource(

@@ -99,6 +99,18 @@ final class CrashPolicyTest {
   }
 
   @Test
+  void ignoresALateCrashOfAStoppedAttempt() {
+    cluster.submitJob("job");
+    crashWorker(0, "job", false);
+    Deployment faulty = cluster.getJob("job").record().deployment();
+    crashWorker(1, "job", false);
+    cluster.callLeader(leader -> leader.updateJob("job", spec -> spec));
+    sendReport(cluster.nodes.get("worker-2"), faulty, false);
+    cluster.advanceClock(3000);
+    assertThat(listStoppedNames()).isEmpty();
+  }
+
+  @Test
   void stopsNoneOfSeveralJobsWithoutEvidence() {
     cluster.submitJob("first");
     cluster.submitJob("second");

@@ -29,6 +29,9 @@ final class CrashPolicy {
   /** A job is resumed only once, since two jobs can both be faulty. */
   private final Set<RegionGroup> resumedJobs = new HashSet<>();
 
+  /** By job, the first attempt after its last stop. */
+  private final Map<RegionGroup, Integer> stopAttempts = new HashMap<>();
+
   CrashPolicy(LeaderContext context, JobPlanning planning, JobTable jobs) {
     this.context = context;
     this.planning = planning;
@@ -39,7 +42,7 @@ final class CrashPolicy {
     LOGGER.warn("{} in {}", crash.describeCrash(), crash.attempts());
     List<Crash> history = context.workers.crashes.listCrashes();
     RegionGroup job = findSuspect(crash, history);
-    if (job == null || !isRunning(job)) {
+    if (job == null || !isRunning(job) || precedesStop(crash, job)) {
       return;
     }
     Crash earlier =
@@ -54,6 +57,7 @@ final class CrashPolicy {
         "the job is stopped with its state, since it keeps ending workers: %s, and %s. Correct it with job update, or continue with job resume"
             .formatted(earlier.describeCrash(), crash.describeCrash());
     LOGGER.error("job={}: {}", job.getName(), message);
+    stopAttempts.put(job, job.getNextAttempt());
     job.stopAfterCrashes(
         new JobError(
             message, crash.describeCrash() + "\n" + crash.report().stackTrace(), "", "", true));
@@ -87,6 +91,11 @@ final class CrashPolicy {
             Comparator.comparingLong(countNamings)
                 .thenComparingLong(job -> job.getSpec().sequence()))
         .orElse(null);
+  }
+
+  /** A call of a stopped attempt can crash its worker after the job has been corrected. */
+  private boolean precedesStop(Crash crash, RegionGroup job) {
+    return listAttempts(crash, job).getFirst().attempt() < stopAttempts.getOrDefault(job, 0);
   }
 
   private static boolean isCandidate(Crash crash, RegionGroup job) {

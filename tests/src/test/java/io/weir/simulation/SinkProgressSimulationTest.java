@@ -1,6 +1,7 @@
 package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.DataStream;
@@ -19,6 +20,7 @@ import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.Retention;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.store.MemoryStore;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -30,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -287,6 +290,25 @@ final class SinkProgressSimulationTest {
     parameters = Map.of();
 
     assertRefused(savepoint, "job permitted-", "has restored the savepoint");
+  }
+
+  /** The sink stands for two servers with a table of one name, by exchanging its contents. */
+  @Test
+  @ExpectedFailure("trial-restore-blocks-real-restore")
+  void restoresASavepointAfterATrialOnAnotherServer() {
+    startJob(0, true);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    Runnable selectFirstServer = job.sink.createBackup();
+    deleteProgress.run();
+    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
+    restoreJob("trial", savepoint);
+    runFor(1000);
+    cancelJob("trial");
+    selectFirstServer.run();
+    parameters = Map.of();
+
+    assertThatCode(() -> restoreJob("job", savepoint)).doesNotThrowAnyException();
   }
 
   @SeededTest(seedCount = 8)

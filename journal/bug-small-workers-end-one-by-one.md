@@ -13,6 +13,6 @@
 - **Cause.** Its heap dump had 30 MB. It ran two source tasks and was the first worker of a write group. The buffer memory was a quarter of the whole heap, 8 MiB, although 8 MB belong to the JVM and the libraries, and each kind of buffer sizes itself by that figure:
   3.1 MB of checkpoint parts, 2.7 MB of fetch responses, 1.8 MB for a sink, 1.6 MB of channels and links, and 1.5 MB of combiners. The joins' three writers for waiting records had another 3 MB, outside any budget.
 - **Fix.** The buffer memory is a quarter of the heap above 16 MiB. A chunk of waiting records is a sixteenth of the task's share, from 16 to 256 KiB.
-- **Measured.** In two runs on 40 workers, none ended, and the fullest heap held 22 and 23 MB after a full collection.
+- **Measured.** In five runs on 40 workers, none ended, and the fullest heap held 22 or 23 MB after a full collection.
 - **Test.** `WaitingRecordsTest.keepsItsBuffersWithinHalfOfTheTasksMemory`, `MemoryPlanTest`.
 - **Cost.** Every worker has 4 MiB less buffer memory: half as much at `96m`, and 5% less at `1g`. A task with a share below 4 MiB lists more chunks in its checkpoints.

@@ -9,9 +9,14 @@
 **Fix.** Each offset's metadata has its job sequence and attempt. A committer reads them first, and omits a partition that a later job has committed, or a later attempt with at least its offset.
 It discards a read that is older than 1 s.
 
-This is a check before a write, so a pause between the two, or a request that the network delays, can still set offsets back until the running attempt's next commit, at most 5 s later.
-Kafka has no conditional commit. Joining the group would fence, but rebalances all source tasks together; a transactional commit needs permissions that a source does not have.
+That check alone missed a pause between the read and the write, and a request that the network delays. Kafka has no conditional commit, but it refuses one from a removed member.
+So each committer joins the group without a subscription, in the consumer protocol of Kafka 4.0, and its member id names its attempt. After its first commit it removes the members of earlier attempts,
+and repeats both until a read that follows the removal shows its own attempt. An earlier attempt that joins again reads that too.
+A commit keeps a higher attempt that another region has stored, or that region's replaced attempt would pass the check.
+
+**Rejected.** The classic protocol rebalances all source tasks together. A transactional commit needs permissions that a source does not have. A broker before 4.0 has only those, so there the check alone applies.
 
 **Test.** `GroupOffsetsTest`.
 
-**Cost.** One more request for each commit, at most four times a second.
+**Cost.** Two more requests for each commit, at most four times a second, and about five more at an attempt's first.
+The group has members while the job runs, and for up to 45 s after a crash, so Kafka's tools cannot reset or delete it then.

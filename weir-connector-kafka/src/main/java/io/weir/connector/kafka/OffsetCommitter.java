@@ -1,8 +1,12 @@
 package io.weir.connector.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.connector.ConnectorContext;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,8 +20,10 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
-import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetCommitResponse;
@@ -31,8 +37,9 @@ import org.slf4j.LoggerFactory;
  * Commits the latest acknowledged offsets to a consumer group, a few times a second. The job never
  * continues from them, so a failure does not stop it.
  *
- * <p>Kafka fences no commit from outside a group's members. So each offset's metadata names its
- * attempt, and a committer first reads whether a later one has replaced it.
+ * <p>Each offset's metadata names its attempt, and a committer first reads whether a later one has
+ * replaced it. An earlier attempt may pause after that read. So after its first commit, a committer
+ * removes the earlier attempts from the group, until a further read still shows its own attempt.
  */
 final class OffsetCommitter {
   private static final Logger LOGGER = LoggerFactory.getLogger(OffsetCommitter.class);
@@ -48,11 +55,17 @@ final class OffsetCommitter {
       Pattern.compile("weir jobSequence=(\\d{1,18}) attempt=(\\d{1,9})");
 
   private static final int FAILURES_PER_WARNING = 20;
+  private static final long POLL_MILLIS = 100;
 
   private final String topic;
   private final String group;
   private final ConnectorContext context;
   private final Supplier<List<Integer>> unvalidatedPartitions;
+  private final GroupMembership membership;
+
+  /** The partitions for which no earlier attempt can still commit. */
+  private final Set<Integer> fencedPartitions = new HashSet<>();
+
   private volatile Map<Integer, Long> acknowledged = Map.of();
   private Map<Integer, Long> committed = Map.of();
   private @Nullable Node coordinator;
@@ -73,6 +86,7 @@ final class OffsetCommitter {
     this.topic = topic;
     this.context = context;
     this.group = group;
+    membership = new GroupMembership(group, context);
   }
 
   /**
@@ -90,7 +104,7 @@ final class OffsetCommitter {
               createFetchRequest(group, partition.topic(), Set.of(partition.partition())));
       return streamOffsets(response, group)
           .filter(each -> !requiresMetadata || matchMetadata(each).matches())
-          .mapToLong(OffsetFetchResponseData.OffsetFetchResponsePartitions::committedOffset)
+          .mapToLong(OffsetFetchResponsePartitions::committedOffset)
           .findFirst()
           .orElse(-1);
     } catch (IllegalStateException exception) {
@@ -118,39 +132,90 @@ final class OffsetCommitter {
     }
   }
 
-  /** Starts the request. */
+  /** Commits the latest offsets, and starts to leave the group. */
+  void finishCommits(BrokerClient client) throws IOException {
+    awaitCommit(client);
+    commitLatest(client);
+    awaitCommit(client);
+    if (membership.hasJoined()) {
+      startStep(client, membership.createOwnRemoval(), _ -> {});
+    }
+  }
+
+  /** Starts the requests. */
   void commitLatest(BrokerClient client) {
+    startCommit(client, false);
+  }
+
+  private void awaitCommit(BrokerClient client) throws IOException {
+    while (inFlight) {
+      client.pollResponses(POLL_MILLIS);
+    }
+  }
+
+  private void startCommit(BrokerClient client, boolean followsRemoval) {
     var offsets = new HashMap<>(acknowledged);
     unvalidatedPartitions.get().forEach(offsets::remove);
     if (offsets.isEmpty()) {
       return;
     }
+    startStep(
+        client,
+        membership.createHeartbeat(),
+        heartbeat -> {
+          if (!membership.acceptHeartbeat(heartbeat)) {
+            startCommit(client, followsRemoval);
+            return;
+          }
+          long startNanos = System.nanoTime();
+          startStep(
+              client,
+              createFetchRequest(group, topic, offsets.keySet()),
+              read ->
+                  commitUnlessReplaced(
+                      client,
+                      streamOffsets(read.getResponse(), group).toList(),
+                      offsets,
+                      startNanos,
+                      followsRemoval));
+        });
+    lastAttemptNanos = System.nanoTime();
+  }
+
+  /** An unreachable coordinator does not interrupt the fetches that share the client. */
+  private void startStep(
+      BrokerClient client,
+      AbstractRequest.Builder<?> request,
+      BrokerClient.ResponseHandler<PendingRequest> nextStep) {
     try {
       if (coordinator == null) {
         coordinator = client.findCoordinator(FindCoordinatorRequest.CoordinatorType.GROUP, group);
       }
-      Node node = coordinator;
-      long startNanos = System.nanoTime();
-      client.startFallibleRequest(
-          node,
-          createFetchRequest(group, topic, offsets.keySet()),
-          outcome -> commitUnlessReplaced(client, node, outcome, offsets, startNanos));
       inFlight = true;
+      client.startFallibleRequest(
+          coordinator,
+          request,
+          outcome -> {
+            inFlight = false;
+            try {
+              nextStep.handleResponse(outcome);
+            } catch (IOException | IllegalStateException exception) {
+              handleFailure(exception.toString());
+            }
+          });
     } catch (IOException | IllegalStateException exception) {
       handleFailure(exception.toString());
     }
-    lastAttemptNanos = System.nanoTime();
   }
 
-  private static Stream<OffsetFetchResponseData.OffsetFetchResponsePartitions> streamOffsets(
+  private static Stream<OffsetFetchResponsePartitions> streamOffsets(
       OffsetFetchResponse response, String group) throws IOException {
     var stored = response.group(group);
     BrokerClient.checkError(stored.errorCode(), "read the offsets of group=" + group);
     return stored.topics().stream().flatMap(each -> each.partitions().stream());
   }
 
-  private static Matcher matchMetadata(
-      OffsetFetchResponseData.OffsetFetchResponsePartitions stored) {
+  private static Matcher matchMetadata(OffsetFetchResponsePartitions stored) {
     return METADATA.matcher(Objects.requireNonNullElse(stored.metadata(), ""));
   }
 
@@ -170,34 +235,90 @@ final class OffsetCommitter {
 
   private void commitUnlessReplaced(
       BrokerClient client,
-      Node node,
-      PendingRequest read,
+      List<OffsetFetchResponsePartitions> stored,
       Map<Integer, Long> offsets,
-      long startNanos) {
-    inFlight = false;
-    var remaining = new HashMap<>(offsets);
-    try {
-      streamOffsets(read.getResponse(), group)
-          .filter(each -> isReplaced(each, offsets.getOrDefault(each.partitionIndex(), 0L)))
-          .forEach(each -> remaining.remove(each.partitionIndex()));
-    } catch (IOException | IllegalStateException exception) {
-      handleFailure(exception.toString());
-      return;
+      long startNanos,
+      boolean followsRemoval)
+      throws IOException {
+    var partitions = new ArrayList<OffsetCommitRequestData.OffsetCommitRequestPartition>();
+    for (OffsetFetchResponsePartitions partition : stored) {
+      BrokerClient.checkError(partition.errorCode(), "read the offsets of topic=" + topic);
+      Matcher writer = matchMetadata(partition);
+      boolean current = writer.matches() && !membership.isEarlierAttempt(writer);
+      if (current && followsRemoval) {
+        fencedPartitions.add(partition.partitionIndex());
+      }
+      long offset = requireNonNull(offsets.get(partition.partitionIndex()));
+      if (!isReplaced(partition, offset)) {
+        // Another region's higher attempt stays, since it excludes that region's earlier ones.
+        partitions.add(
+            new OffsetCommitRequestData.OffsetCommitRequestPartition()
+                .setPartitionIndex(partition.partitionIndex())
+                .setCommittedOffset(offset)
+                .setCommittedMetadata(
+                    current
+                        ? partition.metadata()
+                        : "weir jobSequence="
+                            + context.jobSequence()
+                            + " attempt="
+                            + context.attempt()));
+      }
     }
-    if (remaining.isEmpty()) {
-      committed = offsets;
+    if (partitions.isEmpty()) {
+      completeCommit(client, offsets);
     } else if (System.nanoTime() - startNanos > MAX_READ_AGE_NANOS) {
-      handleFailure("the read of the offsets is too old");
+      throw new IOException("the read of the offsets is too old");
     } else {
-      client.startFallibleRequest(
-          node, createRequest(remaining), outcome -> handleOutcome(outcome, offsets));
-      inFlight = true;
+      var topicOffsets =
+          new OffsetCommitRequestData.OffsetCommitRequestTopic()
+              .setName(topic)
+              .setPartitions(partitions);
+      startStep(
+          client,
+          OffsetCommitRequest.Builder.forTopicNames(
+              membership.createCommit().setTopics(List.of(topicOffsets))),
+          outcome -> {
+            for (Errors error :
+                outcome.<OffsetCommitResponse>getResponse().errorCounts().keySet()) {
+              BrokerClient.checkError(error.code(), "commit the offsets of topic=" + topic);
+            }
+            completeCommit(client, offsets);
+          });
     }
   }
 
+  private void completeCommit(BrokerClient client, Map<Integer, Long> offsets) {
+    if (membership.hasJoined() && !fencedPartitions.containsAll(offsets.keySet())) {
+      startStep(
+          client,
+          membership.createMemberQuery(),
+          outcome -> removeMembers(client, membership.listEarlierMemberIds(outcome.getResponse())));
+    } else {
+      committed = offsets;
+      failureCount = 0;
+    }
+  }
+
+  private void removeMembers(BrokerClient client, List<String> memberIds) {
+    if (memberIds.isEmpty()) {
+      startCommit(client, true);
+      return;
+    }
+    startStep(
+        client,
+        membership.createRemoval(memberIds.getFirst()),
+        outcome -> {
+          short errorCode =
+              outcome.<ConsumerGroupHeartbeatResponse>getResponse().data().errorCode();
+          if (errorCode != Errors.UNKNOWN_MEMBER_ID.code()) {
+            BrokerClient.checkError(errorCode, "remove member=" + memberIds.getFirst());
+          }
+          removeMembers(client, memberIds.subList(1, memberIds.size()));
+        });
+  }
+
   /** Regions count their attempts separately, so a higher attempt yields to a higher offset. */
-  private boolean isReplaced(
-      OffsetFetchResponseData.OffsetFetchResponsePartitions stored, long offset) {
+  private boolean isReplaced(OffsetFetchResponsePartitions stored, long offset) {
     Matcher writer = matchMetadata(stored);
     if (!writer.matches()) {
       return false;
@@ -207,44 +328,6 @@ final class OffsetCommitter {
         || (jobSequence == context.jobSequence()
             && Integer.parseInt(writer.group(2)) > context.attempt()
             && stored.committedOffset() >= offset);
-  }
-
-  private OffsetCommitRequest.Builder createRequest(Map<Integer, Long> offsets) {
-    String metadata = "weir jobSequence=" + context.jobSequence() + " attempt=" + context.attempt();
-    var partitions =
-        offsets.entrySet().stream()
-            .map(
-                offset ->
-                    new OffsetCommitRequestData.OffsetCommitRequestPartition()
-                        .setPartitionIndex(offset.getKey())
-                        .setCommittedOffset(offset.getValue())
-                        .setCommittedMetadata(metadata))
-            .toList();
-    var topicOffsets =
-        new OffsetCommitRequestData.OffsetCommitRequestTopic()
-            .setName(topic)
-            .setPartitions(partitions);
-    return OffsetCommitRequest.Builder.forTopicNames(
-        new OffsetCommitRequestData().setGroupId(group).setTopics(List.of(topicOffsets)));
-  }
-
-  /** An unreachable coordinator does not interrupt the fetches that share the client. */
-  private void handleOutcome(PendingRequest outcome, Map<Integer, Long> offsets) {
-    inFlight = false;
-    try {
-      handleResponse(outcome.getResponse(), offsets);
-    } catch (IOException exception) {
-      handleFailure(exception.toString());
-    }
-  }
-
-  private void handleResponse(OffsetCommitResponse response, Map<Integer, Long> offsets) {
-    if (response.errorCounts().keySet().equals(Set.of(Errors.NONE))) {
-      committed = offsets;
-      failureCount = 0;
-    } else {
-      handleFailure(response.errorCounts().toString());
-    }
   }
 
   private void handleFailure(String cause) {

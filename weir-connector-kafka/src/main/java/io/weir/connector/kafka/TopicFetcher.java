@@ -229,7 +229,7 @@ final class TopicFetcher {
       }
       thread.setStallCause(findStallCause(active, leaders));
     }
-    committer.commitLatest(client);
+    committer.finishCommits(client);
     client.awaitResponses();
   }
 

@@ -177,7 +177,11 @@ final class CompactedLogTest {
     assertThatThrownBy(this::readNextValue).isInstanceOf(InvalidPositionException.class);
   }
 
+  /** The broker has no consumer protocol, so commits come from outside the group. */
   private void serveConsumerGroup() {
+    broker.handlers.put(
+        ApiKeys.CONSUMER_GROUP_HEARTBEAT,
+        request -> request.getErrorResponse(Errors.UNSUPPORTED_VERSION.exception()).data());
     broker.handlers.put(
         ApiKeys.FIND_COORDINATOR,
         request -> {

@@ -8,7 +8,6 @@ import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 final class GroupOffsetsTest {
@@ -51,7 +51,6 @@ final class GroupOffsetsTest {
   }
 
   @Test
-  @ExpectedFailure(value = "paused-worker-rewinds-consumer-group", timingDependent = true)
   void keepsTheOffsetsThatALaterAttemptCommitsAfterTheRead() throws IOException {
     TestKafka.waitUntil("the first commit", () -> commitOffset(2, 1, 10) == 10);
     var context = new ConnectorContext(topic, "id", 2, 1, "source", 1 << 20);
@@ -68,6 +67,53 @@ final class GroupOffsetsTest {
     }
 
     assertThat(fetchOffset(topic)).isEqualTo(50);
+  }
+
+  /**
+   * The later attempt runs between any two polls of the earlier one, and so between any two
+   * requests.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13})
+  void keepsTheOffsetsAfterAPauseAtEachRequest(int pollCount) throws IOException {
+    TestKafka.waitUntil("the first commit", () -> commitOffset(1, 1, 5) == 5);
+    var context = new ConnectorContext(topic, "id", 2, 1, "source", 1 << 20);
+    var paused = new OffsetCommitter(topic, "weir-" + topic, context, List::of);
+    paused.acknowledgeOffsets(Map.of(0, 10L));
+    try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
+      paused.commitLatest(client);
+      for (int index = 0; index < pollCount; index++) {
+        client.pollResponses(100);
+      }
+      TestKafka.waitUntil("the later commit", () -> commitOffset(2, 2, 50) == 50);
+      client.awaitResponses();
+      paused.finishCommits(client);
+      client.awaitResponses();
+    }
+
+    assertThat(fetchOffset(topic)).isEqualTo(50);
+  }
+
+  /** Attempt 1 is that of another region, and attempt 2 is the replaced one of the first. */
+  @Test
+  void excludesAnEarlierAttemptAfterAnotherRegionsCommit() {
+    TestKafka.waitUntil("the first commit", () -> commitOffset(2, 3, 50) == 50);
+    TestKafka.waitUntil("the other region's commit", () -> commitOffset(2, 1, 60) == 60);
+
+    assertThat(commitOffset(2, 2, 10)).isEqualTo(60);
+  }
+
+  @Test
+  void leavesNoMemberInTheGroup() {
+    TestKafka.waitUntil("the commit", () -> commitOffset(2, 1, 10) == 10);
+
+    TestKafka.waitUntil(
+        "an empty group",
+        () ->
+            getResult(kafka.admin.describeConsumerGroups(List.of("weir-" + topic)).all())
+                .get("weir-" + topic)
+                .members()
+                .isEmpty());
   }
 
   @Test
@@ -106,7 +152,7 @@ final class GroupOffsetsTest {
     var committer = new OffsetCommitter(topic, "weir-" + topic, context, List::of);
     committer.acknowledgeOffsets(Map.of(0, offset));
     try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
-      committer.commitLatest(client);
+      committer.finishCommits(client);
       client.awaitResponses();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

@@ -13,15 +13,15 @@ That missed a replacement whose records are dated no later than one that was rea
 No identity of a bounded size closes this gap: compaction can leave any single record, so the identity would have to tell each from any other, which takes at least a bit for each record.
 
 So the remaining evidence is kept in Kafka. A backup of the cluster includes the consumer group, whose offset is then at most the point where the two logs part.
-The job has therefore read each batch before that offset. If another one precedes the position, Weir cannot know, and the job stops. The error names `accept-log`, and `set-position` at that batch.
-A position is committed only after its validation, or a failed attempt would give the next one its evidence. The identity names the group, for a savepoint that continues under another name.
+The job has therefore read each batch before that offset, and the rest of its leader epoch, since a restored log continues in a new one. If another one precedes the position, Weir cannot know, and the job stops. The error names `accept-log`, and `set-position` at that batch.
+A restored position is committed only after its first validation, or a failed attempt would give the next one its evidence. The identity names the group, for a savepoint that continues under another name.
 
-This assumes that the group is not restored from a later time than the log, and that no other job of the same name has read the restored log since. Otherwise only the first two checks apply.
+This assumes that the group is not restored from a later time than the log, that no other job of the same name has read the restored log since, and that no reader stays paused from the restore until the compaction. Otherwise only the first two checks apply.
 
 **Rejected.** The signatures of the last few batches would enlarge every checkpoint, and say nothing about a key that was written once, long ago.
 
 **Test.** `CompactedLogTest`.
 
-**Cost.** Two more numbers and the group's name in each partition's identity; an identity without them still opens. Up to six requests at a restore whose last batch is compacted.
-Such a restore needs `accept-log` if the group's offset has expired, by default after 7 days, or if a crash has left it behind a surviving batch. A partition's offset is not committed while its fetches fail.
+**Cost.** Two more numbers and the group's name in each partition's identity; an identity without them still opens. Up to seven requests at a restore whose last batch is compacted.
+Such a restore needs `accept-log` if the group's offset has expired, by default after 7 days, or if it lags across a change of the leader.
 Replicas compact separately, so a record that is dated ahead and survives only on a new leader can cause a false error, which `accept-log` clears without a loss.

@@ -48,7 +48,9 @@ final class TrailingCells {
             .orElse(List.of());
     // Any two text cells can be one value, so only a number outweighs the agreement of several
     // rows.
-    return majority.stream().allMatch(row -> mayHaveSplitValue(row, majority.size() == 1))
+    // A followed file may get further rows.
+    return majority.stream()
+            .allMatch(row -> mayHaveSplitValue(row, majority.size() == 1 && head.last()))
         ? headerCount
         : Math.max(headerCount, majority.getFirst().cells().length);
   }

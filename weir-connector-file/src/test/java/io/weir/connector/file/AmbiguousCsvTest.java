@@ -109,6 +109,19 @@ class AmbiguousCsvTest {
   }
 
   @Test
+  void followsAFileWhoseFirstRowOfTextEndsInADelimiter() throws IOException {
+    Path file = Files.writeString(directory.resolve("input"), "field,value,note\na,b,c,\n");
+    SourceReader<Change> reader =
+        FileSource.followFiles(file, FileFormat.ofCsv(Change.class))
+            .createReader(TestFiles.CONTEXT, () -> {});
+    reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
+    var output = new RecordingOutput<Change>();
+    reader.pollRecords(output);
+
+    assertThat(output.listValues()).containsExactly(new Change("a", "b", "c"));
+  }
+
+  @Test
   void followsAFileWhoseRowsAllEndInADelimiter() throws IOException {
     Path file = Files.writeString(directory.resolve("input"), "shop,amount,note\n");
     SourceReader<Order> reader =

@@ -47,6 +47,7 @@ final class PartitionCursor {
   long endOffset = Long.MAX_VALUE;
 
   private boolean finished;
+  private boolean validatedOnce;
   private long time = UNKNOWN_TIME;
   private long fetchSpanMillis;
 
@@ -79,6 +80,7 @@ final class PartitionCursor {
       epochRemoved = false;
     }
     offset = batches.nextOffset();
+    validatedOnce |= validation == Validation.DONE;
     failure = null;
     failureCount = 0;
     finished = batches.finished();
@@ -119,9 +121,11 @@ final class PartitionCursor {
     return maxTimestamp;
   }
 
-  /** Returns true while the position may belong to another log than the broker's. */
+  /**
+   * Returns true until this reader has first compared a restored position with the broker's log.
+   */
   boolean awaitsValidation() {
-    return validation == Validation.PENDING && identity.lastBatch() != null && !finished;
+    return !validatedOnce && validation == Validation.PENDING && identity.lastBatch() != null;
   }
 
   boolean isFinished() {

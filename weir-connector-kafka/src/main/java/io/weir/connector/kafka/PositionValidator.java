@@ -6,6 +6,7 @@ import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.SourceReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -13,12 +14,15 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,7 +186,8 @@ final class PositionValidator {
   /**
    * No identity of a bounded size covers the batches that have survived a compaction. But a restore
    * of the cluster from a backup also sets the consumer group back, so the job has read those
-   * before the group's offset. Throws if another one precedes the position.
+   * before the group's offset. It has also read the rest of that offset's leader epoch, since a
+   * restored log continues in a new one. Throws if another batch precedes the position.
    */
   private void checkSurvivingBatches(
       BrokerClient client, TopicLayout layout, PartitionCursor cursor) throws IOException {
@@ -195,7 +200,9 @@ final class PositionValidator {
     long committedOffset =
         OffsetCommitter.fetchCommittedOffset(client, readerGroup, partition, storedGroup != null);
     long unverifiedOffset = Math.max(startOffset, committedOffset);
-    if (unverifiedOffset >= cursor.offset) {
+    if (unverifiedOffset >= cursor.offset
+        || (committedOffset > 0
+            && committedOffset > fetchEpochStart(client, leader, partition, cursor))) {
       return;
     }
     RecordBatch batch = fetchFirstBatch(client, leader, partition, unverifiedOffset);
@@ -214,6 +221,32 @@ final class PositionValidator {
                   committedOffset < 0 ? "no offset" : "only offset=" + committedOffset,
                   batch.baseOffset()));
     }
+  }
+
+  /**
+   * Returns where the epoch of the last read batch starts in the present log, or Long.MAX_VALUE.
+   */
+  private long fetchEpochStart(
+      BrokerClient client, Node leader, TopicPartition partition, PartitionCursor cursor)
+      throws IOException {
+    int epoch = cursor.identity.getLeaderEpoch().orElse(-1);
+    if (epoch <= 0) {
+      return epoch == 0 ? 0 : Long.MAX_VALUE;
+    }
+    var topics = new OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection();
+    topics.add(
+        new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic()
+            .setTopic(topic)
+            .setPartitions(
+                List.of(
+                    new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition()
+                        .setPartition(partition.partition())
+                        .setLeaderEpoch(epoch - 1))));
+    OffsetsForLeaderEpochResponse response =
+        client.sendRequest(leader, OffsetsForLeaderEpochRequest.Builder.forConsumer(topics));
+    var result = response.data().topics().iterator().next().partitions().getFirst();
+    BrokerClient.checkError(result.errorCode(), "find leaderEpoch=" + epoch + " of " + partition);
+    return result.endOffset() < 0 ? Long.MAX_VALUE : result.endOffset();
   }
 
   /** Returns the first batch that ends after {@code offset}, or null if that is out of range. */

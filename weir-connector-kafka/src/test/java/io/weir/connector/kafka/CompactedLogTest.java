@@ -14,6 +14,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -87,16 +88,38 @@ final class CompactedLogTest {
     assertThat(readNextValue()).containsExactly("4");
   }
 
-  /** The cluster's backup was taken at offset 2. */
+  /** The cluster's backup was taken at offset 2, where its restart began epoch 1. */
   @Test
   void resumesAtTheOffsetOfARestoredGroup() {
     storedOffset = 2;
+    startLastEpochAt(2);
 
     assertThatThrownBy(this::readNextValue)
         .isInstanceOfSatisfying(
             InvalidPositionException.class,
             exception -> assertThat(exception.getResumeOffset()).isEqualTo(2))
         .hasMessageContainingAll("only offset=2", "accept-log");
+  }
+
+  @Test
+  void continuesIfTheGroupLagsWithinTheLastEpoch() throws Exception {
+    storedOffset = 2;
+    assertThat(readNextValue()).containsExactly("4");
+
+    startLastEpochAt(1);
+    assertThat(readNextValue()).containsExactly("4");
+  }
+
+  /** With a full queue, no fetch follows the error. */
+  @Test
+  void keepsCommittingAValidatedPositionAfterAnError() {
+    var cursor = new PartitionCursor(0, POSITION, PartitionIdentity.parseText(identity));
+    assertThat(cursor.awaitsValidation()).isTrue();
+    cursor.validation = PartitionCursor.Validation.DONE;
+    cursor.acceptData(new FetchResponseData.PartitionData().setRecords(createBatch(POSITION, 4)));
+    cursor.recordFailure(new IOException("disconnected"), 0);
+
+    assertThat(cursor.awaitsValidation()).isFalse();
   }
 
   @Test
@@ -206,6 +229,22 @@ final class CompactedLogTest {
                   List.of(
                       new OffsetFetchResponseGroup().setGroupId(group).setTopics(List.of(topic))));
         });
+  }
+
+  private void startLastEpochAt(long offset) {
+    identity = FakeBroker.TOPIC_ID + " 1 3 3 1 3 0 50 " + storedGroup;
+    var response = new OffsetForLeaderEpochResponseData();
+    response
+        .topics()
+        .add(
+            new OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult()
+                .setTopic(TOPIC)
+                .setPartitions(
+                    List.of(
+                        new OffsetForLeaderEpochResponseData.EpochEndOffset()
+                            .setLeaderEpoch(0)
+                            .setEndOffset(offset))));
+    broker.handlers.put(ApiKeys.OFFSET_FOR_LEADER_EPOCH, _ -> response);
   }
 
   private void reportDivergence(long endOffset) {

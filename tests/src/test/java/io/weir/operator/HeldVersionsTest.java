@@ -153,6 +153,31 @@ final class HeldVersionsTest {
   }
 
   @Test
+  void deletesAKeyAtTheLogTimeAfterAMisdatedVersion() {
+    try (var driver = createDriver(EVENT_TIME)) {
+      pipeVersion(driver, "misdated", 240 * HOUR, "");
+      driver.pipeTombstone("versions", 0, START, "key".getBytes(UTF_8));
+      pipeVersion(driver, "other", 1000, "");
+      assertThat(lookUpVersions(driver, MINUTE)).containsExactly("=none");
+    }
+  }
+
+  @Test
+  void joinsARecordFromTheNearFutureAtTheLogTime() {
+    long nowMillis = System.currentTimeMillis();
+    try (var driver = createDriver(EVENT_TIME)) {
+      for (int second = 0; second < 32; second++) {
+        long time = nowMillis + (second == 30 ? 4 * MINUTE : 1000 * second);
+        driver.pipeInputAt("events", 0, time, new Event("key", time, ""));
+      }
+      for (int second = 40; second < 60; second++) {
+        pipeVersion(driver, "other", nowMillis - START + 1000 * second, "");
+      }
+      assertThat(driver.readOutput("results", String.class)).hasSize(32);
+    }
+  }
+
+  @Test
   void joinsARecordBetweenAnOutageAndALateRecordAtItsOwnTime() {
     try (var driver = createDriver(EVENT_TIME)) {
       pipeVersion(driver, "key", 5 * HOUR, "new");

@@ -107,14 +107,18 @@ public final class JumpDecisionLog {
     return StoredFormat.decodeValue(Decision.class, store.readObject(getObjectName(startOffset)));
   }
 
-  private void deleteDecisions(NavigableSet<Long> passedOffsets) throws IOException {
+  private void deleteDecisions(NavigableSet<Long> passedOffsets) {
     List<String> names =
         passedOffsets.descendingSet().stream()
             .skip(RETAINED_COUNT)
             .map(this::getObjectName)
             .toList();
     if (!names.isEmpty()) {
-      store.deleteObjects(names);
+      try {
+        store.deleteObjects(names);
+      } catch (IOException _) {
+        // The next decision repeats the deletion.
+      }
     }
   }
 }

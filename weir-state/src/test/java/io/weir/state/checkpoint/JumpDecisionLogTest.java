@@ -2,9 +2,11 @@ package io.weir.state.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.store.ObjectStore;
 import io.weir.state.checkpoint.JumpDecisionLog.Decision;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import org.junit.jupiter.api.Test;
 
 final class JumpDecisionLogTest {
@@ -20,6 +22,26 @@ final class JumpDecisionLogTest {
     assertThat(log.decideOffset(11, backlog, 0)).isEqualTo(backlog);
     assertThat(log.decideOffset(49, new Decision(50, true, 3), 0)).isEqualTo(backlog);
     assertThat(log.decideOffset(3, backlog, 0)).isEqualTo(confirmation);
+  }
+
+  @Test
+  void decidesWhileTheStoreRefusesDeletions() throws IOException {
+    var refusing =
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ObjectStore.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("deleteObjects")) {
+                    throw new IOException("injected refusal");
+                  }
+                  return method.invoke(store, arguments);
+                });
+    var refusedLog = new JumpDecisionLog(refusing, "job", "source", 0);
+    for (int offset = 0; offset < 100; offset++) {
+      var proposal = new Decision(offset + 1, true, offset);
+      assertThat(refusedLog.decideOffset(offset, proposal, offset)).isEqualTo(proposal);
+    }
   }
 
   @Test

@@ -67,11 +67,6 @@ record JumpSettings(
     return minJumpMillis < getMaxJumpMillis();
   }
 
-  /** Returns the highest time that is not ahead of a wall clock at {@code clockMillis}. */
-  long getMaxCurrentTime(long clockMillis) {
-    return Times.addMillis(Math.max(submissionMillis, clockMillis), getMaxJumpMillis());
-  }
-
   /** Returns the highest time of a first record that is not ahead of the job's submission. */
   long getMaxFirstTime() {
     return Times.addMillis(submissionMillis, getMaxJumpMillis());

@@ -28,6 +28,9 @@ final class TimeJumpFilter {
   /** A longer lead that a record refutes is taken for a wrong date, such as a wrong year. */
   private static final long MAX_OUTAGE_MILLIS = TimeUnit.DAYS.toMillis(30);
 
+  /** No outage explains a time that is further ahead of the wall clock. */
+  private static final long MAX_CLOCK_SKEW_MILLIS = 5_000;
+
   /** The reporting interval that a partition may have until its history is complete. */
   private static final long INITIAL_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(15);
 
@@ -133,7 +136,7 @@ final class TimeJumpFilter {
     return settings.shared()
         && (provisionalTime != NO_TIME
             || (heldBytes > 0
-                && maxJumpTime > settings.getMaxFirstTime()
+                && maxJumpTime > Times.addMillis(settings.submissionMillis(), MAX_CLOCK_SKEW_MILLIS)
                 && !isPlausible(maxJumpTime)));
   }
 
@@ -418,7 +421,10 @@ final class TimeJumpFilter {
   private void releaseRun() {
     emitRun(
         partition.logTime,
-        Math.max(findMaxCurrentTime(), findMaxOwnTime(partition.logTime)),
+        Math.max(
+            Times.addMillis(findClockMillis(), settings.getMaxJumpMillis()),
+            findMaxOwnTime(partition.logTime)),
+        partition.logTime,
         false);
     var entries = new ArrayList<Entry>();
     var indexes = new BitSet();
@@ -446,14 +452,15 @@ final class TimeJumpFilter {
    */
   private void refuteRun(long logTime) {
     provisionalTime = NO_TIME;
-    long maxOutageTime =
-        Math.min(findMaxCurrentTime(), Times.addMillis(logTime, MAX_OUTAGE_MILLIS));
-    emitRun(
-        logTime,
-        settings.rules().keepsLogTimeOrder()
-            ? logTime
-            : Math.max(findMaxOwnTime(logTime), maxOutageTime),
-        true);
+    if (settings.rules().keepsLogTimeOrder()) {
+      emitRun(logTime, logTime, logTime, true);
+    } else {
+      long maxOutageTime =
+          Math.min(
+              Times.addMillis(findClockMillis(), MAX_CLOCK_SKEW_MILLIS),
+              Times.addMillis(logTime, MAX_OUTAGE_MILLIS));
+      emitRun(logTime, findMaxOwnTime(logTime), maxOutageTime, true);
+    }
     BitSet jumps = jumpIndexes;
     List<Entry> entries = takeRun();
     for (int index = jumps.nextClearBit(0);
@@ -465,8 +472,9 @@ final class TimeJumpFilter {
     }
   }
 
-  private long findMaxCurrentTime() {
-    return settings.getMaxCurrentTime(
+  private long findClockMillis() {
+    return Math.max(
+        settings.submissionMillis(),
         settings.shared() ? sharedClockMillis : settings.epochMillis().getAsLong());
   }
 
@@ -479,14 +487,22 @@ final class TimeJumpFilter {
 
   /**
    * Emits the held records. Those up to {@code maxOwnTime} get the log time that they would have
-   * without confirmation, as far as that makes none of a {@code refuted} run late. The others get
-   * the lowest log time that the order permits.
+   * without confirmation, as far as that makes none of a {@code refuted} run late. Later ones up to
+   * {@code maxOutageTime} keep their time, and pass it on only to records within the lateness. The
+   * others get the lowest log time that the order permits.
    */
-  private void emitRun(long logTime, long maxOwnTime, boolean refuted) {
+  private void emitRun(long logTime, long maxOwnTime, long maxOutageTime, boolean refuted) {
     long ownTime = logTime;
+    long outageTime = logTime;
     for (Entry entry : run) {
       long time = entry.time() == NO_TIME ? NO_TIME : partition.clampTime(entry.time());
-      if (time > maxOwnTime) {
+      if (time > maxOwnTime && time <= maxOutageTime) {
+        outageTime =
+            time < Times.subtractMillis(outageTime, settings.latenessMillis())
+                ? time
+                : Math.max(outageTime, time);
+        emitEntry(entry, outageTime);
+      } else if (time > maxOwnTime) {
         emitEntry(entry, settings.rules().keepsLogTimeOrder() ? ownTime : logTime);
       } else {
         ownTime = Math.max(ownTime, time);

@@ -170,6 +170,14 @@ Each figure is the peak resident memory of one run with seed 84 on a busy machin
 | before | 516 MiB; 558 MiB with native memory tracking | 452 MiB with native memory tracking |
 | shared threads | 504 MiB, with at most 226 threads in samples | 451 MiB |
 
+## Network partitions on one machine
+
+The audit had missed [the markers that a returning rack forged](bug-rack-partition-loses-output.md), because it cut no link on one machine. `audit partitions` gives each process a network namespace.
+A cut points a permanent neighbor entry at an unused MAC address, which drops packets silently and needs only `ip`.
+
+With 50 transaction log partitions, one `RACK` fault against release 0.2.0 gave 178 duplicates in one run and no violation in another. A replaced shard probably reaches a current coordinator soon, and is then fenced.
+With one partition, and its leader in the rack, seed 1 lost records of `Routed` after 7 forged abort markers. Seed 2 forged 6 commit markers without a violation, so one run does not prove a fix.
+
 ## Results of 0.1.0
 
 The last three rows are from earlier builds, and the one on virtual machines is from an earlier job without the joins, the unkeyed sink and the combined window.

@@ -22,13 +22,14 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The audit job under recorded load on this machine, and the faults that can hit it. Linux only.
  */
 public final class LocalAudit implements Closeable {
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
-  private static final List<String> PROCESS_IDS =
+  static final List<String> PROCESS_IDS =
       Stream.of(COORDINATORS, WORKERS, BROKERS).flatMap(List::stream).toList();
 
   /** What a killed node finds when it returns. */
@@ -54,9 +55,19 @@ public final class LocalAudit implements Closeable {
   public LocalAudit(
       LocalProcesses.Settings settings, int recordsPerSecond, List<String> jobParameters)
       throws IOException {
+    this(settings, recordsPerSecond, jobParameters, null);
+  }
+
+  /** Without a {@code network}, all processes use loopback. */
+  LocalAudit(
+      LocalProcesses.Settings settings,
+      int recordsPerSecond,
+      List<String> jobParameters,
+      @Nullable NetworkNamespaces network)
+      throws IOException {
     this.jobParameters = jobParameters;
     trace = new Trace(settings.directory().resolve("trace"));
-    processes = new LocalProcesses(settings);
+    processes = new LocalProcesses(settings, network);
     try {
       processes.startCluster();
       recorder =
@@ -76,6 +87,10 @@ public final class LocalAudit implements Closeable {
 
   public String getLeaderId() {
     return COORDINATORS.get(recorder.getLeaderIndex());
+  }
+
+  String fetchTransactionCoordinatorId() {
+    return BROKERS.get(recorder.fetchTransactionCoordinatorId() - 1);
   }
 
   public void killNodes(List<String> ids) throws IOException {
@@ -151,6 +166,11 @@ public final class LocalAudit implements Closeable {
         pauseProcess(id);
       }
     }
+    traceOutage(duration, settled);
+  }
+
+  /** Traces the present outage of the majority until {@code duration} has passed. */
+  void traceOutage(Duration duration, boolean settled) {
     long startMillis = System.currentTimeMillis();
     LockSupport.parkNanos(duration.toNanos());
     trace.appendRow(new Rows.Outage(startMillis, System.currentTimeMillis(), settled ? 1 : 0));

@@ -7,15 +7,18 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Three brokers and a cluster of real processes on this machine, driven by their command lines. */
 public final class LocalProcesses implements Closeable {
@@ -23,6 +26,13 @@ public final class LocalProcesses implements Closeable {
   public static final List<String> COORDINATORS = listIds("coordinator", 3);
   public static final List<String> WORKERS = listIds("worker", 3);
   static final long WORKER_MEMORY_BYTES = 512L << 20;
+  private static final List<String> JAVA_OPTIONS =
+      List.of(
+          "-Xmx1g",
+          "-XX:+UseSerialGC",
+          "-XX:TieredStopAtLevel=1",
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow");
 
   /**
    * Where and how the processes run.
@@ -35,9 +45,13 @@ public final class LocalProcesses implements Closeable {
 
   private final Settings settings;
   private final Path clusterDirectory;
-  private final Map<String, Process> brokers = new ConcurrentHashMap<>();
+  private final @Nullable NetworkNamespaces network;
 
-  LocalProcesses(Settings settings) throws IOException {
+  /** The brokers, and with a {@link #network} also the nodes. */
+  private final Map<String, Process> children = new ConcurrentHashMap<>();
+
+  LocalProcesses(Settings settings, @Nullable NetworkNamespaces network) throws IOException {
+    this.network = network;
     this.settings = settings;
     this.clusterDirectory = Files.createDirectories(settings.directory()).resolve("cluster");
     for (String id : BROKERS) {
@@ -46,6 +60,71 @@ public final class LocalProcesses implements Closeable {
   }
 
   void startCluster() throws IOException {
+    if (network == null) {
+      startLoopbackNodes();
+    } else {
+      startSeparateNodes();
+    }
+    for (String id : BROKERS) {
+      Polling.waitUntil(
+          Duration.ofMinutes(4),
+          id + " does not start",
+          () -> Files.readString(getLog(id)).contains("\"ready\""));
+    }
+  }
+
+  private void startSeparateNodes() throws IOException {
+    Files.createDirectories(resolvePath("store"));
+    Files.writeString(
+        Files.createFile(
+            resolvePath("secret"),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))),
+        UUID.randomUUID().toString());
+    for (String id : Stream.concat(COORDINATORS.stream(), WORKERS.stream()).toList()) {
+      startSeparateNode(id);
+    }
+    Polling.waitUntil(
+        Duration.ofMinutes(4),
+        "the workers do not register",
+        () -> {
+          try {
+            return WORKERS.stream().allMatch(runWeir("worker", "list")::contains);
+          } catch (IOException _) {
+            // No coordinator leads yet.
+            return false;
+          }
+        });
+  }
+
+  private void startSeparateNode(String id) throws IOException {
+    boolean worker = WORKERS.contains(id);
+    var arguments =
+        new ArrayList<>(
+            List.of(
+                worker ? "worker" : "coordinator",
+                "run",
+                "--allow-plaintext",
+                "--id=" + id,
+                "--store=" + resolvePath("store"),
+                "--data-directory=" + resolvePath("nodes/" + id)));
+    if (worker) {
+      arguments.addAll(
+          List.of(
+              "--listen=" + getHost(id) + ":" + settings.basePort(),
+              "--threads=2",
+              "--worker-memory=" + (WORKER_MEMORY_BYTES >> 20) + "m"));
+    }
+    String[] query =
+        Stream.concat(arguments.stream(), Stream.of("--print-jvm-options")).toArray(String[]::new);
+    var options = new ArrayList<>(runWeir(query).lines().toList());
+    String extraOptions =
+        System.getenv().getOrDefault("WEIR_JAVA_OPTIONS", "") + " " + settings.nodeJavaOptions();
+    Stream.of(extraOptions.split(" ", -1)).filter(each -> !each.isEmpty()).forEach(options::add);
+    children.put(
+        id, startJava(id, options, "weir-cli/target", createWeirCommand(arguments), getLog(id)));
+  }
+
+  private void startLoopbackNodes() throws IOException {
     runWeir(
         "cluster",
         "start",
@@ -59,12 +138,6 @@ public final class LocalProcesses implements Closeable {
         (WORKER_MEMORY_BYTES >> 20) + "m",
         "--base-port",
         "" + (settings.basePort() + 2));
-    for (String id : BROKERS) {
-      Polling.waitUntil(
-          Duration.ofMinutes(4),
-          id + " does not start",
-          () -> Files.readString(getBrokerLog(id)).contains("\"ready\""));
-    }
   }
 
   void submitJob(List<String> jobParameters, String... options) throws IOException {
@@ -85,13 +158,13 @@ public final class LocalProcesses implements Closeable {
 
   String getBootstrapServers() {
     return BROKERS.stream()
-        .map(id -> "127.0.0.1:" + getBrokerPort(id))
+        .map(id -> getHost(id) + ":" + getBrokerPort(id))
         .collect(Collectors.joining(","));
   }
 
   List<String> listCoordinatorUrls() {
-    return IntStream.range(0, COORDINATORS.size())
-        .mapToObj(index -> "http://127.0.0.1:" + (settings.basePort() + 3 + 2 * index))
+    return COORDINATORS.stream()
+        .map(id -> "http://" + getHost(id) + ":" + (getCoordinatorPort(id) + 1))
         .toList();
   }
 
@@ -104,15 +177,15 @@ public final class LocalProcesses implements Closeable {
   public Optional<ProcessHandle> findProcess(String id) throws IOException {
     Path pidFile = resolvePath("pids/" + id + ".pid");
     Optional<ProcessHandle> process =
-        BROKERS.contains(id)
-            ? Optional.ofNullable(brokers.get(id)).map(Process::toHandle)
+        isChild(id)
+            ? Optional.ofNullable(children.get(id)).map(Process::toHandle)
             : Files.exists(pidFile)
                 ? ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
                 : Optional.empty();
     return process.filter(
         handle ->
             handle.info().commandLine().isPresent()
-                && (BROKERS.contains(id)
+                && (isChild(id)
                     || handle.info().commandLine().orElse("").contains("/nodes/" + id + " ")));
   }
 
@@ -144,26 +217,38 @@ public final class LocalProcesses implements Closeable {
   }
 
   void startProcess(String id) throws IOException {
+    if (!isChild(id)) {
+      runWeir("node", "start", "--id", id);
+      return;
+    }
+    requireNonNull(children.get(id)).onExit().join();
     if (BROKERS.contains(id)) {
-      requireNonNull(brokers.get(id)).onExit().join();
       startBroker(id);
     } else {
-      runWeir("node", "start", "--id", id);
+      startSeparateNode(id);
     }
   }
 
-  void runWeir(String... arguments) throws IOException {
+  /** Returns the command's output. */
+  String runWeir(String... arguments) throws IOException {
     Path outputFile = Files.createTempFile(settings.directory(), "weir-", ".log");
-    var command = new ArrayList<>(List.of("io.weir.cli.Main"));
-    command.addAll(List.of(arguments));
-    command.addAll(List.of("--directory", clusterDirectory.toString()));
-    int exitCode = startJava("weir-cli/target", command, outputFile).onExit().join().exitValue();
+    int exitCode =
+        startJava(
+                NetworkNamespaces.CLIENT,
+                JAVA_OPTIONS,
+                "weir-cli/target",
+                createWeirCommand(List.of(arguments)),
+                outputFile)
+            .onExit()
+            .join()
+            .exitValue();
     String output = Files.readString(outputFile);
     Files.delete(outputFile);
     if (exitCode != 0) {
       throw new IOException(
           "weir " + String.join(" ", arguments) + " returned exitCode=" + exitCode + ": " + output);
     }
+    return output;
   }
 
   @Override
@@ -171,7 +256,38 @@ public final class LocalProcesses implements Closeable {
     killProcesses(BROKERS);
     killProcesses(COORDINATORS);
     killProcesses(WORKERS);
-    runWeir("cluster", "stop");
+    if (network == null) {
+      runWeir("cluster", "stop");
+    }
+  }
+
+  private List<String> createWeirCommand(List<String> arguments) {
+    var command = new ArrayList<>(List.of("io.weir.cli.Main"));
+    command.addAll(arguments);
+    if (network == null) {
+      command.addAll(List.of("--directory", clusterDirectory.toString()));
+    } else {
+      command.add("--secret-file=" + resolvePath("secret"));
+      command.add(
+          "--coordinators="
+              + COORDINATORS.stream()
+                  .map(id -> id + "=" + getHost(id) + ":" + getCoordinatorPort(id))
+                  .collect(Collectors.joining(",")));
+    }
+    return command;
+  }
+
+  private boolean isChild(String id) {
+    return network != null || BROKERS.contains(id);
+  }
+
+  private String getHost(String id) {
+    return network == null ? "127.0.0.1" : network.getHost(id);
+  }
+
+  /** Each coordinator serves HTTP on the next port. */
+  private int getCoordinatorPort(String id) {
+    return settings.basePort() + 2 + 2 * COORDINATORS.indexOf(id);
   }
 
   /** Each broker also uses the next port. */
@@ -179,14 +295,13 @@ public final class LocalProcesses implements Closeable {
     return settings.basePort() + 26 + 2 * BROKERS.indexOf(id);
   }
 
-  private Path getBrokerLog(String id) {
+  private Path getLog(String id) {
     return settings.directory().resolve(id + ".log");
   }
 
   private void startBroker(String id) throws IOException {
-    Process broker =
-        startJava(
-            "benchmarks/gridcheck/target",
+    var arguments =
+        new ArrayList<>(
             List.of(
                 "gridcheck.cli.Main",
                 "broker",
@@ -195,26 +310,30 @@ public final class LocalProcesses implements Closeable {
                 "--kafka-defaults",
                 "--members",
                 getBootstrapServers(),
+                "--host",
+                getHost(id),
                 "--port",
-                "" + getBrokerPort(id)),
-            getBrokerLog(id));
-    brokers.put(id, broker);
+                "" + getBrokerPort(id)));
+    if (network != null) {
+      // One broker then coordinates all transactions, so its isolation affects every sink shard.
+      arguments.add("--setting=transaction.state.log.num.partitions=1");
+    }
+    children.put(
+        id, startJava(id, JAVA_OPTIONS, "benchmarks/gridcheck/target", arguments, getLog(id)));
   }
 
-  private Process startJava(String buildDirectory, List<String> arguments, Path outputFile)
+  private Process startJava(
+      String id,
+      List<String> javaOptions,
+      String buildDirectory,
+      List<String> arguments,
+      Path outputFile)
       throws IOException {
     Path jarDirectory = settings.root().resolve(buildDirectory);
-    var command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx1g",
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-cp",
-                jarDirectory + "/*:" + jarDirectory + "/lib/*"));
+    var command = new ArrayList<String>(network == null ? List.of() : network.getCommandPrefix(id));
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(javaOptions);
+    command.addAll(List.of("-cp", jarDirectory + "/*:" + jarDirectory + "/lib/*"));
     command.addAll(arguments);
     var builder =
         new ProcessBuilder(command)

@@ -80,6 +80,47 @@ public final class Main {
   }
 
   @Command(
+      name = "partitions",
+      description =
+          "Start each broker and node in its own network namespace, cut random links, and check the trace.")
+  int auditPartitions(
+      @Option(
+              names = "--directory",
+              required = true,
+              description = "A new directory for the processes and the trace.")
+          Path directory,
+      @Option(names = "--faults", defaultValue = "20", description = "Default: 20.") int faultCount,
+      @Option(names = "--seed", defaultValue = "1", description = "Default: 1.") long seed,
+      @Option(
+              names = "--rate",
+              defaultValue = "1000",
+              description = "Input records per second. Default: 1000.")
+          int rate,
+      @Option(
+              names = "--kinds",
+              split = ",",
+              description = "Some of ${COMPLETION-CANDIDATES}. Default: all.")
+          @Nullable List<RandomPartitions.Kind> kinds,
+      @Option(names = "--param", paramLabel = "NAME=VALUE", description = "A job parameter.")
+          @Nullable List<String> jobParameters)
+      throws IOException {
+    var settings =
+        new LocalProcesses.Settings(
+            Path.of(System.getProperty("weir.root")),
+            Files.createDirectory(directory).toRealPath(),
+            27000,
+            "");
+    try (var network = new NetworkNamespaces(LocalAudit.PROCESS_IDS);
+        var audit =
+            new LocalAudit(settings, rate, requireNonNullElse(jobParameters, List.of()), network)) {
+      new RandomPartitions(audit, network, seed)
+          .injectFaults(
+              requireNonNullElse(kinds, List.of(RandomPartitions.Kind.values())), faultCount);
+      return printReport(audit.finishAudit());
+    }
+  }
+
+  @Command(
       name = "record",
       description =
           "Create the topics, write load and trace a cluster until the file DIRECTORY/stop appears.")

@@ -1,6 +1,7 @@
 package io.weir.audit;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.weir.http.ApiClient;
@@ -22,9 +23,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
@@ -119,6 +123,18 @@ final class Recorder implements Closeable {
   /** Returns the index of the coordinator that answered last. */
   int getLeaderIndex() {
     return leaderIndex;
+  }
+
+  /** Returns the id of the broker that leads, or else should lead, the first transaction log. */
+  int fetchTransactionCoordinatorId() {
+    String topic = Topic.TRANSACTION_STATE_TOPIC_NAME;
+    TopicDescription description =
+        requireNonNull(admin.describeTopics(List.of(topic)).topicNameValues().get(topic))
+            .toCompletionStage()
+            .toCompletableFuture()
+            .join();
+    TopicPartitionInfo partition = description.partitions().getFirst();
+    return requireNonNullElse(partition.leader(), partition.replicas().getFirst()).id();
   }
 
   /** Ends the load, and waits up to {@code timeout} for its output and acknowledgments. */

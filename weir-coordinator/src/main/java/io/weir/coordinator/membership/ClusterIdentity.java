@@ -4,6 +4,7 @@ import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.raft.LogWitness;
+import io.weir.coordinator.state.AdoptedRecords;
 import io.weir.protocol.job.StoredFormat;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -56,8 +57,11 @@ public record ClusterIdentity(String clusterId, List<String> replicaIds) {
     checkConditionalWrites(store);
     List<String> formerIds = ReplicaRegistry.listReplicaIds(store);
     ReplicaRegistry.checkStopped(store, formerIds, sleeper);
-    if (formerIds.isEmpty()) {
+    if (AdoptedRecords.isStored(store)
+        || (formerIds.isEmpty() && !store.listObjects(LogWitness.PREFIX, "").isEmpty())) {
+      AdoptedRecords records = AdoptedRecords.listRecords(store);
       ReplicaRegistry.checkWitnessesStopped(store, sleeper);
+      records.writeTo(store);
     }
     store.putObject(OBJECT_NAME, ObjectContent.wrapBytes(generateBytes(replicaIds)));
     for (String prefix : List.of(ReplicaRegistry.REGISTRATION_PREFIX, LogWitness.PREFIX)) {

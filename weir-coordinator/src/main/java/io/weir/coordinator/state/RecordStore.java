@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
  * too. Blocking.
  */
 final class RecordStore {
-  private static final String RECORD_PREFIX = "coordinator/jobs/";
+  static final String RECORD_PREFIX = "coordinator/jobs/";
   private static final String RESERVATION_PREFIX = "coordinator/submissions/";
   private static final String JOB_ID_REGEX = "[^/]+-[0-9]{1,18}";
   private static final Pattern RECORD_NAME =
@@ -32,6 +32,17 @@ final class RecordStore {
    * a single {@link JobRecord} instead.
    */
   record StoredJob(List<JobRecord> regions) {}
+
+  /** A cluster of release 0.1.0 has written the record, and may still run the job. */
+  private static final class ForeignRecordException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    ForeignRecordException(String objectName) {
+      super(
+          "cannot use object=%s, which a cluster of release 0.1.0 has written after the store's adoption: stop the nodes of both clusters, and adopt the store again"
+              .formatted(objectName));
+    }
+  }
 
   private final ObjectStore store;
 
@@ -87,6 +98,8 @@ final class RecordStore {
         if (regions.isEmpty()) {
           jobs.abortedIds().add(parseJobId(name));
         }
+      } catch (ForeignRecordException exception) {
+        jobs.errorsById().put(parseJobId(name), String.valueOf(exception.getMessage()));
       } catch (IllegalStateException exception) {
         jobs.errorsById()
             .put(
@@ -130,6 +143,9 @@ final class RecordStore {
       throw new IllegalStateException(
           "sizeBytes=%d exceeds the limit of %d"
               .formatted(bytes.length, ReplicatedLog.MAX_RECORD_BYTES));
+    }
+    if (StoredFormat.isVersion1(bytes) && AdoptedRecords.followsAdoption(store, name)) {
+      throw new ForeignRecordException(name);
     }
     return StoredFormat.isVersion1(bytes)
         ? List.of(StoredFormat.decodeValue(JobRecord.class, bytes))

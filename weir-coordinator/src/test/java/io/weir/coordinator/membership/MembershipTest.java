@@ -8,6 +8,9 @@ import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.raft.LogWitness;
+import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.StoredJobs;
+import io.weir.store.DirectoryStore;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -176,6 +179,26 @@ class MembershipTest {
     assertThat(ClusterIdentity.readBytes(store)).isEmpty();
     ClusterIdentity.adoptStore(store, replicaIds, _ -> {});
     assertThat(ClusterIdentity.readBytes(store)).isPresent();
+  }
+
+  @Test
+  void takesOverNoJobThatTheFirstReleaseStartsAfterAnAdoption() throws Exception {
+    var fixtures = new DirectoryStore(Path.of("src/test/fixtures/version-1/store"));
+    String recordName = fixtures.listObjects("coordinator/jobs/", "").getFirst().name();
+    store = new MemoryStore(() -> {});
+    store.putIfAbsent(LogWitness.PREFIX + "a/0", new byte[0]);
+    ClusterIdentity.adoptStore(store, replicaIds, _ -> {});
+    store.putIfAbsent(recordName, fixtures.readObject(recordName));
+
+    StoredJobs jobs = new JobStore(store).readRecords(List.of());
+    assertThat(jobs.records()).isEmpty();
+    assertThat(jobs.errorsById().values())
+        .singleElement()
+        .asString()
+        .contains("adopt the store again");
+
+    ClusterIdentity.adoptStore(store, replicaIds, _ -> {});
+    assertThat(new JobStore(store).readRecords(List.of()).records()).hasSize(1);
   }
 
   @Test

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -34,6 +35,7 @@ final class CheckpointLogSimulationTest {
   @TempDir Path directory;
   private EventQueue queue;
   private SimulatedCluster cluster;
+  private int consolidationInterval;
 
   @SeededTest(seedCount = 40)
   void keepsPromisesUnderFaults(long seed) {
@@ -253,28 +255,58 @@ final class CheckpointLogSimulationTest {
         .isFalse();
   }
 
-  /** The log's records refer to consolidations that the leader has not listed yet. */
+  /** The log's newest records refer to consolidations that are only in the copy. */
   @Test
-  @ExpectedFailure("copied-bucket-with-checkpoint-log")
   void recoversFromNoObjectThatIsOnlyInACopyOfTheStore() throws IOException {
     for (int seed = 0; seed < 4; seed++) {
       startJob(seed);
-      var hiddenNames = new HashSet<String>();
-      String prefix = StoreLayout.getJobPrefix(getRegion().job().id());
-      cluster.store.writeListener =
-          name -> {
-            if (name.startsWith(prefix)) {
-              hiddenNames.add(name);
-              cluster.store.hideObject(name);
-            }
-          };
+      Set<String> hiddenNames = hideRegionWrites();
       queue.runUntil(3000, () -> false);
-      cluster.store.writeListener = _ -> {};
-      restartWorkers();
-
-      assertThat(queue.runUntil(10_000, () -> getRegion().attempt() > 1)).isTrue();
-      assertThat(listBaseObjects()).noneMatch(hiddenNames::contains);
+      checkRecovery(hiddenNames);
     }
+  }
+
+  /** The workers end before the leader has checked the newest record's references. */
+  @SeededTest(seedCount = 4)
+  void recoversFromNoUnverifiedRecordThatRefersToACopyOfTheStore(long seed) throws IOException {
+    consolidationInterval = 8;
+    startJob(seed);
+    Set<String> hiddenNames = hideRegionWrites();
+    assertThat(
+            queue.runUntil(
+                3000, () -> hiddenNames.stream().anyMatch(name -> name.contains("/checkpoints/"))))
+        .isTrue();
+    long appendCount = cluster.checkpointLogs.appendCount;
+    queue.runUntil(3000, () -> cluster.checkpointLogs.appendCount > appendCount);
+    checkRecovery(hiddenNames);
+  }
+
+  /** Returns the growing set of the region's objects that are only in a copy of the store. */
+  private Set<String> hideRegionWrites() {
+    var hiddenNames = new HashSet<String>();
+    String prefix = StoreLayout.getJobPrefix(getRegion().job().id());
+    cluster.store.writeListener =
+        name -> {
+          if (name.startsWith(prefix)) {
+            hiddenNames.add(name);
+            cluster.store.hideObject(name);
+          }
+        };
+    return hiddenNames;
+  }
+
+  private void checkRecovery(Set<String> hiddenNames) throws IOException {
+    // The leader's copy of a log record can have the name of a hidden consolidation.
+    cluster.store.writeListener =
+        name -> {
+          hiddenNames.remove(name);
+          cluster.store.revealObject(name);
+        };
+    restartWorkers();
+
+    assertThat(queue.runUntil(10_000, () -> getRegion().attempt() > 1)).isTrue();
+    assertThat(listBaseObjects()).noneMatch(hiddenNames::contains);
+    finishJob();
   }
 
   private Set<String> listBaseObjects() throws IOException {
@@ -314,7 +346,12 @@ final class CheckpointLogSimulationTest {
   }
 
   private void submitJob(List<String> transports) {
-    var parameters = Map.of(RuntimeParameters.CHECKPOINT_LOG, SimulatedLogTransport.NAME);
+    var parameters =
+        new TreeMap<>(Map.of(RuntimeParameters.CHECKPOINT_LOG, SimulatedLogTransport.NAME));
+    if (consolidationInterval > 0) {
+      parameters.put(
+          RuntimeParameters.CONSOLIDATION_INTERVAL, Integer.toString(consolidationInterval));
+    }
     var spec = new JobSpec("", 0, "job", "", parameters, transports, 2);
     assertThat(callLeader(leader -> leader.submitJob(spec))).isCompleted();
   }

@@ -83,6 +83,7 @@ final class ScriptedWorker implements JobHost {
                       checkpointId,
                       false,
                       null,
+                      List.of(),
                       List.of()));
             });
   }
@@ -100,7 +101,8 @@ final class ScriptedWorker implements JobHost {
       }
       var aligned = new CommitProposal.Aligned(request.getValue(), checkpointId, true);
       session.proposeCommit(
-          new CommitProposal(jobId, deployment.attempt(), checkpointId, false, aligned, List.of()));
+          new CommitProposal(
+              jobId, deployment.attempt(), checkpointId, false, aligned, List.of(), List.of()));
     }
     alignedRequestIds.clear();
   }

@@ -67,6 +67,10 @@ final class SimulatedStore implements ObjectStore {
     unlistedNames.add(name);
   }
 
+  void revealObject(String name) {
+    unlistedNames.remove(name);
+  }
+
   void revealObjects() {
     unlistedNames.clear();
   }

@@ -3,8 +3,12 @@ package io.weir.coordinator.leader;
 import io.weir.coordinator.state.JobStore;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CheckpointLogs;
+import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.StoreReference;
+import io.weir.state.checkpoint.ReferenceVerifier;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -13,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Checks before each commit that the leader's store has the checkpoint. It lacks that if a copy has
  * replaced the store of a running worker, or the leader's own. A region with a checkpoint log is
- * checked once per consolidation.
+ * checked once per consolidation, and whenever a proposal needs a new object.
  */
 final class CommitVerifier {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitVerifier.class);
@@ -22,6 +26,7 @@ final class CommitVerifier {
   private final LeaderContext context;
   private final Deployment deployment;
   private long verifiedId;
+  private long verifiedProposalId;
   private long nextCheckMillis = Long.MIN_VALUE;
   private long checkCount;
   private @Nullable String mismatch;
@@ -43,12 +48,21 @@ final class CommitVerifier {
   }
 
   /**
-   * Runs {@code listener} if {@code proposedId} may commit. It never runs if another check is in
+   * Runs {@code listener} if {@code proposal} may commit. It never runs if another check is in
    * progress or this one fails, so the caller must try again.
    */
-  void verifyProposal(long committedId, long proposedId, Runnable listener) {
+  void verifyProposal(long committedId, CommitProposal proposal, Runnable listener) {
+    long proposedId = proposal.checkpointId();
+    List<String> newNames =
+        proposal.references().stream()
+            .filter(
+                reference ->
+                    reference.firstCheckpointId() > Math.max(committedId, verifiedProposalId))
+            .map(StoreReference::objectName)
+            .toList();
     long storedId = CheckpointLogs.getMinStoredId(deployment, proposedId);
-    if (storedId <= verifiedId || proposedId <= committedId) {
+    if ((storedId <= verifiedId && newNames.isEmpty() && mismatch == null)
+        || proposedId <= committedId) {
       listener.run();
       return;
     }
@@ -65,9 +79,18 @@ final class CommitVerifier {
     long firstId =
         CheckpointIds.getAttempt(knownId) == deployment.attempt() ? knownId + 1 : storedId;
     boolean suspected = mismatch != null;
+    boolean checksStoredId = suspected || storedId > verifiedId;
     var _ =
         context
-            .callStore(() -> findMissingObject(firstId, storedId, suspected))
+            .callStore(
+                () -> {
+                  Optional<String> missingName =
+                      ReferenceVerifier.findMissingObject(
+                          context.services.store().getObjectStore(), newNames);
+                  return missingName.isPresent() || !checksStoredId
+                      ? missingName.map(name -> "object=" + name + " is missing")
+                      : findMissingObject(firstId, storedId, suspected);
+                })
             .whenCompleteAsync(
                 (evidence, failure) -> {
                   storeError =
@@ -82,7 +105,8 @@ final class CommitVerifier {
                   if (mismatch != null) {
                     LOGGER.warn("job={} does not commit: {}", deployment.job().name(), mismatch);
                   } else if (failure == null) {
-                    verifiedId = storedId;
+                    verifiedId = Math.max(verifiedId, storedId);
+                    verifiedProposalId = Math.max(verifiedProposalId, proposedId);
                     listener.run();
                   }
                 },

@@ -465,7 +465,18 @@ final class JobSupervisor {
           steps.findBase(
               getState().committedCheckpointId(),
               listener,
-              cause -> handleBaseFailure(steps, job, cause));
+              cause -> {
+                // Without a proposal, the replicated log may be from a backup, and lack commits.
+                if (LogRecovery.isMissingObject(cause) && root.hasProposed()) {
+                  steps.limitBase(readHistory().getReportedCheckpointId());
+                  steps.findBase(
+                      getState().committedCheckpointId(),
+                      listener,
+                      secondCause -> handleBaseFailure(steps, job, secondCause));
+                } else {
+                  handleBaseFailure(steps, job, cause);
+                }
+              });
         });
   }
 

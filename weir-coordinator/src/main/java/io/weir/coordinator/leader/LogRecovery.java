@@ -51,11 +51,11 @@ final class LogRecovery {
    *
    * @param committedId the last commit in the replicated log
    */
-  CompletableFuture<Optional<Deployment.Base>> findBase(long committedId) {
+  CompletableFuture<Optional<Deployment.Base>> findBase(long committedId, long maxCheckpointId) {
     return storeObjects(
             log -> {
               Map<String, byte[]> objects =
-                  LogTail.readNewest(store.getObjectStore(), log, deployment);
+                  LogTail.readNewest(store.getObjectStore(), log, deployment, maxCheckpointId);
               store.checkReferences(deployment, objects);
               return objects;
             })
@@ -64,7 +64,7 @@ final class LogRecovery {
                 context.callStore(
                     () ->
                         Optional.ofNullable(
-                            store.findBase(deployment, committedId, Long.MAX_VALUE))));
+                            store.findBase(deployment, committedId, maxCheckpointId))));
   }
 
   /** Completes once the store has the durable {@code checkpoint}. */
@@ -89,6 +89,10 @@ final class LogRecovery {
 
   void deleteLog() {
     startAction("delete", CheckpointLog::deleteLog);
+  }
+
+  static boolean isMissingObject(Throwable failure) {
+    return unwrapFailure(failure) instanceof JobStore.MissingCheckpointException;
   }
 
   static boolean isLoss(Throwable failure) {

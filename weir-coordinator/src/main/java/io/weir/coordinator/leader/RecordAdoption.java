@@ -88,7 +88,7 @@ final class RecordAdoption {
   private static CompletableFuture<Long> findLoggedCheckpoint(
       LeaderContext context, Deployment deployment, long storedId) {
     return new LogRecovery(context, deployment)
-        .findBase(storedId)
+        .findBase(storedId, Long.MAX_VALUE)
         .thenApply(
             base ->
                 base.map(Deployment.Base::checkpointId)

@@ -81,7 +81,7 @@ final class RootSession {
     }
     verifier.verifyProposal(
         getCommittedId(),
-        proposal.checkpointId(),
+        proposal,
         () -> {
           if (group.findAwaitedRegion() != null) {
             return; // That region is returning to the cut.

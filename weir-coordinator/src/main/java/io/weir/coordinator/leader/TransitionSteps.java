@@ -35,7 +35,7 @@ final class TransitionSteps {
         _ -> listener.run());
   }
 
-  /** Keeps the search in the store from choosing a checkpoint after {@code checkpointId}. */
+  /** Keeps the search from choosing a checkpoint after {@code checkpointId}. */
   void limitBase(long checkpointId) {
     maxCheckpointId = checkpointId;
   }
@@ -49,7 +49,9 @@ final class TransitionSteps {
       Consumer<Throwable> failureListener) {
     if (CheckpointLogs.isUsed(old)) {
       reportBase(
-          new LogRecovery(context, old).findBase(committedCheckpointId), listener, failureListener);
+          new LogRecovery(context, old).findBase(committedCheckpointId, maxCheckpointId),
+          listener,
+          failureListener);
     } else {
       findStoredBase(committedCheckpointId, listener, failureListener);
     }

@@ -36,9 +36,13 @@ public final class LogTail {
     this.maxCheckpointId = maxCheckpointId;
   }
 
-  /** Returns, by name, the objects that complete the newest durable checkpoint in the store. */
+  /**
+   * Returns, by name, the objects that complete the newest durable checkpoint up to {@code
+   * maxCheckpointId} in the store.
+   */
   public static Map<String, byte[]> readNewest(
-      ObjectStore store, CheckpointLog log, Deployment deployment) throws IOException {
+      ObjectStore store, CheckpointLog log, Deployment deployment, long maxCheckpointId)
+      throws IOException {
     List<LogBinding> bindings = LogBinding.listBindings(store, deployment);
     Set<String> logIds = LogBinding.selectLogIds(bindings);
     if (logIds.isEmpty()) {
@@ -46,12 +50,12 @@ public final class LogTail {
     }
     CheckpointLog.Range range = skipEarlierRecords(fetchValidRange(log, logIds), bindings);
     long suffixOffset = range.endOffset() - SUFFIX_LENGTH * deployment.placement().countObjects();
-    var tail = new LogTail(deployment, Long.MAX_VALUE);
+    var tail = new LogTail(deployment, maxCheckpointId);
     log.readObjects(
         new CheckpointLog.Range(
             range.logId(), Math.max(range.startOffset(), suffixOffset), range.endOffset()),
         tail::addObject);
-    if (!tail.hasConsecutiveAppends()) {
+    if (maxCheckpointId != Long.MAX_VALUE || !tail.hasConsecutiveAppends()) {
       log.readObjects(range, tail::addObject);
     }
     return tail.selectObjects();

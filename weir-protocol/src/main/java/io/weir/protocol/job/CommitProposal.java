@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param finished true if all input has ended and all output is published
  * @param aligned the latest requested aligned checkpoint, once it has committed
  * @param positions those of the sources that other regions read too
+ * @param references in a region with a checkpoint log, the objects that the checkpoint needs,
+ *     except those that a committed one has needed
  */
 public record CommitProposal(
     String jobId,
@@ -17,7 +19,8 @@ public record CommitProposal(
     long checkpointId,
     boolean finished,
     @Nullable Aligned aligned,
-    List<SharedPosition> positions) {
+    List<SharedPosition> positions,
+    List<StoreReference> references) {
   /**
    * The result of {@link JobHost#requestAlignedCheckpoint}. {@code published} refers to its output.
    */

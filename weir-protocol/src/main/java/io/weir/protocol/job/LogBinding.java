@@ -60,15 +60,17 @@ public record LogBinding(
   }
 
   public void writeTo(ObjectStore store) throws IOException {
-    store.putObject(
-        getPrefix(jobId)
-            + StoreLayout.formatId(checkpointId)
-            + "-"
-            + objectIndex
-            + "-"
-            + logId
-            + (startOffset == 0 ? "" : "-" + startOffset),
-        ObjectContent.wrapBytes(new byte[0]));
+    store.putObject(getObjectName(), ObjectContent.wrapBytes(new byte[0]));
+  }
+
+  public String getObjectName() {
+    return getPrefix(jobId)
+        + StoreLayout.formatId(checkpointId)
+        + "-"
+        + objectIndex
+        + "-"
+        + logId
+        + (startOffset == 0 ? "" : "-" + startOffset);
   }
 
   private static String getPrefix(String jobId) {

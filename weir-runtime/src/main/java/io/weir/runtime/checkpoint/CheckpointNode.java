@@ -8,6 +8,7 @@ import io.weir.codec.Codecs;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.SharedPosition;
 import io.weir.protocol.job.SourceDirective;
+import io.weir.protocol.job.StoreReference;
 import io.weir.protocol.net.Link;
 import io.weir.runtime.channel.ChannelId;
 import io.weir.runtime.channel.Frames;
@@ -72,6 +73,8 @@ public final class CheckpointNode {
   private final Map<Long, Integer> confirmationCounts = new HashMap<>();
   private CheckpointSummary summary = CheckpointSummary.EMPTY;
   private final List<SharedPosition> positions = new ArrayList<>();
+  private final List<StoreReference> references = new ArrayList<>();
+  private long committedId;
   private int durableCount;
   private long triggerNanos;
   private long confirmedId;
@@ -150,6 +153,7 @@ public final class CheckpointNode {
       case TreeMessage.Request request -> requestCheckpoint(request.checkpointId());
       case TreeMessage.CaughtUp caughtUp -> reportCaughtUp(caughtUp.checkpointId());
       case TreeMessage.Commit commit -> {
+        committedId = Math.max(committedId, commit.checkpointId());
         sendMessage(children, message);
         Runnable listener =
             () -> context.mailbox().execute(() -> countPublished(commit.checkpointId()));
@@ -182,13 +186,15 @@ public final class CheckpointNode {
                     CheckpointSummary.describeWrite(
                         sizeBytes, snapshotNanos, context.scheduler().getNanoTime() - startNanos),
                     false,
-                    List.of())));
+                    List.of(),
+                    writer.listReferences(committedId))));
   }
 
   /** Counts this worker's write or one child's subtree. */
   private void countDurable(TreeMessage.Durable durable) {
     summary = summary.mergeWith(durable.summary());
     positions.addAll(durable.positions());
+    references.addAll(durable.references());
     if (durable.requested()) {
       requestCheckpoint(durable.checkpointId());
     }
@@ -196,7 +202,12 @@ public final class CheckpointNode {
       confirmedId = durable.checkpointId();
       var merged =
           new TreeMessage.Durable(
-              confirmedId, summary, requestedAfterId == confirmedId, List.copyOf(positions));
+              confirmedId,
+              summary,
+              requestedAfterId == confirmedId,
+              List.copyOf(positions),
+              List.copyOf(references));
+      references.clear();
       positions.clear();
       summary = CheckpointSummary.EMPTY;
       durableCount = 0;

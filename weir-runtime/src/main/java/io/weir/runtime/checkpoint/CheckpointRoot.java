@@ -6,6 +6,7 @@ import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.JobHost;
 import io.weir.protocol.job.SharedPosition;
 import io.weir.protocol.job.SourceDirective;
+import io.weir.protocol.job.StoreReference;
 import io.weir.runtime.channel.Marker;
 import io.weir.runtime.operator.source.BacklogLimits;
 import io.weir.runtime.pacing.ByteBudget;
@@ -63,6 +64,7 @@ public final class CheckpointRoot {
   private volatile long durableId;
   private volatile long committedId;
   private List<SharedPosition> durablePositions = List.of();
+  private List<StoreReference> durableReferences = List.of();
   private List<SourceDirective> directives = List.of();
   private long triggerNanos;
   private long previousTriggerNanos;
@@ -185,6 +187,7 @@ public final class CheckpointRoot {
   void handleResult(TreeMessage message) {
     if (message instanceof TreeMessage.Durable durable) {
       durablePositions = durable.positions();
+      durableReferences = durable.references();
       handleDurable(durable.checkpointId(), durable.summary(), durable.requested());
     } else if (message instanceof TreeMessage.Request next
         && next.checkpointId() == durableId
@@ -295,6 +298,7 @@ public final class CheckpointRoot {
                 durableId,
                 state == State.FINISHED,
                 alignedResult,
-                durablePositions));
+                durablePositions,
+                durableReferences));
   }
 }

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Placement;
+import io.weir.protocol.job.StoreReference;
 import io.weir.state.CheckpointPart;
 import io.weir.state.TaskSnapshot;
 import io.weir.state.checkpoint.CheckpointLogWriter;
 import io.weir.state.checkpoint.CheckpointOverflow;
 import io.weir.state.checkpoint.JobStorage;
+import io.weir.state.checkpoint.ReferenceTracker;
 import io.weir.state.checkpoint.ReferenceVerifier;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -57,6 +59,7 @@ final class CheckpointWriter {
   private final int groupSize;
   private final @Nullable CheckpointLogWriter logWriter;
   private final ReferenceVerifier verifier;
+  private final ReferenceTracker tracker;
 
   /** The part size up to which this worker can hold the parts of its whole group. */
   private final long acceptedPartBytes;
@@ -90,6 +93,7 @@ final class CheckpointWriter {
             context.deployment().job().id(),
             base == null ? 0 : base.checkpointId(),
             base == null ? List.of() : listGroupObjects(base.placement()));
+    tracker = new ReferenceTracker(verifier);
   }
 
   /**
@@ -118,6 +122,11 @@ final class CheckpointWriter {
         () -> encodePart(checkpointId, snapshots, overflow),
         encoded -> sendPart(checkpointId, encoded, listener),
         cleanup);
+  }
+
+  /** See {@link ReferenceTracker#listReferences}. It is empty without a checkpoint log. */
+  List<StoreReference> listReferences(long committedId) {
+    return tracker.listReferences(committedId);
   }
 
   /** Ends the retries of a failing write. */
@@ -165,12 +174,15 @@ final class CheckpointWriter {
         .toList();
   }
 
-  /** With a checkpoint log, it does not wait for a listing of the store. */
+  /** With a checkpoint log, the leader lists the references instead of this worker. */
   private long writeObject(
       long checkpointId, List<TaskSnapshot> snapshots, CheckpointOverflow overflow)
       throws IOException {
     if (logWriter != null) {
-      return overflow.writeStripes() + logWriter.writeCheckpoint(checkpointId, snapshots);
+      tracker.readManifests(snapshots);
+      long sizeBytes = overflow.writeStripes() + logWriter.writeCheckpoint(checkpointId, snapshots);
+      tracker.recordCheckpoint(checkpointId, snapshots, logWriter.listRequiredNames());
+      return sizeBytes;
     }
     verifier.verifySnapshots(checkpointId, snapshots);
     return overflow.writeStripes() + storage.writeCheckpoint(checkpointId, objectIndex, snapshots);

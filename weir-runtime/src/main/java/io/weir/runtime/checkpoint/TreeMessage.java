@@ -2,6 +2,7 @@ package io.weir.runtime.checkpoint;
 
 import io.weir.protocol.job.SharedPosition;
 import io.weir.protocol.job.SourceDirective;
+import io.weir.protocol.job.StoreReference;
 import io.weir.runtime.channel.Marker;
 import io.weir.runtime.operator.source.BacklogLimits;
 import java.util.List;
@@ -27,12 +28,14 @@ public sealed interface TreeMessage {
    *
    * @param requested true if this includes a {@link Request}
    * @param positions those of the subtree's shared sources
+   * @param references the subtree's uncommitted ones, in a region with a checkpoint log
    */
   record Durable(
       long checkpointId,
       CheckpointSummary summary,
       boolean requested,
-      List<SharedPosition> positions)
+      List<SharedPosition> positions,
+      List<StoreReference> references)
       implements TreeMessage {}
 
   /** Up: a task needs the checkpoint after {@code checkpointId}. */

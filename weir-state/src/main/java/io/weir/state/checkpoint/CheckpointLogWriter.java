@@ -1,5 +1,7 @@
 package io.weir.state.checkpoint;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.io.Backoff;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
@@ -66,6 +68,9 @@ public final class CheckpointLogWriter {
   /** The log in the latest binding that may be in the store. */
   private volatile String boundLogId = LogBinding.NO_LOG;
 
+  private volatile @Nullable String bindingName;
+  private List<String> requiredNames = List.of();
+
   CheckpointLogWriter(
       ObjectStore store, CheckpointLog log, Scheduler scheduler, JobSpec job, int objectIndex) {
     this.store = store;
@@ -109,10 +114,18 @@ public final class CheckpointLogWriter {
       store.putObject(name, object);
       object.markStored(0);
       lastStoredId = checkpointId;
+      requiredNames = List.of(name);
+    } else {
+      requiredNames = List.of(requireNonNull(bindingName));
     }
     unconfirmedObject = null;
     lastWriteNanos = scheduler.getNanoTime();
     return object.getSizeBytes();
+  }
+
+  /** Returns the last written object if it is in the store, and otherwise the log's binding. */
+  public synchronized List<String> listRequiredNames() {
+    return requiredNames;
   }
 
   /** Blocks until a write in progress has ended. */
@@ -201,8 +214,9 @@ public final class CheckpointLogWriter {
       }
       CheckpointLog.Range range = log.ensureLog();
       boundLogId = range.logId();
-      new LogBinding(jobId, checkpointId, objectIndex, boundLogId, range.endOffset())
-          .writeTo(store);
+      var binding = new LogBinding(jobId, checkpointId, objectIndex, boundLogId, range.endOffset());
+      binding.writeTo(store);
+      bindingName = binding.getObjectName();
       LOGGER.info("job={} appends its checkpoints to logId={}", jobId, boundLogId);
     } catch (IOException | RuntimeException exception) {
       recordFailure(exception);

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -67,19 +68,11 @@ public final class ReferenceVerifier {
     var names = new TreeSet<String>();
     var announced = new HashSet<String>();
     for (TaskSnapshot snapshot : snapshots) {
-      snapshot
-          .streamAllBlobs()
-          .map(blob -> ((StoredBlob) blob).getLocation())
-          .filter(Objects::nonNull)
-          .filter(this::isUnverified)
-          .forEach(location -> names.add(location.getObjectName(jobId)));
+      addUnverifiedBlobs(snapshot, names);
       KeyedSnapshot keyed = snapshot.keyedState();
       if (keyed != null) {
         announced.addAll(keyed.pendingFiles());
-        BlobLocation manifest = ((StoredBlob) keyed.manifest()).getLocation();
-        if (manifest == null || isUnverified(manifest)) {
-          addNewFiles(keyed.manifest().readBytes(), names);
-        }
+        names.addAll(listNewFiles(keyed));
       }
     }
     finishVerification(checkpointId, names, announced);
@@ -117,6 +110,42 @@ public final class ReferenceVerifier {
     finishVerification(checkpointId, names, announced);
   }
 
+  /**
+   * Returns one of {@code objectNames} that {@code store} lacks. Takes one listing for all names
+   * with the same directory and checkpoint id.
+   */
+  public static Optional<String> findMissingObject(
+      ObjectStore store, Collection<String> objectNames) throws IOException {
+    var names = new TreeSet<>(objectNames);
+    while (!names.isEmpty()) {
+      String name = names.first();
+      String prefix = name.substring(0, name.indexOf('-', name.lastIndexOf('/')));
+      store.scanObjects(prefix, object -> names.remove(object.name()));
+      if (names.contains(name)) {
+        return Optional.of(name);
+      }
+    }
+    return Optional.empty();
+  }
+
+  synchronized void addUnverifiedBlobs(TaskSnapshot snapshot, Set<String> names) {
+    snapshot
+        .streamAllBlobs()
+        .map(blob -> ((StoredBlob) blob).getLocation())
+        .filter(Objects::nonNull)
+        .filter(this::isUnverified)
+        .forEach(location -> names.add(location.getObjectName(jobId)));
+  }
+
+  synchronized Set<String> listNewFiles(KeyedSnapshot keyed) throws IOException {
+    var names = new HashSet<String>();
+    BlobLocation manifest = ((StoredBlob) keyed.manifest()).getLocation();
+    if (manifest == null || isUnverified(manifest)) {
+      addNewFiles(keyed.manifest().readBytes(), names);
+    }
+    return names;
+  }
+
   private boolean isUnverified(BlobLocation location) {
     return location.checkpointId() > verifiedId;
   }
@@ -135,7 +164,7 @@ public final class ReferenceVerifier {
     }
   }
 
-  private Set<String> readAnnouncedFiles() throws IOException {
+  synchronized Set<String> readAnnouncedFiles() throws IOException {
     if (announcedFiles == null) {
       var files = new HashSet<String>();
       for (int objectIndex : baseObjectIndexes) {
@@ -152,16 +181,11 @@ public final class ReferenceVerifier {
     return announcedFiles;
   }
 
-  /** Takes one listing for all {@code names} with the same directory and checkpoint id. */
   private void finishVerification(long checkpointId, TreeSet<String> names, Set<String> announced)
       throws IOException {
-    while (!names.isEmpty()) {
-      String name = names.first();
-      String prefix = name.substring(0, name.indexOf('-', name.lastIndexOf('/')));
-      store.scanObjects(prefix, object -> names.remove(object.name()));
-      if (names.contains(name)) {
-        throw new MissingObjectException(name, checkpointId);
-      }
+    Optional<String> missingName = findMissingObject(store, names);
+    if (missingName.isPresent()) {
+      throw new MissingObjectException(missingName.get(), checkpointId);
     }
     verifiedId = checkpointId;
     announcedFiles = announced;

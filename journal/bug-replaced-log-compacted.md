@@ -20,7 +20,7 @@ This assumes that the group is not restored from a later time than the log, that
 
 **Rejected.** The signatures of the last few batches would enlarge every checkpoint, and say nothing about a key that was written once, long ago.
 
-**Test.** `CompactedLogTest`.
+**Test.** `CompactedLogTest`. Its expected failure `refusesAReplacedLogWhoseGroupIsFromALaterBackup` shows what remains.
 
 **Cost.** Two more numbers and the group's name in each partition's identity; an identity without them still opens. Up to seven requests at a restore whose last batch is compacted.
 Such a restore needs `accept-log` if the group's offset has expired, by default after 7 days, or if it lags across a change of the leader.

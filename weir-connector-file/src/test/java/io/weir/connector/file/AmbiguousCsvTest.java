@@ -1,10 +1,12 @@
 package io.weir.connector.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.connector.SourceReader;
 import io.weir.codec.json.JsonName;
+import io.weir.testing.ExpectedFailure;
 import io.weir.testing.connector.RecordingOutput;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -109,16 +111,21 @@ class AmbiguousCsvTest {
   }
 
   @Test
-  void followsAFileWhoseFirstRowOfTextEndsInADelimiter() throws IOException {
-    Path file = Files.writeString(directory.resolve("input"), "field,value,note\na,b,c,\n");
-    SourceReader<Change> reader =
-        FileSource.followFiles(file, FileFormat.ofCsv(Change.class))
-            .createReader(TestFiles.CONTEXT, () -> {});
-    reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
-    var output = new RecordingOutput<Change>();
-    reader.pollRecords(output);
+  @ExpectedFailure("csv-row-naming-columns-stops-job")
+  void readsARowOfTextThatNamesTheColumns() {
+    assertThatCode(() -> readText("field,value,note\nlabel,field,value\n", Change.class))
+        .doesNotThrowAnyException();
+  }
 
-    assertThat(output.listValues()).containsExactly(new Change("a", "b", "c"));
+  @Test
+  void followsAFileWhoseFirstRowOfTextEndsInADelimiter() throws IOException {
+    assertThat(followFirstRow("a,b,c,")).containsExactly(new Change("a", "b", "c"));
+  }
+
+  @Test
+  @ExpectedFailure("csv-extra-cell-accepted")
+  void rejectsAFollowedFirstRowWithAnUnquotedDelimiterInText() throws IOException {
+    assertThat(followFirstRow("name,Smith, John,")).isEmpty();
   }
 
   @Test
@@ -292,5 +299,16 @@ class AmbiguousCsvTest {
       throws IOException {
     return TestFiles.readFiles(
         Files.writeString(directory.resolve("input"), text), FileFormat.ofCsv(type));
+  }
+
+  private List<Change> followFirstRow(String row) throws IOException {
+    Path file = Files.writeString(directory.resolve("input"), "field,value,note\n" + row + "\n");
+    SourceReader<Change> reader =
+        FileSource.followFiles(file, FileFormat.ofCsv(Change.class))
+            .createReader(TestFiles.CONTEXT, () -> {});
+    reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
+    var output = new RecordingOutput<Change>();
+    reader.pollRecords(output);
+    return output.listValues();
   }
 }

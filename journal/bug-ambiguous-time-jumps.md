@@ -7,7 +7,7 @@ Conversely, a misdated batch above 4 MiB whose date is in the past reached a key
 
 **Cause.** The first log also results from one record that is dated an hour ahead, and a refuted record got the log time. The second starts like a correct batch after a pause, and a source emitted what exceeded 4 MiB before the decision.
 
-**Fix.** A refuted record keeps its own time unless that is ahead of the wall clock, or more than 30 days ahead of the log time. A source spills what exceeds 4 MiB, and emits it after the decision, one record at a time (`SpilledHeldRecords`).
+**Fix.** A refuted record keeps its own time unless that is ahead of the wall clock, or more than 30 days ahead of the log time. A source spills a large run, and emits it after the decision, one record at a time (`SpilledHeldRecords`).
 
 **Other attempts.** Emitting every large batch at the log time kept the order, and gave correct input wrong versions.
 

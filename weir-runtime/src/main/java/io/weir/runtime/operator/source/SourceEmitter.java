@@ -149,7 +149,8 @@ abstract class SourceEmitter {
       HeldRecord held = HeldRecord.copyRecord(partition, record, decodedValue, error);
       jumps.addRecord(
           new TimeJumpFilter.Entry(
-              time, jumps.mustSpillRecords() ? spilled.spillRecord(partition.index, held) : held),
+              time,
+              jumps.mustSpillRecord(held) ? spilled.spillRecord(partition.index, held) : held),
           false);
     } else {
       emitDecoded(partition, record, value, error, time, jumps.addEmittedRecord(time, !hasOutput));

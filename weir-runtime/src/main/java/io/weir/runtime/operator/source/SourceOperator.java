@@ -182,7 +182,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
 
   @Override
   public void finishPartition(int partition) {
-    getPartition(partition).jumps.confirmRunThrough(Times.END);
+    getPartition(partition).jumps.confirmAllJumps();
     getPartition(partition).finished = true;
   }
 

@@ -23,7 +23,10 @@ final class TimeJumpFilter {
 
   static final int MAX_RUN_LENGTH = 1_000;
 
-  private static final long MAX_HELD_BYTES = 4 * 1024 * 1024;
+  private static final long MAX_HELD_BYTES = 256 * 1024;
+
+  /** A smaller record stays on the heap, where {@link #MAX_RUN_LENGTH} limits their total. */
+  private static final long MIN_SPILLED_BYTES = 1024;
 
   /** A longer lead that a record refutes is taken for a wrong date, such as a wrong year. */
   private static final long MAX_OUTAGE_MILLIS = TimeUnit.DAYS.toMillis(30);
@@ -144,9 +147,10 @@ final class TimeJumpFilter {
     agreedMillis = epochMillis;
   }
 
-  /** Returns true if the run's further records must leave the heap. */
-  boolean mustSpillRecords() {
-    return heldBytes > MAX_HELD_BYTES;
+  /** Returns true if {@code record} must leave the heap while it is held. */
+  boolean mustSpillRecord(HeldRecord record) {
+    return record.getSizeBytes() >= MIN_SPILLED_BYTES
+        && heldBytes + record.getSizeBytes() > MAX_HELD_BYTES;
   }
 
   /** Returns the offset of the first held record, or {@code Long.MAX_VALUE}. */
@@ -180,7 +184,7 @@ final class TimeJumpFilter {
 
   /** Adds the partition's next record. */
   void addRecord(Entry entry, boolean heartbeat) {
-    sharedClockMillis = dependsOnClock() ? agreedMillis : maxJumpTime;
+    updateSharedClock();
     addEntry(entry);
     if (isJump(entry.time()) && !run.isEmpty() && needsNoSuccessor(entry.time(), heartbeat)) {
       provisionalTime = Math.max(provisionalTime, partition.clampTime(entry.time()));
@@ -279,6 +283,7 @@ final class TimeJumpFilter {
 
   /** Advances the log time to a {@code time} that needs no confirmation. */
   void advanceTrustedTime(long time) {
+    updateSharedClock();
     confirmRunThrough(Times.addMillis(time, findMaxStep()));
     advanceLogTime(time);
   }
@@ -298,8 +303,15 @@ final class TimeJumpFilter {
 
   /** Call it if the partition has no unread record, and the wall clock has reached that time. */
   void confirmProvisionalTime() {
+    updateSharedClock();
     confirmRunThrough(provisionalTime);
     provisionalTime = NO_TIME;
+  }
+
+  /** Confirms all jumps at the end of the partition, for which no decision supplies a clock. */
+  void confirmAllJumps() {
+    sharedClockMillis = maxJumpTime;
+    confirmRunThrough(Times.END);
   }
 
   void confirmRunThrough(long time) {
@@ -470,6 +482,11 @@ final class TimeJumpFilter {
         advanceLogTime(entries.get(index).time());
       }
     }
+  }
+
+  /** Checkpoints lack the clock, so each step that can refute a jump must set it. */
+  private void updateSharedClock() {
+    sharedClockMillis = dependsOnClock() ? agreedMillis : maxJumpTime;
   }
 
   private long findClockMillis() {

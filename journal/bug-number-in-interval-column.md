@@ -6,3 +6,4 @@
 - **Fix.** It refuses a number for an `interval`, also in an array, a domain or a composite type, unless the type names its unit. Reading the number as milliseconds would silently change the rows of jobs that write seconds.
 - **Test.** `TableErrorTest.refusesANumberForAnIntervalWithoutAUnit`.
 - **Cost.** One query for each numeric column at planning. A job that writes seconds needs an `ALTER TABLE` before its next update.
+- **A domain with a unit,** such as one over `interval second`, was refused at first. An independent review (a model) found that, and `TableErrorTest.acceptsANumberForADomainOfAnIntervalWithAUnit` covers it.

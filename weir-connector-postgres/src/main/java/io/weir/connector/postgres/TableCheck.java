@@ -57,8 +57,13 @@ final class TableCheck {
           SELECT attname, format_type(atttypid, atttypmod) FROM types JOIN pg_attribute ON attrelid = typrelid
           WHERE attnum > 0 AND NOT attisdropped ORDER BY attnum""";
 
+  /** Omits an interval whose domain names a unit. */
   private static final String FIND_INTERVAL =
-      WITH_NESTED_TYPES + "SELECT oid FROM types WHERE oid = 'interval'::regtype";
+      WITH_NESTED_TYPES
+          + """
+          SELECT oid FROM types WHERE oid = 'interval'::regtype AND NOT EXISTS (
+            SELECT FROM types JOIN pg_type d USING (oid)
+            WHERE format_type(d.typbasetype, d.typtypmod) ~ '^interval [a-z]')""";
 
   private static final String FIND_CATEGORY =
       "SELECT typcategory FROM pg_type WHERE oid = ?::regtype";

@@ -140,6 +140,14 @@ class TableErrorTest extends TableTest {
   }
 
   @Test
+  void acceptsANumberForADomainOfAnIntervalWithAUnit() throws Exception {
+    server.executeSql(
+        "CREATE DOMAIN seconds AS interval second; CREATE TABLE target (meter text, time seconds, energy float8)");
+
+    assertThat(createAppendSink(Reading.class).fetchPartitionCount()).isOne();
+  }
+
+  @Test
   void refusesACompositeFieldThatItsComponentNeverFits() throws Exception {
     server.executeSql(
         """

@@ -76,7 +76,12 @@ final class FaultyJobTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"heap, OutOfMemoryError", "thread-native, SIGSEGV", "reflection, System.exit"})
+  @CsvSource({
+    "heap, OutOfMemoryError",
+    "native, SIGSEGV",
+    "thread-native, SIGSEGV",
+    "reflection, System.exit"
+  })
   void stopsTheJobThatKeepsEndingWorkers(String fault, String expectedCause) throws IOException {
     try (var cluster = new TestCluster(directory, false)) {
       // On a busy machine, the job moves again before a report arrives.
@@ -90,11 +95,18 @@ final class FaultyJobTest {
       JsonNode status = cluster.getJobStatus("faulty");
       assertThat(status.path("state").asText()).isEqualTo("STOPPED");
       assertThat(status.path("errors").path(0).path("stack_trace").asText()).contains("causeFault");
+      // The third is a report that overtakes the second.
+      assertThat(
+              Files.readAllLines(directory.resolve("cluster/logs/coordinator-1.log")).stream()
+                  .takeWhile(line -> !line.contains("keeps ending workers"))
+                  .filter(line -> line.contains("CrashPolicy") && line.contains(" ended with ")))
+          .hasSizeBetween(2, 3);
       appendRow(2);
       waitForOutput("healthy", "1", "-1", "2");
 
       cluster.runWeir("job update faulty --param fault=none").requireSuccess();
       waitForOutput("faulty", "1", "-1", "2");
+      assertThat(cluster.getJobStatus("faulty").path("state").asText()).isNotEqualTo("STOPPED");
     }
   }
 

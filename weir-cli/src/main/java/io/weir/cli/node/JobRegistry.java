@@ -45,7 +45,10 @@ final class JobRegistry implements JobScope.UsageListener {
     }
   }
 
-  /** Returns the jobs with code in {@code stackTrace}: of those, any that have started threads. */
+  /**
+   * Returns the jobs with code in {@code stackTrace}: of those, any that have started threads. A
+   * library's thread has no job's code, so then it returns all jobs that have started threads.
+   */
   List<String> findSuspects(String stackTrace) throws IOException {
     List<Entry> entries =
         (Files.exists(file) ? Files.readAllLines(file) : List.<String>of())
@@ -53,12 +56,11 @@ final class JobRegistry implements JobScope.UsageListener {
                 .map(line -> line.split("\t", -1))
                 .filter(fields -> fields.length == 3)
                 .map(fields -> new Entry(fields[0], fields[1], Boolean.parseBoolean(fields[2])))
-                .filter(entry -> stackTrace.contains(" " + entry.classPrefix()))
                 .toList();
-    boolean anyStartsThreads = entries.stream().anyMatch(Entry::startsThreads);
-    return entries.stream()
-        .filter(entry -> entry.startsThreads() == anyStartsThreads)
-        .map(Entry::jobId)
-        .toList();
+    List<Entry> matches =
+        entries.stream().filter(entry -> stackTrace.contains(" " + entry.classPrefix())).toList();
+    boolean needsThreads = matches.isEmpty() || matches.stream().anyMatch(Entry::startsThreads);
+    return (matches.isEmpty() ? entries : matches)
+        .stream().filter(entry -> entry.startsThreads() == needsThreads).map(Entry::jobId).toList();
   }
 }

@@ -243,7 +243,7 @@ final class SavepointSafetyTest {
   }
 
   @Test
-  @ExpectedFailure("savepoint-copy-restored-in-second-cluster")
+  @ExpectedFailure("savepoint-restored-in-second-cluster")
   void refusesASecondRestoreFromAnEarlierCopyOfTheSavepoint() throws IOException {
     var first = new RescueScenario(1, directory.resolve("first"));
     var location = new MemoryStore(() -> {});

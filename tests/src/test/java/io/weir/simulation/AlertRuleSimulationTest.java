@@ -21,6 +21,7 @@ import io.weir.http.AlertRules;
 import io.weir.http.status.ClusterMonitor;
 import io.weir.http.status.JobSnapshot;
 import io.weir.http.status.JobStatus;
+import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
@@ -293,6 +294,28 @@ final class AlertRuleSimulationTest {
     startJob();
     observeJob(LONG_SECONDS);
     assertThat(rules.getFiredNames()).containsExactly(STALE_EVENT_TIME);
+  }
+
+  @Test
+  void firesForAJobThatIsStoppedAfterCrashesUntilAnOperatorStopsIt() throws IOException {
+    startJob();
+    for (int count = 0; count < 2; count++) {
+      Deployment deployment = cluster.getLastRecord().deployment();
+      String workerId = cluster.workerIds.get(count);
+      CrashPolicyTest.sendReport(cluster.nodes.get(workerId), deployment, false);
+      observeJob(1);
+      cluster.restartNode(workerId, 2000);
+      observeJob(8);
+    }
+    observeJob(30);
+    assertThat(status.state()).isEqualTo(JobStatus.State.STOPPED);
+    assertStalled("it keeps ending workers");
+
+    var _ = cluster.callLeader(leader -> leader.stopJob("job"));
+    observeJob(5);
+    rules = new AlertRules();
+    observeJob(LONG_SECONDS);
+    assertThat(rules.getFiredNames()).isEmpty();
   }
 
   @Test

@@ -150,7 +150,7 @@ final class CrashPolicyTest {
     cluster.advanceClock(3000);
   }
 
-  private static void sendReport(SimulatedNode node, Deployment deployment, boolean outOfMemory) {
+  static void sendReport(SimulatedNode node, Deployment deployment, boolean outOfMemory) {
     var report =
         new ControlMessage.CrashReport(
             node.getLocalAddress().id(),

@@ -72,6 +72,7 @@ final class PrometheusMetrics {
           labels.add("state", status.state().name()),
           1);
       addSample("job_attempt", "Rises at every rollback and change.", labels, status.attempt());
+      addStall(labels, status.stallCause());
       if (status.state() != JobStatus.State.STOPPED) {
         addProgress(labels, status);
         status.vertices().forEach(vertex -> addVertex(labels.add("vertex", vertex.id()), vertex));
@@ -105,8 +106,7 @@ final class PrometheusMetrics {
         HttpURLConnection.HTTP_OK, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteArray());
   }
 
-  private void addProgress(Labels labels, JobStatus status) {
-    String cause = status.stallCause();
+  private void addStall(Labels labels, @Nullable String cause) {
     addSample(
         "job_stalled",
         "1 while the job, or one of its sources or sinks, makes no progress.",
@@ -122,6 +122,9 @@ final class PrometheusMetrics {
               "cause", stableCause.substring(0, Math.min(stableCause.length(), MAX_CAUSE_LENGTH))),
           1);
     }
+  }
+
+  private void addProgress(Labels labels, JobStatus status) {
     addSample(
         "job_commit_age_seconds",
         "The time since the job last committed or had nothing to commit.",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.api.DataStream;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
+import io.weir.api.connector.DestinationIdentity;
 import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.state.JobRecord;
@@ -69,6 +70,12 @@ final class RescueScenario {
     job.healthySink.destination = destination;
     job.unreliableSink.destination = destination;
     job.progressResets.forEach(Runnable::run);
+  }
+
+  void setServerId(String serverId) {
+    var job = (TwoSinkJob) cluster.job;
+    job.healthySink.identity = new DestinationIdentity(serverId, List.of());
+    job.unreliableSink.identity = job.healthySink.identity;
   }
 
   /** Returns once the job has failed twice. */

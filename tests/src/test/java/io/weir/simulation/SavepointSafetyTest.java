@@ -105,6 +105,45 @@ final class SavepointSafetyTest {
   }
 
   @Test
+  void comparesTheServerWithThatOfAnotherClustersRestore() {
+    var first = new RescueScenario(1, directory.resolve("first"));
+    ObjectStore location = replaceJobBySavepoint(first);
+    JobSpec spec = RescueScenario.createSpec(3);
+    first.setDestination("log=moved");
+    first.setServerId("staging");
+    first.callLeader(leader -> leader.restoreJob(spec, location, null));
+    var second = new RescueScenario(2, directory.resolve("second"));
+    second.callLeader(leader -> leader.cancelJob("job", false));
+    second.cluster.acceptsLostCommits = true;
+    second.setDestination("log=moved");
+
+    second.setServerId("staging");
+    assertThatThrownBy(() -> second.callLeader(leader -> leader.restoreJob(spec, location, null)))
+        .hasMessageContaining("of another cluster has restored the savepoint to log=moved,");
+    second.setServerId("production");
+    String jobId = second.callLeader(leader -> leader.restoreJob(spec, location, null)).jobId();
+    assertThat(second.getView().record().getJobId()).isEqualTo(jobId);
+  }
+
+  @Test
+  void comparesTheServerWithThatOfAPendingRestore() {
+    var scenario = new RescueScenario(1, directory);
+    ObjectStore location = replaceJobBySavepoint(scenario);
+    // No job commits while the leader cannot list its checkpoints.
+    scenario.cluster.store.listingErrorFilter = prefix -> prefix.contains("/checkpoints/");
+    scenario.setServerId("staging");
+    scenario.callLeader(leader -> leader.restoreJob(RescueScenario.createSpec(3), location, null));
+    var renamed = new JobSpec("", 0, "renamed", "", Map.of(), List.of(), 3);
+
+    assertThatThrownBy(
+            () -> scenario.callLeader(leader -> leader.restoreJob(renamed, location, null)))
+        .hasMessageContaining("cancel that job");
+    scenario.setServerId("production");
+    assertThat(scenario.callLeader(leader -> leader.restoreJob(renamed, location, null)).jobId())
+        .startsWith("renamed-");
+  }
+
+  @Test
   void refusesARestoreThatAnotherClusterRecordsDuringItsChecks() throws IOException {
     var first = new RescueScenario(1, directory.resolve("first"));
     ObjectStore location = replaceJobBySavepoint(first);

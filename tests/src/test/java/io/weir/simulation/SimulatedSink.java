@@ -3,6 +3,7 @@ package io.weir.simulation;
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.DestinationIdentity;
 import io.weir.api.connector.RecordDiverter;
 import io.weir.api.connector.RecordRefusedException;
 import io.weir.api.connector.ShardClaim;
@@ -65,6 +66,7 @@ final class SimulatedSink implements ClaimableSink<String> {
   boolean encoderFails;
 
   String destination = "log=output";
+  DestinationIdentity identity = DestinationIdentity.UNKNOWN;
   String hashDescription = "";
   List<String> fields = List.of();
   List<String> missingFields = List.of();
@@ -123,6 +125,11 @@ final class SimulatedSink implements ClaimableSink<String> {
   @Override
   public String getDestination() {
     return destination;
+  }
+
+  @Override
+  public DestinationIdentity fetchDestinationIdentity() {
+    return identity;
   }
 
   @Override

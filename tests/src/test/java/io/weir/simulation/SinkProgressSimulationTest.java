@@ -8,6 +8,7 @@ import io.weir.api.DataStream;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.DestinationIdentity;
 import io.weir.api.connector.Sink;
 import io.weir.api.store.ObjectInfo;
 import io.weir.coordinator.leader.Leader;
@@ -34,6 +35,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Changes a destination's progress and its owner. The sink reports any line that is published
@@ -42,6 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class SinkProgressSimulationTest {
   private static final int DURATION_MILLIS = 20_000;
   private static final String SECOND_SINK_PARAMETER = "second-sink";
+  private static final String NO_OUTPUT_PARAMETER = "no-output";
   private static final String RESET_COMMAND = "weir job repair reset-sink job --operator sink";
 
   private static final class CopyJob extends CheckedJob {
@@ -74,7 +78,8 @@ final class SinkProgressSimulationTest {
     public void buildGraph(Graph graph, Parameters parameters) {
       DataStream<String> lines =
           graph.readFrom("source0", source).map(String.class, CopyJob::formatLine);
-      lines.writeTo("sink", claimable ? sink : hideClaims(sink));
+      (parameters.asMap().containsKey(NO_OUTPUT_PARAMETER) ? lines.filter(_ -> false) : lines)
+          .writeTo("sink", claimable ? sink : hideClaims(sink));
       if (parameters.getString(SECOND_SINK_PARAMETER, "").equals("true")) {
         lines.writeTo("second", claimable ? secondSink : hideClaims(secondSink));
       } else if (parameters.getString(SECOND_SINK_PARAMETER, "").equals("quiet")) {
@@ -292,7 +297,50 @@ final class SinkProgressSimulationTest {
     assertRefused(savepoint, "job permitted-", "has restored the savepoint");
   }
 
-  /** The sink stands for two servers with a table of one name, by exchanging its contents. */
+  @SeededTest(seedCount = 4)
+  void restoresASavepointOnceAfterATrialOnAServerWithAnotherId(long seed) {
+    startJob(seed, seed % 2 == 0);
+    MemoryStore savepoint = runTrial("staging");
+    selectServer("production");
+
+    restoreJob("job", savepoint);
+    runFor(3000);
+    cancelJob("job");
+
+    deleteProgress.run();
+    assertRefused(savepoint, "job job-", "has restored the savepoint");
+    selectServer("staging");
+    assertRefused(savepoint, "job trial-", "has restored the savepoint");
+  }
+
+  @SeededTest(seedCount = 4)
+  void publishesExactOutputAfterATrialOnAServerWithAnotherId(long seed) {
+    startJob(seed, seed % 2 == 0);
+    MemoryStore savepoint = runTrial("staging");
+    selectServer("production");
+
+    restoreJob("job", savepoint);
+    killWorkerSoon();
+
+    assertExactOutput();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, a, false", "'', a, false", "a, '', false", "a, b, true"})
+  void refusesARestoreToAServerThatMayHoldTheOutputOfATrial(
+      String trialServerId, String serverId, boolean migrated) {
+    startJob(0, true);
+    MemoryStore savepoint = runTrial(trialServerId);
+    job.sink.identity =
+        new DestinationIdentity(
+            serverId, migrated ? List.of(cluster.getLastRecord().getJobId()) : List.of());
+
+    assertRefused(savepoint, "job trial-", "has restored the savepoint");
+  }
+
+  /**
+   * The sink stands for two servers with one identity and table name, by exchanging its contents.
+   */
   @Test
   @ExpectedFailure("trial-restore-blocks-real-restore")
   void restoresASavepointAfterATrialOnAnotherServer() {
@@ -660,6 +708,29 @@ final class SinkProgressSimulationTest {
     callLeader(leader -> leader.createSavepoint("job", savepoint));
     savepointCheckpointId = cluster.getLastRecord().deployment().base().checkpointId();
     return savepoint;
+  }
+
+  /**
+   * Replaces the job by a savepoint, and restores that to a server whose contents are discarded.
+   */
+  private MemoryStore runTrial(String serverId) {
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    Runnable restoreContents = job.sink.createBackup();
+    selectServer(serverId);
+    // The check for duplicate lines covers all servers, so the trial only claims the shards.
+    parameters =
+        Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true", NO_OUTPUT_PARAMETER, "true");
+    restoreJob("trial", savepoint);
+    runFor(3000);
+    cancelJob("trial");
+    restoreContents.run();
+    parameters = Map.of();
+    return savepoint;
+  }
+
+  private void selectServer(String serverId) {
+    job.sink.identity = new DestinationIdentity(serverId, List.of());
   }
 
   private void cancelJob(String name) {

@@ -39,6 +39,14 @@ public interface Sink<T> {
     return "";
   }
 
+  /**
+   * Identifies the server of {@link #getDestination}, so that a savepoint can be restored once to
+   * each server with a destination of that name. Called only for a restore. May block.
+   */
+  default DestinationIdentity fetchDestinationIdentity() throws IOException {
+    return DestinationIdentity.UNKNOWN;
+  }
+
   /** Creates an encoder for one upstream task, without I/O. */
   SinkEncoder<T> createEncoder();
 

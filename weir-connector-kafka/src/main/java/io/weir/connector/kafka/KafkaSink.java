@@ -3,12 +3,15 @@ package io.weir.connector.kafka;
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.DestinationIdentity;
 import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.Encoder;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +98,15 @@ public final class KafkaSink<T> implements ClaimableSink<T> {
   @Override
   public String getDestination() {
     return "topic=" + topic;
+  }
+
+  /** Not the topic's id: consumers may have read the output before the topic was recreated. */
+  @Override
+  public DestinationIdentity fetchDestinationIdentity() throws IOException {
+    try (var client = new BrokerClient(settings)) {
+      return new DestinationIdentity(
+          Objects.requireNonNullElse(client.fetchMetadata(topic).clusterId(), ""), List.of());
+    }
   }
 
   @Override

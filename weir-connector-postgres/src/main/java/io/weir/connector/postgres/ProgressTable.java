@@ -31,6 +31,10 @@ final class ProgressTable {
       """
       SELECT format_version, job_sequence, attempt, sequence, writer_id FROM %s
       WHERE (job_name, sink_id, table_name, shard) = (?, ?, ?, ?)""";
+  private static final String LIST_JOBS =
+      """
+      SELECT DISTINCT job_id, job_sequence FROM %s WHERE table_name = ?
+      ORDER BY job_sequence DESC LIMIT 100""";
   private static final String REPLACE_ROW =
       """
       ON CONFLICT (job_name, sink_id, table_name, shard) DO UPDATE SET
@@ -126,6 +130,15 @@ final class ProgressTable {
       throw new IOException("another writer has changed the progress of table=" + targetTable);
     }
     return sequence;
+  }
+
+  /** Returns the ids of the 100 newest jobs with progress for the table, under any name. */
+  List<String> listRecentJobIds() throws SQLException {
+    return isPresent()
+        ? session.executeTransaction(LIST_JOBS.formatted(name), targetTable).stream()
+            .map(List::getFirst)
+            .toList()
+        : List.of();
   }
 
   private Optional<Row> readRow(String jobName, ConnectorContext context, int shard)

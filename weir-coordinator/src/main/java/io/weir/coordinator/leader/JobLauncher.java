@@ -15,6 +15,7 @@ import io.weir.protocol.job.Savepoint;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -110,7 +111,10 @@ final class JobLauncher {
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null);
-    return planJob(applyChannelDefaults(request, channels), restore.getPlans())
+    var parameters = new LinkedHashMap<>(request.parameters());
+    parameters.put(RuntimeParameters.IDENTIFY_DESTINATIONS, "true");
+    return planJob(
+            applyChannelDefaults(request.withParameters(parameters), channels), restore.getPlans())
         .thenApply(restore::adaptRegions)
         .thenCompose(
             planned -> {

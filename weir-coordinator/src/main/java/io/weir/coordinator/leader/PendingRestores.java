@@ -3,7 +3,6 @@ package io.weir.coordinator.leader;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
-import io.weir.protocol.job.OperatorDescription;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,12 @@ import java.util.stream.Stream;
  */
 final class PendingRestores {
   /** A sink that continues the output of the job with {@code originSequence}. */
-  private record Output(long originSequence, String sinkId, String destination) {}
+  private record Output(long originSequence, RestoredSink sink) {
+    boolean conflictsWith(String otherJobId, Output other) {
+      return originSequence == other.originSequence
+          && sink.mayShareDestination(otherJobId, other.sink);
+    }
+  }
 
   private final LeaderContext context;
   private final JobTable jobs;
@@ -62,20 +66,17 @@ final class PendingRestores {
 
   private static void checkDisjoint(List<Output> outputs, String jobId, Stream<Output> other) {
     other
-        .filter(outputs::contains)
+        .filter(output -> outputs.stream().anyMatch(own -> own.conflictsWith(jobId, output)))
         .findFirst()
         .ifPresent(
             output -> {
               throw new RefusalException(
                   "job %s has restored the savepoint, or another of the same job, to the destination of sink=%s, so this job would repeat output: cancel that job, or pass --allow-repeated-output"
-                      .formatted(jobId, output.sinkId()));
+                      .formatted(jobId, output.sink().sinkId()));
             });
   }
 
   private static Stream<Output> listOutputs(Deployment.Origin origin, JobPlan plan) {
-    return plan.operators().stream()
-        .filter(OperatorDescription.Sink.class::isInstance)
-        .map(OperatorDescription.Sink.class::cast)
-        .map(sink -> new Output(origin.jobSequence(), sink.id(), sink.destination()));
+    return RestoredSink.listSinks(plan).map(sink -> new Output(origin.jobSequence(), sink));
   }
 }

@@ -75,6 +75,7 @@ record PlannedRegions(List<JobChange> regions, List<String> readParameterNames) 
     List<PlannedJob> all = plans.values().stream().map(CompletableFuture::join).toList();
     var parameters = new LinkedHashMap<>(spec.parameters());
     parameters.remove(RuntimeParameters.UNCHANGED_SINKS);
+    parameters.remove(RuntimeParameters.IDENTIFY_DESTINATIONS);
     var regions = new ArrayList<JobChange>();
     plans.forEach(
         (name, result) -> {

@@ -1,9 +1,9 @@
 package io.weir.coordinator.leader;
 
+import io.weir.api.connector.DestinationIdentity;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
-import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.StoredFormat;
 import java.io.IOException;
 import java.util.List;
@@ -22,27 +22,34 @@ final class RestoreHistory {
   /** The stored form of one restore. */
   record Restore(List<Output> outputs) {}
 
-  record Output(String sinkId, String destination) {}
+  /** The server's id, if it is known, follows the name in {@code destination} after a NUL. */
+  record Output(String sinkId, String destination) {
+    static Output encodeSink(RestoredSink sink) {
+      String serverId = sink.identity().serverId();
+      return new Output(
+          sink.sinkId(), sink.destination() + (serverId.isEmpty() ? "" : "\0" + serverId));
+    }
+
+    RestoredSink decodeSink() {
+      String[] parts = destination.split("\0", 2);
+      return new RestoredSink(
+          sinkId, parts[0], new DestinationIdentity(parts.length > 1 ? parts[1] : "", List.of()));
+    }
+  }
 
   private final ObjectStore savepoint;
   private final ObjectStore cluster;
   private final String jobId;
-  private final List<Output> outputs;
+  private final List<RestoredSink> sinks;
 
   RestoreHistory(ObjectStore savepoint, ObjectStore cluster, PlannedRegions planned) {
     this.savepoint = savepoint;
     this.cluster = cluster;
     jobId = planned.describeJob().jobId();
-    outputs =
+    sinks =
         planned.regions().stream()
-            .flatMap(region -> region.plan().operators().stream())
-            .<Output>mapMulti(
-                (operator, consumer) -> {
-                  if (operator instanceof OperatorDescription.Sink sink
-                      && !sink.destination().isEmpty()) {
-                    consumer.accept(new Output(sink.id(), sink.destination()));
-                  }
-                })
+            .flatMap(region -> RestoredSink.listSinks(region.plan()))
+            .filter(sink -> !sink.destination().isEmpty())
             .toList();
   }
 
@@ -53,14 +60,16 @@ final class RestoreHistory {
       if (cluster.listObjects(name, "").stream().anyMatch(own -> own.name().equals(name))) {
         continue;
       }
+      String otherJobId = name.substring(PREFIX.length());
       for (Output output :
           StoredFormat.decodeValue(Restore.class, savepoint.readObject(name)).outputs()) {
-        if (outputs.contains(output)) {
+        RestoredSink other = output.decodeSink();
+        if (sinks.stream().anyMatch(sink -> sink.mayShareDestination(otherJobId, other))) {
           throw new RefusalException(
               ("job %s of another cluster has restored the savepoint to %s, so this job would repeat output:"
                       + " use a later savepoint, or pass --allow-repeated-output. If that job has published"
                       + " nothing there, delete %s in the savepoint")
-                  .formatted(name.substring(PREFIX.length()), output.destination(), name));
+                  .formatted(otherJobId, other.destination(), name));
         }
       }
     }
@@ -83,11 +92,13 @@ final class RestoreHistory {
 
   /** A savepoint that this cluster cannot write to remains restorable. */
   void recordRestore() throws IOException {
-    if (outputs.isEmpty()) {
+    if (sinks.isEmpty()) {
       return;
     }
     ObjectContent content =
-        ObjectContent.wrapBytes(StoredFormat.encodeValue(Restore.class, new Restore(outputs)));
+        ObjectContent.wrapBytes(
+            StoredFormat.encodeValue(
+                Restore.class, new Restore(sinks.stream().map(Output::encodeSink).toList())));
     cluster.putObject(PREFIX + jobId, content);
     try {
       savepoint.putObject(PREFIX + jobId, content);

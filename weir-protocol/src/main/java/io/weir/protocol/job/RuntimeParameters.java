@@ -69,6 +69,9 @@ public final class RuntimeParameters {
    */
   public static final String UNCHANGED_SINKS = "weir.unchanged-sinks";
 
+  /** Only the leader sets it, to plan a restore. Each sink then gets a {@link DestinationEntry}. */
+  public static final String IDENTIFY_DESTINATIONS = "weir.identify-destinations";
+
   private static final List<String> NAMES =
       List.of(
           ALLOW_DROPPED_OUTPUT,

@@ -7,6 +7,7 @@ import io.weir.api.connector.Sink;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.api.graph.RegionDeclaration;
+import io.weir.protocol.job.DestinationEntry;
 import io.weir.protocol.job.InputRules;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
@@ -110,7 +111,24 @@ public final class Planner {
     Duration interval = graph.getLogicalGraph().checkpointInterval();
     long intervalMillis = interval != null ? interval.toMillis() : DEFAULT_INTERVAL_MILLIS;
     var plan = new JobPlan(List.of(vertices), edges, intervalMillis, operators, planInputRules());
-    return RetentionCatalog.addEntries(graph, plan, previousPlan, job.parameters());
+    return identifyDestinations(
+        RetentionCatalog.addEntries(graph, plan, previousPlan, job.parameters()));
+  }
+
+  private JobPlan identifyDestinations(JobPlan plan) throws IOException {
+    if (!job.parameters().containsKey(RuntimeParameters.IDENTIFY_DESTINATIONS)) {
+      return plan;
+    }
+    var vertices = new ArrayList<>(plan.vertices());
+    for (int index = 0; index < vertices.size(); index++) {
+      if (graph.getVertices().get(index).head().operation() instanceof Operation.Write<?> write) {
+        vertices.set(
+            index,
+            DestinationEntry.addIdentity(
+                vertices.get(index), write.sink().fetchDestinationIdentity()));
+      }
+    }
+    return plan.withVertices(vertices);
   }
 
   private InputRules planInputRules() {

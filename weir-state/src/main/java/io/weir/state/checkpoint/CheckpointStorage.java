@@ -162,10 +162,9 @@ public final class CheckpointStorage implements JobStorage {
   }
 
   @Override
-  public void recordRestore(String restoreKey, String submissionId) throws IOException {
+  public void recordRestore(String restoreKey, String content) throws IOException {
     var _ =
-        store.putIfAbsent(
-            getRestoreObject(restoreKey), submissionId.getBytes(StandardCharsets.UTF_8));
+        store.putIfAbsent(getRestoreObject(restoreKey), content.getBytes(StandardCharsets.UTF_8));
   }
 
   @Override

@@ -75,11 +75,13 @@ public interface JobStorage {
    */
   void writeDivertedRecords(String name, byte[] content) throws IOException;
 
-  /** Returns the id that {@link #recordRestore} first got for {@code restoreKey}, in any job. */
+  /**
+   * Returns the content that {@link #recordRestore} first got for {@code restoreKey}, in any job.
+   */
   Optional<String> findRestore(String restoreKey) throws IOException;
 
   /** Durably records that a job has continued a savepoint's output. The record outlasts the job. */
-  void recordRestore(String restoreKey, String submissionId) throws IOException;
+  void recordRestore(String restoreKey, String content) throws IOException;
 
   /** Durably writes an empty object. */
   void putMarker(String objectName) throws IOException;

@@ -74,11 +74,11 @@ final class ShardClaimer {
   }
 
   Claim claimShard(ProgressCheck check) throws IOException {
-    String restoreKey = checkFirstRestore(check);
+    RestoreRecords records = checkFirstRestore(check);
     Claim claim = openWriter(check.retainContinuedPredecessors());
     try {
-      if (restoreKey != null) {
-        storage.recordRestore(restoreKey, context.jobId());
+      if (records != null) {
+        records.recordRestore(context.jobId());
       }
     } catch (IOException | RuntimeException exception) {
       claim.writer().close();
@@ -89,9 +89,9 @@ final class ShardClaimer {
 
   /**
    * The store also records a savepoint's restore, since the destination's progress can be deleted
-   * or have another name. Returns the key of that record, or null if there is to be none.
+   * or have another name. Returns null if there is to be no record.
    */
-  private @Nullable String checkFirstRestore(ProgressCheck check) throws IOException {
+  private @Nullable RestoreRecords checkFirstRestore(ProgressCheck check) throws IOException {
     if (check.ownership().predecessors().isEmpty() || sink.getDestination().isEmpty()) {
       return null;
     }
@@ -105,14 +105,15 @@ final class ShardClaimer {
                 context.operatorId(),
                 check.shard().index(),
                 sink.getDestination());
-    Optional<String> recordedId = storage.findRestore(restoreKey);
+    var records = new RestoreRecords(storage, restoreKey, sink.fetchDestinationIdentity());
+    Optional<String> recordedId = records.findFirstJob();
     opened |= recordedId.equals(Optional.of(context.jobId()));
     String restoredId = recordedId.orElse(context.jobId());
     if (!restoredId.equals(context.jobId()) && check.ownership().permission() == Permission.NONE) {
       throw ProgressCheck.createRepetitionError(
           "job " + restoredId + " has restored the savepoint to " + sink.getDestination());
     }
-    return restoreKey;
+    return records;
   }
 
   private Claim openWriter(ProgressCheck check) throws IOException {

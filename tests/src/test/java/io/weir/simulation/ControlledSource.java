@@ -6,8 +6,10 @@ import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** One region's copy of a source, whose readers behave as the fields of the scenario say. */
@@ -37,6 +39,7 @@ record ControlledSource<T>(Source<T> source, UpdateScenario scenario, String reg
     return new SourceReader<>() {
       private final List<Integer> partitions = new ArrayList<>();
       private final List<Runnable> responses = new ArrayList<>();
+      private final Set<Integer> finishedPartitions = new HashSet<>();
 
       @Override
       public void addPartition(int partition, long startOffset) {
@@ -46,6 +49,9 @@ record ControlledSource<T>(Source<T> source, UpdateScenario scenario, String reg
 
       @Override
       public CompletableFuture<Long> fetchEndOffset(int partition) {
+        if (finishedPartitions.contains(partition)) {
+          throw new IllegalStateException("partition=" + partition + " has finished");
+        }
         return reader.fetchEndOffset(partition);
       }
 
@@ -71,6 +77,7 @@ record ControlledSource<T>(Source<T> source, UpdateScenario scenario, String reg
         }
         boolean hasMore = reader.pollRecords(output);
         if (!hasMore && scenario.inputEnded) {
+          finishedPartitions.addAll(partitions);
           partitions.forEach(output::finishPartition);
         }
         return hasMore;

@@ -38,6 +38,7 @@ final class IdlePartitionTest {
   private final List<List<Long>> partitions = new ArrayList<>();
   private final TreeSet<Long> closedStarts = new TreeSet<>();
   private final Map<Integer, Integer> readOffsets = new TreeMap<>();
+  private SimulatedCluster cluster;
   private boolean sequential;
   private boolean busy;
   private Duration idleTimeout = Duration.ofSeconds(2);
@@ -97,6 +98,71 @@ final class IdlePartitionTest {
   }
 
   @Test
+  void ignoresAWorkerClockThatIsAhead() {
+    startJob(1, 1);
+    assertAcceptsPunctualRecord(cluster.workerIds);
+  }
+
+  @Test
+  void ignoresACoordinatorClockThatIsAhead() {
+    startJob(1, 1);
+    assertAcceptsPunctualRecord(SimulatedCluster.COORDINATOR_IDS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void confirmsNoMisdatedLastRecordOfASequentialPartition(int parallelism) {
+    sequential = true;
+    startJob(2, parallelism);
+    LongStream.range(-240, -216).forEach(hour -> partitions.get(0).add(hour * HOUR));
+    partitions.get(0).add(-48 * HOUR);
+    runFor(8_000);
+    for (long day = -9; day < -3; day++) {
+      LongStream.range(24 * day, 24 * day + 24)
+          .forEach(hour -> partitions.getLast().add(hour * HOUR));
+      runFor(5_000);
+      partitions.add(new ArrayList<>());
+    }
+    assertThat(closedStarts).hasSize(7 * 24 - 1);
+  }
+
+  @Test
+  void confirmsNoMisdatedLastRecordWhenTheClockReachesIt() {
+    sequential = true;
+    startJob(2, 1);
+    LongStream.range(-72, -48).forEach(hour -> partitions.get(0).add(hour * HOUR));
+    partitions.get(0).add(330_000L);
+    LongStream.range(0, 7).forEach(_ -> runFor(50_000));
+    LongStream.range(-48, -24).forEach(hour -> partitions.get(1).add(hour * HOUR));
+    runFor(8_000);
+    assertThat(closedStarts).hasSize(2 * 24 - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void confirmsTheOnlyRecordOfASequentialPartitionByTheNext(int parallelism) {
+    sequential = true;
+    startJob(2, parallelism);
+    for (int day = 0; day < 6; day++) {
+      if (day == partitions.size()) {
+        partitions.add(new ArrayList<>());
+      }
+      partitions.get(day).add(24 * (day - 10) * HOUR);
+      runFor(5_000);
+    }
+    assertThat(closedStarts).hasSize(4);
+  }
+
+  @Test
+  void confirmsAJumpToThePresentInASequentialPartition() {
+    sequential = true;
+    startJob(1, 1);
+    partitions.get(0).addAll(List.of(-48 * HOUR, -47 * HOUR, queue.getMillis()));
+    runFor(5_000);
+    assertThat(closedStarts).hasSize(2);
+  }
+
+  @Test
   void followsTheClockOnceASequentialPartitionIsLive() {
     sequential = true;
     startJob(2, 2);
@@ -123,6 +189,15 @@ final class IdlePartitionTest {
     assertThat(readOffsets).containsEntry(1, 100);
   }
 
+  private void assertAcceptsPunctualRecord(List<String> skewedNodeIds) {
+    skewedNodeIds.forEach(id -> cluster.nodes.get(id).clockOffsetMillis = HOUR);
+    runFor(15_000);
+    long time = queue.getMillis();
+    partitions.get(0).add(time);
+    runFor(5_000);
+    assertThat(closedStarts).contains(time / 1000 * 1000);
+  }
+
   private void runFor(long millis) {
     long endMillis = queue.getMillis() + millis;
     queue.scheduleAfterMillis(millis, () -> {});
@@ -132,7 +207,7 @@ final class IdlePartitionTest {
   /** Nothing consumes the rejects, so a late record fails the job and the test. */
   private void startJob(int partitionCount, int parallelism) {
     LongStream.range(0, partitionCount).forEach(_ -> partitions.add(new ArrayList<>()));
-    var cluster =
+    cluster =
         new SimulatedCluster(
             queue,
             directory,

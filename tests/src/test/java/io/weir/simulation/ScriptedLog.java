@@ -30,6 +30,9 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   long clockOffsetMillis;
   int valueBytes = 1;
 
+  /** True if a reader knows the end offsets without a request, as that of a file does. */
+  boolean knowsEndOffsets;
+
   /** True if the log's own timestamps are those of its items. */
   boolean hasTimestamps;
 
@@ -139,7 +142,10 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
 
     @Override
     public CompletableFuture<Long> fetchEndOffset(int partition) {
-      return respondLater(() -> (long) partitions.get(partition).size(), createResponse());
+      Supplier<Long> query = () -> (long) partitions.get(partition).size();
+      return knowsEndOffsets
+          ? CompletableFuture.completedFuture(query.get())
+          : respondLater(query, createResponse());
     }
 
     @Override

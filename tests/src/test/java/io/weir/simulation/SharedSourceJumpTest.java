@@ -10,6 +10,7 @@ import io.weir.api.EventTime;
 import io.weir.api.SourceStream;
 import io.weir.api.Windows;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Repair;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
 import io.weir.store.MemoryStore;
@@ -20,6 +21,8 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A source that regions share decides a time jump as any other source does, once for all copies.
@@ -72,6 +75,93 @@ final class SharedSourceJumpTest {
     assertThat(scenario.callLeader(leader -> leader.restoreJob(restored, location, null)))
         .isCompleted();
     assertRejectedLateItem(scenario);
+  }
+
+  @Test
+  void appliesAConfirmationInACopyThatReachesItAtACut() {
+    UpdateScenario scenario = startJob(REGIONS, 20);
+    scenario.versions.knowsEndOffsets = true;
+    scenario.advanceClock(30_000);
+    scenario.pausedRegionName = REGION_NAME;
+    // The reports that start the cut do not show the heartbeat yet.
+    scenario.versions.heartbeatIds.add(scenario.versions.appendItem(0).id());
+    scenario.advanceClock(25);
+    var update =
+        scenario.cluster.callLeader(
+            leader -> leader.updateJob("job", spec -> spec.withParameters(Map.of())));
+    scenario.advanceClock(1_000);
+    appendItem(scenario, -20_000);
+    scenario.appendVersion();
+    scenario.pausedRegionName = "";
+    scenario.advanceClock(5_000);
+    assertThat(update).isCompleted();
+    assertRejectedLateItem(scenario);
+  }
+
+  @Test
+  void keepsTheDecisionsOfALaggingCopyAfterARewind() {
+    UpdateScenario scenario = startJob(REGIONS, 0);
+    for (int index = 0; index < 500; index++) {
+      appendItem(scenario, 0);
+    }
+    scenario.advanceClock(5_000);
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    scenario.versions.replaceLog();
+    var repair = new Repair(0, Repair.Action.SET_POSITION, "items", 0, 0L, null);
+    assertThat(scenario.callLeader(leader -> leader.repairJob("job", repair))).isCompleted();
+    assertThat(scenario.updateJob(REGIONS)).isCompleted();
+    scenario.pausedRegionName = REGION_NAME;
+    for (int index = 0; index < 70; index++) {
+      scenario.versions.heartbeatIds.add(scenario.versions.appendItem(0).id());
+      scenario.advanceClock(2_000);
+      appendItem(scenario, -4_000);
+      for (int offsetMillis = -40; offsetMillis < 0; offsetMillis++) {
+        appendItem(scenario, offsetMillis - 1_900);
+      }
+      scenario.advanceClock(2_000);
+    }
+    scenario.pausedRegionName = "";
+    scenario.advanceClock(100_000);
+    assertThat(scenario.readRows("copy")).hasSize(500 + 70 * 40);
+  }
+
+  /** The second heartbeat refutes the item once the first is confirmed. */
+  @Test
+  void joinsARefutedRecordEquallyInACopyThatReadsItTogetherWithTheEnd() {
+    UpdateScenario scenario = createJoinScenario();
+    startJoin(scenario, REGIONS);
+    scenario.pausedRegionName = REGION_NAME;
+    scenario.advanceClock(60_000);
+    scenario.readings.heartbeatIds.add(scenario.readings.appendItem(0).id());
+    appendReading(scenario, 86_400_000);
+    scenario.readings.heartbeatIds.add(scenario.readings.appendItem(0).id());
+    scenario.advanceClock(5_000);
+    assertJoinsFirstVersion(scenario, 21);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void judgesARefutedRecordByTheClockAndNotByAFutureJobSequence(boolean shared) {
+    UpdateScenario scenario = createJoinScenario();
+    setCoordinatorClocks(scenario, 30 * 86_400_000L);
+    startJoin(scenario, shared ? REGIONS : Map.of());
+    setCoordinatorClocks(scenario, 0);
+    appendReading(scenario, 86_400_000);
+    appendReading(scenario, -15_000);
+    scenario.advanceClock(5_000);
+    assertJoinsFirstVersion(scenario, 22);
+  }
+
+  @Test
+  void confirmsNoFutureHeartbeatBeforeAFutureJobSequence() {
+    UpdateScenario scenario = createJoinScenario();
+    setCoordinatorClocks(scenario, 30 * 86_400_000L);
+    startJoin(scenario, Map.of());
+    setCoordinatorClocks(scenario, 0);
+    scenario.readings.heartbeatIds.add(appendReading(scenario, 240_000).id());
+    scenario.advanceClock(5_000);
+    scenario.appendReading(0);
+    assertJoinsFirstVersion(scenario, 21);
   }
 
   @Test
@@ -207,6 +297,63 @@ final class SharedSourceJumpTest {
     scenario.appendVersion();
     scenario.advanceClock(5_000);
     assertThat(scenario.readColumn("copy", "id")).containsExactly(0, 1, 2, 3);
+  }
+
+  private static void setCoordinatorClocks(UpdateScenario scenario, long offsetMillis) {
+    SimulatedCluster.COORDINATOR_IDS.forEach(
+        id -> scenario.cluster.nodes.get(id).clockOffsetMillis = offsetMillis);
+    scenario.advanceClock(15_000);
+  }
+
+  private static Item appendReading(UpdateScenario scenario, long clockOffsetMillis) {
+    scenario.readings.clockOffsetMillis = clockOffsetMillis;
+    Item item = scenario.readings.appendItem(0);
+    scenario.readings.clockOffsetMillis = 0;
+    return item;
+  }
+
+  /** Both sinks get each reading with the id of its version as the count. */
+  private UpdateScenario createJoinScenario() {
+    return new UpdateScenario(
+        1,
+        directory,
+        (self, builder) -> {
+          SourceStream<Item> items = builder.readLog("items", self.readings, EVENT_TIME);
+          items.getRejects().discard();
+          DataStream<Counted> joined =
+              items
+                  .keyBy(Integer.class, _ -> 0)
+                  .<Item, Counted>joinTemporal(
+                      "join",
+                      builder.readLog("versions", self.versions).keyBy(Integer.class, _ -> 0),
+                      Counted.class,
+                      (item, version, output) -> output.emit(new Counted(item.id(), version.id())));
+          builder.writeRows(joined, "main", Counted.class);
+          builder.writeRows(joined, "copy", Counted.class);
+        });
+  }
+
+  private static void startJoin(UpdateScenario scenario, Map<String, String> parameters) {
+    scenario.readings.hasTimestamps = true;
+    scenario.submitJob(parameters);
+    scenario.appendVersion();
+    for (int index = 0; index < 20; index++) {
+      scenario.appendReading(0);
+    }
+  }
+
+  /** Ends the input after a second version, which is later than all correct readings. */
+  private static void assertJoinsFirstVersion(UpdateScenario scenario, int readingCount) {
+    scenario.appendVersion();
+    scenario.inputEnded = true;
+    scenario.pausedRegionName = "";
+    scenario.advanceClock(10_000);
+    for (String sinkId : List.of("main", "copy")) {
+      assertThat(scenario.readColumn(sinkId, "count"))
+          .as(sinkId)
+          .hasSize(readingCount)
+          .containsOnly(0);
+    }
   }
 
   private static void appendItem(UpdateScenario scenario, long clockOffsetMillis) {

@@ -43,6 +43,7 @@ final class SimulatedNode implements Scheduler, Network {
   long storeOutageUntilNanos;
   boolean reachesCheckpointLogs = true;
   long loopCpuNanos;
+  long clockOffsetMillis;
   boolean alive = true;
 
   SimulatedNode(
@@ -98,7 +99,7 @@ final class SimulatedNode implements Scheduler, Network {
 
   @Override
   public long getEpochMillis() {
-    return queue.getMillis();
+    return queue.getMillis() + clockOffsetMillis;
   }
 
   @Override

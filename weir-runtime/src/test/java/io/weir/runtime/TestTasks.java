@@ -85,7 +85,8 @@ public final class TestTasks {
         scheduler,
         Runnable::run,
         () -> {},
-        () -> memoryBytes);
+        () -> memoryBytes,
+        () -> Long.MAX_VALUE);
   }
 
   /** Returns a job with a source, and a process function at {@link #KEYED_VERTEX}. */

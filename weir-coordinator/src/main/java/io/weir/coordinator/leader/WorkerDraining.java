@@ -12,14 +12,21 @@ final class WorkerDraining {
   /** A worker that confirms no request for this long is unavailable, or the request was lost. */
   private static final long REQUEST_LIFETIME_MILLIS = 10_000;
 
+  private static final long ANNOUNCEMENT_INTERVAL_MILLIS = 10_000;
+
   private WorkerDraining() {}
 
-  /** Makes a worker ignore the requests of earlier leaders. */
+  /** Makes a worker ignore the requests of earlier leaders, and reports the wall clock. */
   static void announceTerm(LeaderContext context, NodeAddress address) {
     WorkerTable.Worker worker = context.workers.getWorker(address);
-    if (worker != null && worker.announcedTerm < context.term) {
+    long nowMillis = context.workers.getMillis();
+    if (worker != null
+        && (worker.announcedTerm < context.term || nowMillis >= worker.nextAnnouncementMillis)) {
       worker.announcedTerm = context.term;
-      context.sendMessage(address, new ControlMessage.AnnounceTerm(context.term).encodeMessage());
+      worker.nextAnnouncementMillis = nowMillis + ANNOUNCEMENT_INTERVAL_MILLIS;
+      long epochMillis = context.services.scheduler().getEpochMillis();
+      context.sendMessage(
+          address, new ControlMessage.AnnounceTerm(context.term, epochMillis).encodeMessage());
     }
   }
 

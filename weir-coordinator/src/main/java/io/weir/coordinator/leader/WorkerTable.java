@@ -61,6 +61,7 @@ public final class WorkerTable {
 
     long exclusionChangeMillis;
     long announcedTerm;
+    long nextAnnouncementMillis;
     int missedProbeCount;
     long quarantineEndMillis = Long.MIN_VALUE;
     long refutedEndMillis = Long.MIN_VALUE;

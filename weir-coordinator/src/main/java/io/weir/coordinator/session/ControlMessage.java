@@ -68,8 +68,8 @@ public sealed interface ControlMessage {
   /** Ignored by a worker that knows a later {@code term}, since a link can delay it for minutes. */
   record Exclude(Exclusion exclusion, long term) implements ControlMessage {}
 
-  /** A new leader's first message to each worker. */
-  record AnnounceTerm(long term) implements ControlMessage {}
+  /** A new leader's first message to each worker, which it repeats to report its wall clock. */
+  record AnnounceTerm(long term, long epochMillis) implements ControlMessage {}
 
   /** Sent to a root. If {@code halt} is false, no request up to {@code requestId} is in force. */
   record Directive(

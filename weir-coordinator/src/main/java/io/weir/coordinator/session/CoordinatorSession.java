@@ -63,6 +63,8 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
   private record TimedSuspicion(
       NodeAddress peer, boolean processEnded, long startNanos, long expiryNanos) {}
 
+  private record ClockReading(long epochMillis, long receiptNanos) {}
+
   private final Scheduler scheduler;
   private final Network network;
   private final List<NodeAddress> coordinators;
@@ -82,6 +84,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
   private @Nullable JobHost host;
   private @Nullable String leaderId;
   private long leaderTerm;
+  private volatile @Nullable ClockReading leaderClock;
 
   /** The heartbeat periods since the last report. */
   private int reportPhase;
@@ -149,6 +152,15 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
   }
 
   @Override
+  public long getLeaderEpochMillis() {
+    ClockReading reading = leaderClock;
+    return reading == null
+        ? Long.MIN_VALUE
+        : reading.epochMillis()
+            + TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - reading.receiptNanos());
+  }
+
+  @Override
   public void handlePeerSilence(Link link, long silenceMillis) {
     long nowNanos = scheduler.getNanoTime();
     addSuspicion(
@@ -204,7 +216,12 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
     switch (ControlMessage.decodeMessage(message)) {
       case ControlMessage.Deploy(Deployment deployment) ->
           deployAttempt(jobHost, deployment, message);
-      case ControlMessage.AnnounceTerm(long term) -> leaderTerm = Math.max(leaderTerm, term);
+      case ControlMessage.AnnounceTerm(long term, long epochMillis) -> {
+        if (term >= leaderTerm) {
+          leaderTerm = term;
+          leaderClock = new ClockReading(epochMillis, scheduler.getNanoTime());
+        }
+      }
       case ControlMessage.Exclude(Exclusion requested, long term) -> {
         if (term >= leaderTerm) {
           leaderTerm = term;

@@ -15,4 +15,12 @@ public interface CoordinatorClient {
 
   /** Reports that the attempt cannot continue on this worker. */
   void reportFailure(String jobId, int attempt, JobError error);
+
+  /**
+   * Returns a time that the leader's wall clock has reached: {@code Long.MIN_VALUE} before its
+   * first report, and {@code Long.MAX_VALUE} if the coordinator has no clock.
+   */
+  default long getLeaderEpochMillis() {
+    return Long.MAX_VALUE;
+  }
 }

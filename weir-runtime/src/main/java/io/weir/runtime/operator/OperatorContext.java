@@ -21,6 +21,7 @@ import java.util.function.LongSupplier;
  * @param taskExecutor thread-safe; runs an action in the task, unless it has stopped
  * @param wakeUp thread-safe; schedules the task
  * @param memoryLimit see {@link #memoryBytes}
+ * @param leaderEpochMillis see {@link io.weir.protocol.job.CoordinatorClient#getLeaderEpochMillis}
  */
 public record OperatorContext(
     Deployment deployment,
@@ -32,7 +33,8 @@ public record OperatorContext(
     Scheduler scheduler,
     Executor taskExecutor,
     Runnable wakeUp,
-    LongSupplier memoryLimit) {
+    LongSupplier memoryLimit,
+    LongSupplier leaderEpochMillis) {
   /**
    * Returns the heap that one buffer may hold before it spills or pauses its input. It changes with
    * the worker's other jobs.

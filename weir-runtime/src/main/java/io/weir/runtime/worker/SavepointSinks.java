@@ -117,6 +117,7 @@ final class SavepointSinks {
         services.scheduler(),
         _ -> {},
         () -> {},
-        () -> SHARD_MEMORY_BYTES);
+        () -> SHARD_MEMORY_BYTES,
+        services.coordinator()::getLeaderEpochMillis);
   }
 }

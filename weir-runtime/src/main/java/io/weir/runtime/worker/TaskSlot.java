@@ -195,7 +195,8 @@ final class TaskSlot {
             context.services().scheduler(),
             action -> actor.executeAction(_ -> action.run()),
             actor::wakeUp,
-            () -> (long) (memoryShare * context.services().buffers().getTaskBytes()) / 2);
+            () -> (long) (memoryShare * context.services().buffers().getTaskBytes()) / 2,
+            context.services().coordinator()::getLeaderEpochMillis);
     CompletableFuture<KeyedStore> store = localState.getStore();
     boolean loading = store != null && store.state() != Future.State.SUCCESS;
     var task =

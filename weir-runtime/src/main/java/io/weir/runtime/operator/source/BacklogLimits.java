@@ -8,9 +8,19 @@ import java.util.TreeMap;
  * For each group of connected sources, the log time beyond which a task pauses for another's
  * backlog. It merges up the checkpoint tree, and returns with the next trigger.
  *
- * @param maxTimeBySource the highest log time of each source with {@link SequentialPartitions}
+ * @param maxTimeBySource the highest times of each source with {@link SequentialPartitions}
  */
-public record BacklogLimits(Map<Integer, Long> limitByGroup, Map<String, Long> maxTimeBySource) {
+public record BacklogLimits(
+    Map<Integer, Long> limitByGroup, Map<String, MaxTimes> maxTimeBySource) {
+  /** The highest log time of some partitions, and the highest jump at which one became idle. */
+  public record MaxTimes(long logTime, long jumpTime) {
+    static final MaxTimes NONE = new MaxTimes(Times.UNKNOWN, Times.UNKNOWN);
+
+    MaxTimes mergeWith(MaxTimes other) {
+      return new MaxTimes(Math.max(logTime, other.logTime), Math.max(jumpTime, other.jumpTime));
+    }
+  }
+
   /** The identity of {@link #mergeWith}. */
   public static final BacklogLimits NONE = new BacklogLimits(Map.of());
 
@@ -29,7 +39,7 @@ public record BacklogLimits(Map<Integer, Long> limitByGroup, Map<String, Long> m
     var merged = new TreeMap<>(limitByGroup);
     other.limitByGroup.forEach((group, limit) -> merged.merge(group, limit, Math::min));
     var maxTimes = new TreeMap<>(maxTimeBySource);
-    other.maxTimeBySource.forEach((id, time) -> maxTimes.merge(id, time, Math::max));
+    other.maxTimeBySource.forEach((id, time) -> maxTimes.merge(id, time, MaxTimes::mergeWith));
     return new BacklogLimits(merged, maxTimes);
   }
 }

@@ -2,6 +2,7 @@ package io.weir.runtime.operator.source;
 
 import io.weir.api.connector.SourceReader;
 import io.weir.protocol.concurrent.Scheduler;
+import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.record.Times;
 import java.util.HashMap;
 import java.util.List;
@@ -22,8 +23,8 @@ final class IdlenessDetector {
   private record Observation(long endOffset, long requestEpochMillis, long durationMillis) {}
 
   private final SourceReader<?> reader;
+  private final OperatorContext context;
   private final Scheduler scheduler;
-  private final Runnable wakeUp;
   private final long timeoutMillis;
   private final @Nullable SequentialPartitions sequential;
   private final Map<Integer, CompletableFuture<Observation>> requestByPartition = new HashMap<>();
@@ -32,14 +33,13 @@ final class IdlenessDetector {
 
   IdlenessDetector(
       SourceReader<?> reader,
-      Scheduler scheduler,
-      Runnable wakeUp,
+      OperatorContext context,
       long timeoutMillis,
       @Nullable SequentialPartitions sequential) {
     this.sequential = sequential;
     this.reader = reader;
-    this.scheduler = scheduler;
-    this.wakeUp = wakeUp;
+    this.context = context;
+    this.scheduler = context.scheduler();
     this.timeoutMillis = timeoutMillis;
     checkNanos = scheduler.getNanoTime();
   }
@@ -79,8 +79,10 @@ final class IdlenessDetector {
     }
     if (partition.measureSilenceMillis(nowNanos) >= timeoutMillis
         && observation.endOffset() <= Math.max(0, partition.nextOffset)) {
-      long clockTime = observation.requestEpochMillis() - timeoutMillis;
-      partition.jumps.confirmRunThrough(clockTime);
+      long clockTime = Times.subtractMillis(observation.requestEpochMillis(), timeoutMillis);
+      if (sequential != null) {
+        sequential.confirmJumps(partition, clockTime);
+      }
       long time = sequential == null ? clockTime : sequential.findIdleTime(partition, clockTime);
       if (time != Times.UNKNOWN) {
         partition.jumps.advanceIdleTime(time);
@@ -90,7 +92,7 @@ final class IdlenessDetector {
   }
 
   private CompletableFuture<Observation> requestEndOffset(int partition) {
-    long epochMillis = scheduler.getEpochMillis();
+    long epochMillis = SourceClock.getMinEpochMillis(context);
     long startNanos = scheduler.getNanoTime();
     CompletableFuture<Observation> request =
         reader
@@ -102,7 +104,7 @@ final class IdlenessDetector {
                         epochMillis,
                         TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - startNanos)));
     if (!request.isDone()) {
-      var _ = request.whenComplete((_, _) -> wakeUp.run());
+      var _ = request.whenComplete((_, _) -> context.wakeUp().run());
     }
     return request;
   }

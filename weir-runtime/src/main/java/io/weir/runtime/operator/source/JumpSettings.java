@@ -51,7 +51,7 @@ record JumpSettings(
         adaptive,
         setup.context().isSharedSource(),
         setup.context().deployment().job().sequence(),
-        () -> setup.context().scheduler().getEpochMillis(),
+        () -> SourceClock.getEpochMillis(setup.context()),
         output);
   }
 

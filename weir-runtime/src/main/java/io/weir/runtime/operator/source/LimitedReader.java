@@ -42,6 +42,9 @@ final class LimitedReader implements SourceReader<Object> {
   /** The partitions in which the reader is ahead of the task's position. */
   private final Set<Integer> overrunPartitions = new HashSet<>();
 
+  /** The partitions that the reader has finished, and for which it answers no request. */
+  private final Set<Integer> closedPartitions = new HashSet<>();
+
   /** The identities at the task's positions, or "" if the reader has passed one within a poll. */
   private final Map<Integer, String> logIdentities = new HashMap<>();
 
@@ -77,7 +80,8 @@ final class LimitedReader implements SourceReader<Object> {
     if (isLimited()
         && partitionCount.isDone()
         && endOffsetRequests.isEmpty()
-        && partitions.stream().allMatch(this::isAtLimit)) {
+        && partitions.stream().allMatch(this::isAtLimit)
+        && partitions.stream().noneMatch(this::mayHaveUnknownDecision)) {
       return false;
     }
     for (SourcePartition partition : partitions) {
@@ -110,6 +114,7 @@ final class LimitedReader implements SourceReader<Object> {
       logIdentities.put(partition.index, getLogIdentity(partition.index));
     }
     overrunPartitions.clear();
+    closedPartitions.clear();
     waitingOffsets.clear();
     replacementCount.incrementAndGet();
     reader.close();
@@ -157,6 +162,9 @@ final class LimitedReader implements SourceReader<Object> {
 
   @Override
   public CompletableFuture<Long> fetchEndOffset(int partition) {
+    if (closedPartitions.contains(partition)) {
+      return CompletableFuture.completedFuture(Long.MAX_VALUE);
+    }
     var request = new CompletableFuture<Long>();
     endOffsetRequests.put(request, partition);
     // A reader without end offsets takes the discarded records for read.
@@ -245,6 +253,12 @@ final class LimitedReader implements SourceReader<Object> {
         || getWaitingOffset(partition.index) >= limits.getDecisionLimit(partition.index);
   }
 
+  /** Only a poll that finds further input makes a partition request the decision at its offset. */
+  private boolean mayHaveUnknownDecision(SourcePartition partition) {
+    return !overrunPartitions.contains(partition.index)
+        && partition.nextOffset >= limits.getDecisionLimit(partition.index);
+  }
+
   private final class LimitedOutput implements SourceOutput<Object> {
     private final SourceOutput<Object> output;
 
@@ -288,9 +302,18 @@ final class LimitedReader implements SourceReader<Object> {
       }
     }
 
+    /** The end of a partition decides jumps, and so needs a decision as a record does. */
     @Override
     public void finishPartition(int partition) {
-      if (limits.getLimit(partition) < Long.MAX_VALUE) {
+      closedPartitions.add(partition);
+      endOffsetRequests.forEach(
+          (request, index) -> {
+            if (index == partition) {
+              request.complete(Long.MAX_VALUE);
+            }
+          });
+      if (!admitDecided(partition, Math.max(0, findPosition(partition)))
+          || limits.getLimit(partition) < Long.MAX_VALUE) {
         overrunPartitions.add(partition);
       } else if (!overrunPartitions.contains(partition)) {
         output.finishPartition(partition);
@@ -306,6 +329,7 @@ final class LimitedReader implements SourceReader<Object> {
     private void finishAtEnd(int index, long readerOffset) {
       long endOffset = limits.getEndOffsets().getOrDefault(index, Long.MAX_VALUE);
       if (readerOffset > endOffset
+          && endOffset < limits.getDecisionLimit(index)
           && limits.getLimit(index) == Long.MAX_VALUE
           && partitions.stream()
               .anyMatch(partition -> partition.index == index && partition.nextOffset <= endOffset)

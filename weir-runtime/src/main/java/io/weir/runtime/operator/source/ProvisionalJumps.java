@@ -71,9 +71,11 @@ final class ProvisionalJumps {
       pending = new PendingJump(partition.activeOffset, nowNanos, current ? 0 : MIN_SILENCE_MILLIS);
       pendingByPartition.put(partition.index, pending);
     }
+    long reachedMillis =
+        Math.max(SourceClock.getMinEpochMillis(context), SourceClock.getSubmissionMillis(context));
     long delayMillis =
         Math.max(
-            time - Math.max(nowMillis, context.deployment().job().sequence()),
+            time - Math.max(0, reachedMillis),
             pending.silenceMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos - pending.startNanos));
     if (delayMillis > 0) {
       scheduleWakeUp(nowNanos, Math.min(delayMillis, RECHECK_MILLIS));

@@ -2,6 +2,7 @@ package io.weir.runtime.operator.source;
 
 import io.weir.api.EventTime;
 import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.source.BacklogLimits.MaxTimes;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import java.util.HashMap;
@@ -32,7 +33,8 @@ final class SequentialPartitions {
   private final Map<Integer, Long> currentOffsets = new HashMap<>();
 
   private long ownTime = Times.UNKNOWN;
-  private long sharedTime = Times.UNKNOWN;
+  private long ownJumpTime = Times.UNKNOWN;
+  private MaxTimes sharedTimes = MaxTimes.NONE;
 
   SequentialPartitions(OperatorContext context, long latenessMillis) {
     this.context = context;
@@ -61,27 +63,51 @@ final class SequentialPartitions {
     }
   }
 
+  /**
+   * Confirms the jumps of an idle {@code partition} up to {@code clockTime}. The clock is no
+   * evidence for an old timestamp, so an implausible jump waits for a later time in another
+   * partition.
+   */
+  void confirmJumps(SourcePartition partition, long clockTime) {
+    long jumpTime = partition.jumps.getMaxJumpTime();
+    if (jumpTime <= clockTime) {
+      ownJumpTime = Math.max(ownJumpTime, jumpTime);
+    }
+    long readMillis =
+        context.scheduler().getEpochMillis()
+            - partition.measureSilenceMillis(context.scheduler().getNanoTime());
+    boolean current =
+        jumpTime >= Times.subtractMillis(readMillis, maxLagMillis)
+            && jumpTime <= Times.addMillis(readMillis, maxLagMillis);
+    if (current || jumpTime < Math.max(ownJumpTime, sharedTimes.jumpTime())) {
+      partition.jumps.confirmRunThrough(clockTime);
+    } else {
+      partition.jumps.confirmPlausibleJumps(clockTime);
+    }
+  }
+
   /** Returns the time for an idle {@code partition}, which is at most {@code clockTime}. */
   long findIdleTime(SourcePartition partition, long clockTime) {
     return livePartitions.contains(partition.index)
         ? clockTime
-        : Math.min(clockTime, Math.max(ownTime, sharedTime));
+        : Math.min(clockTime, Math.max(ownTime, sharedTimes.logTime()));
   }
 
-  /** Returns the highest log time of this task's partitions. */
-  long getOwnTime() {
-    return ownTime;
+  /** Returns the highest times of this task's partitions. */
+  MaxTimes getOwnTimes() {
+    return new MaxTimes(ownTime, ownJumpTime);
   }
 
-  /** Takes the highest result of {@link #getOwnTime} among all tasks. */
-  void setSharedTime(long time) {
-    sharedTime = time;
+  /** Takes the highest result of {@link #getOwnTimes} among all tasks. */
+  void setSharedTimes(MaxTimes times) {
+    sharedTimes = times;
   }
 
   /** Checkpoints carry the time to the other tasks. */
   boolean needsSnapshot() {
     return context.vertex().parallelism() > 1
-        && Times.subtractMillis(ownTime, MIN_REPORTED_LEAD_MILLIS) > sharedTime;
+        && (Times.subtractMillis(ownTime, MIN_REPORTED_LEAD_MILLIS) > sharedTimes.logTime()
+            || ownJumpTime > sharedTimes.jumpTime());
   }
 
   void writeSnapshot(SnapshotWriter snapshot) {

@@ -140,7 +140,7 @@ final class SharedJumpDecisions {
             context.deployment().job().getSubmissionId(),
             context.vertex().id(),
             partition.index);
-    var proposal = new Decision(endOffset, confirmsJump, context.scheduler().getEpochMillis());
+    var proposal = new Decision(endOffset, confirmsJump, SourceClock.getEpochMillis(context));
     Progress progress = getProgress(partition);
     long committedOffset = progress.committedOffset;
     var request = new CompletableFuture<Decision>();

@@ -82,12 +82,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
             ? new SequentialPartitions(context, eventTime.latenessMillis())
             : null;
     this.idleness =
-        new IdlenessDetector(
-            reader,
-            context.scheduler(),
-            context.wakeUp(),
-            eventTime.idleTimeoutMillis(),
-            sequential);
+        new IdlenessDetector(reader, context, eventTime.idleTimeoutMillis(), sequential);
     this.provisionalJumps =
         new ProvisionalJumps(context, reader, shared == null ? null : shared.decisions);
     this.discovery = new PartitionDiscovery(reader, context.wakeUp(), this::updatePartitionCount);
@@ -283,14 +278,16 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     return sequential == null
         ? limits
         : new BacklogLimits(
-            limits.limitByGroup(), Map.of(context.vertex().id(), sequential.getOwnTime()));
+            limits.limitByGroup(), Map.of(context.vertex().id(), sequential.getOwnTimes()));
   }
 
   public void applyBacklogLimits(BacklogLimits limits) {
     alignment.applyLimits(limits);
     if (sequential != null) {
-      sequential.setSharedTime(
-          limits.maxTimeBySource().getOrDefault(context.vertex().id(), Times.UNKNOWN));
+      sequential.setSharedTimes(
+          limits
+              .maxTimeBySource()
+              .getOrDefault(context.vertex().id(), BacklogLimits.MaxTimes.NONE));
     }
   }
 

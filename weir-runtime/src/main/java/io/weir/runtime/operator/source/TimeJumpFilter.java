@@ -137,10 +137,7 @@ final class TimeJumpFilter {
    */
   boolean dependsOnClock() {
     return settings.shared()
-        && (provisionalTime != NO_TIME
-            || (heldBytes > 0
-                && maxJumpTime > Times.addMillis(settings.submissionMillis(), MAX_CLOCK_SKEW_MILLIS)
-                && !isPlausible(maxJumpTime)));
+        && (provisionalTime != NO_TIME || (heldBytes > 0 && !isPlausible(maxJumpTime)));
   }
 
   void setAgreedMillis(long epochMillis) {
@@ -293,7 +290,12 @@ final class TimeJumpFilter {
    */
   void advanceIdleTime(long time) {
     confirmRunThrough(time);
+    Cadence ownCadence = cadence;
     advanceLogTime(time);
+    if (!run.isEmpty()) {
+      // The steps of the idle time must not make an undecided jump plausible.
+      cadence = ownCadence;
+    }
   }
 
   /** Returns the time that {@link #confirmProvisionalTime} would confirm, or {@link #NO_TIME}. */
@@ -308,10 +310,22 @@ final class TimeJumpFilter {
     provisionalTime = NO_TIME;
   }
 
-  /** Confirms all jumps at the end of the partition, for which no decision supplies a clock. */
+  /** Confirms all jumps at the end of the partition. */
   void confirmAllJumps() {
-    sharedClockMillis = maxJumpTime;
+    updateSharedClock();
     confirmRunThrough(Times.END);
+  }
+
+  /** Returns the time of the highest undecided jump, or {@link Times#UNKNOWN}. */
+  long getMaxJumpTime() {
+    return maxJumpTime;
+  }
+
+  /** Confirms the jumps up to {@code time} that the partition's reporting interval explains. */
+  void confirmPlausibleJumps(long time) {
+    while (!run.isEmpty() && minJumpTime <= time && isPlausible(minJumpTime)) {
+      confirmRun();
+    }
   }
 
   void confirmRunThrough(long time) {
@@ -490,9 +504,7 @@ final class TimeJumpFilter {
   }
 
   private long findClockMillis() {
-    return Math.max(
-        settings.submissionMillis(),
-        settings.shared() ? sharedClockMillis : settings.epochMillis().getAsLong());
+    return settings.shared() ? sharedClockMillis : settings.epochMillis().getAsLong();
   }
 
   /** Returns the highest time of a jump that a pause or the reporting interval explains. */

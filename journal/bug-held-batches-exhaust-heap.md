@@ -10,4 +10,4 @@
 
 **Test.** `TimeJumpFilterTest.keepsFewLargeRecordsOnTheHeap`.
 
-**Cost.** More held records pass the local disk. The limit is still for each partition, not for the worker.
+**Cost.** More held records pass the local disk. [Smaller records](bug-small-held-records-exhaust-heap.md) needed a further limit.

@@ -16,6 +16,15 @@ final class SpilledJumpTest {
 
   @SeededTest(seedCount = 12)
   void joinsEachRecordOnceWhileWorkersRestart(long seed) {
+    assertJoinsEachRecordOnce(seed, 8_000);
+  }
+
+  @SeededTest(seedCount = 8)
+  void joinsEachSmallRecordOnceWhileWorkersRestart(long seed) {
+    assertJoinsEachRecordOnce(seed, 500);
+  }
+
+  private void assertJoinsEachRecordOnce(long seed, int valueBytes) {
     var scenario =
         new UpdateScenario(
             seed,
@@ -34,7 +43,7 @@ final class SpilledJumpTest {
     scenario.submitJob(Map.of());
     log.appendItem(0);
     scenario.advanceClock(3_000);
-    log.valueBytes = 8_000;
+    log.valueBytes = valueBytes;
     log.clockOffsetMillis = 3_600_000;
     IntStream.range(0, 900).forEach(_ -> log.appendItem(0));
     scenario.advanceClock(1_000);

@@ -20,6 +20,7 @@ record HeldRecord(
     byte @Nullable [] decodedValue,
     @Nullable String error) {
   private static final int OVERHEAD_BYTES = 100;
+  private static final byte[] NO_BYTES = {};
 
   static HeldRecord copyRecord(
       SourcePartition partition,
@@ -45,6 +46,16 @@ record HeldRecord(
 
   HeldRecord withDecodedValue(byte[] replacement) {
     return new HeldRecord(offset, keyLength, valueLength, bytes, replacement, error);
+  }
+
+  /** Returns what represents this record in its run while it is spilled. */
+  HeldRecord toStub() {
+    return new HeldRecord(offset, -1, -1, NO_BYTES, null, null);
+  }
+
+  /** A held record has a value, an error or the key of a tombstone. */
+  boolean isStub() {
+    return decodedValue == null && error == null && keyLength < 0;
   }
 
   SourceRecord toSourceRecord(SourcePartition partition) {

@@ -39,6 +39,7 @@ abstract class SourceEmitter {
   private final SourceSetup setup;
 
   final SpilledHeldRecords spilled;
+  final HeldRecordBudget budget;
 
   /** The records that the current poll can still take. */
   int remainingCount;
@@ -58,6 +59,7 @@ abstract class SourceEmitter {
     this.context = setup.context();
     this.output = new Emitter(context.record(), setup.targets());
     this.spilled = new SpilledHeldRecords(context, setup.read().source().getRecordType());
+    this.budget = new HeldRecordBudget(context::memoryBytes, spilled::spillRecords);
   }
 
   static SourceEmitter createEmitter(SourceSetup setup) {
@@ -147,11 +149,13 @@ abstract class SourceEmitter {
     if (hasOutput && (jumps.mustHoldRecord(time) || spilled.hasDecidedRecords())) {
       byte[] decodedValue = value == null ? null : getValueCodec().toBytes(value);
       HeldRecord held = HeldRecord.copyRecord(partition, record, decodedValue, error);
-      jumps.addRecord(
-          new TimeJumpFilter.Entry(
-              time,
-              jumps.mustSpillRecord(held) ? spilled.spillRecord(partition.index, held) : held),
-          false);
+      if (jumps.mustHoldRecord(time)) {
+        holdRecord(partition, held, time);
+      } else {
+        // It follows the decided records, and its log time must not depend on them.
+        emitHeldRecord(
+            partition, new TimeJumpFilter.Entry(time, held), jumps.addEmittedRecord(time, false));
+      }
     } else {
       emitDecoded(partition, record, value, error, time, jumps.addEmittedRecord(time, !hasOutput));
     }
@@ -176,6 +180,16 @@ abstract class SourceEmitter {
         spilled.removeRecord(record.id()),
         record.time(),
         record.logTime());
+  }
+
+  private void holdRecord(SourcePartition partition, HeldRecord record, long time) {
+    if (partition.jumps.mustSpillRecord(record)) {
+      spilled.spillRecords(partition.index, List.of(record));
+      partition.jumps.addRecord(new TimeJumpFilter.Entry(time, record.toStub()), false);
+    } else {
+      partition.jumps.addRecord(new TimeJumpFilter.Entry(time, record), false);
+      budget.addBytes(partition, record.getSizeBytes());
+    }
   }
 
   private void emitCopy(SourcePartition partition, HeldRecord held, long time, long logTime) {

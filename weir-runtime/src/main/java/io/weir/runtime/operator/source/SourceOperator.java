@@ -109,6 +109,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     }
     if (storedJumps.hasRestoredRuns()) {
       storedJumps.replayRuns(this::getPartition);
+      partitions.forEach(emitter.budget::addRun);
     }
     if (emitter.spilled.hasDecidedRecords()) {
       emitter.emitSpilledRecord(this::getPartition);

@@ -17,13 +17,22 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The held records that do not fit the heap. A run has stubs in their place. Once decided, they
  * leave one at a time, so that backpressure applies.
  */
 final class SpilledHeldRecords {
-  private static final String SECTION = "time-jump-spills";
+  private static final String SECTION = "time-jump-batches";
+
+  /** An earlier form of {@link #SECTION}, in which each blob is one {@link HeldRecord}. */
+  private static final String RECORD_SECTION = "time-jump-spills";
+
+  /** The content of a blob: records of one partition, in offset order. A stored form. */
+  record Batch(List<HeldRecord> records) {}
 
   /** Identifies a record by its ordered offset. A stored form. */
   record RecordId(int partition, long offset) {}
@@ -31,6 +40,7 @@ final class SpilledHeldRecords {
   /** A record whose log time is decided. A stored form. */
   record DecidedRecord(RecordId id, long time, long logTime) {}
 
+  /** The first record of a blob that is not emitted yet. */
   record StoredRecord(RecordId id, int blobIndex) {}
 
   /** The stored form. {@code schema} is that of the records' values. */
@@ -38,50 +48,42 @@ final class SpilledHeldRecords {
 
   private final OperatorContext context;
   private final Class<Object> recordType;
-  private final Codec<HeldRecord> codec = Codecs.forType(HeldRecord.class);
+  private final Codec<Batch> codec = Codecs.forType(Batch.class);
+
+  /** By the first record that is not emitted yet. A partition emits its records in offset order. */
   private final Map<RecordId, Blob> blobs = new LinkedHashMap<>();
+
   private final Queue<DecidedRecord> decided = new ArrayDeque<>();
+
+  /** The last partly emitted blob, and its remaining records. */
+  private @Nullable Blob cachedBlob;
+
+  private Queue<HeldRecord> cachedRecords = new ArrayDeque<>();
 
   SpilledHeldRecords(OperatorContext context, Class<Object> recordType) {
     this.context = context;
     this.recordType = recordType;
-    for (RestoredState.Section<State> section :
-        context.restored().readSections(SECTION, State.class)) {
-      for (StoredRecord stored : section.value().records()) {
-        int partition = stored.id().partition();
-        if (context.ownsPartition(partition)) {
-          HeldRecord record = codec.fromBytes(section.blobs().get(stored.blobIndex()).readBytes());
-          spillRecord(
-              partition,
-              StoredTimeJumps.createMigration(
-                      partition,
-                      section.value().schema(),
-                      recordType,
-                      context.deployment().job().parameters())
-                  .apply(record));
-        }
-      }
-      section.value().decided().stream()
-          .filter(record -> context.ownsPartition(record.id().partition()))
-          .forEach(decided::add);
-    }
+    restoreSections(SECTION, bytes -> codec.fromBytes(bytes).records());
+    restoreSections(
+        RECORD_SECTION, bytes -> List.of(Codecs.forType(HeldRecord.class).fromBytes(bytes)));
   }
 
-  /** Returns the stub of {@code record}. */
-  HeldRecord spillRecord(int partition, HeldRecord record) {
-    storeRecord(partition, record).spillBytes();
-    return new HeldRecord(record.offset(), -1, -1, new byte[0], null, null);
+  /** Takes records in offset order, which their run must replace with stubs. */
+  void spillRecords(int partition, List<HeldRecord> records) {
+    if (!records.isEmpty()) {
+      storeRecords(partition, records).spillBytes();
+    }
   }
 
   /** Queues a decided record and returns true, unless it can be emitted at once. */
   boolean queueRecord(int partition, Entry entry, long logTime) {
     HeldRecord record = requireNonNull(entry.record());
     var id = new RecordId(partition, record.offset());
-    if (!blobs.containsKey(id)) {
+    if (!record.isStub()) {
       if (decided.isEmpty()) {
         return false;
       }
-      storeRecord(partition, record);
+      storeRecords(partition, List.of(record));
     }
     decided.add(new DecidedRecord(id, entry.time(), logTime));
     return true;
@@ -97,21 +99,33 @@ final class SpilledHeldRecords {
 
   HeldRecord removeRecord(RecordId id) {
     Blob blob = requireNonNull(blobs.remove(id));
-    HeldRecord record = codec.fromBytes(blob.readBytes());
-    blob.releaseBlob();
+    Queue<HeldRecord> records = blob.equals(cachedBlob) ? cachedRecords : readRecords(id, blob);
+    HeldRecord record = records.remove();
+    if (records.isEmpty()) {
+      blob.releaseBlob();
+    } else {
+      blobs.put(new RecordId(id.partition(), records.element().offset()), blob);
+      cachedBlob = blob;
+      cachedRecords = records;
+    }
     return record;
   }
 
   /** Returns true if it has discarded the record with that ordered offset. */
   boolean discardRecord(int partition, long orderedOffset) {
-    var id = new RecordId(partition, orderedOffset);
-    Blob blob = blobs.remove(id);
-    if (blob == null) {
-      return false;
+    var discardedId = new RecordId(partition, orderedOffset);
+    for (RecordId id : List.copyOf(blobs.keySet())) {
+      if (id.partition() == partition && id.offset() <= orderedOffset) {
+        Queue<HeldRecord> records = readRecords(id, requireNonNull(blobs.get(id)));
+        if (records.removeIf(record -> record.offset() == orderedOffset)) {
+          requireNonNull(blobs.remove(id)).releaseBlob();
+          spillRecords(partition, List.copyOf(records));
+          decided.removeIf(record -> record.id().equals(discardedId));
+          return true;
+        }
+      }
     }
-    blob.releaseBlob();
-    decided.removeIf(record -> record.id().equals(id));
-    return true;
+    return false;
   }
 
   void updateFrontier(Frontier frontier) {
@@ -139,9 +153,41 @@ final class SpilledHeldRecords {
     blobs.clear();
   }
 
-  private Blob storeRecord(int partition, HeldRecord record) {
-    Blob blob = context.storage().createBlob(codec.toBytes(record));
-    blobs.put(new RecordId(partition, record.offset()), blob);
+  private void restoreSections(String name, Function<byte[], List<HeldRecord>> decoder) {
+    for (RestoredState.Section<State> section :
+        context.restored().readSections(name, State.class)) {
+      for (StoredRecord stored : section.value().records()) {
+        int partition = stored.id().partition();
+        if (context.ownsPartition(partition)) {
+          UnaryOperator<HeldRecord> migration =
+              StoredTimeJumps.createMigration(
+                  partition,
+                  section.value().schema(),
+                  recordType,
+                  context.deployment().job().parameters());
+          spillRecords(
+              partition,
+              decoder.apply(section.blobs().get(stored.blobIndex()).readBytes()).stream()
+                  .filter(record -> record.offset() >= stored.id().offset())
+                  .map(migration)
+                  .toList());
+        }
+      }
+      section.value().decided().stream()
+          .filter(record -> context.ownsPartition(record.id().partition()))
+          .forEach(decided::add);
+    }
+  }
+
+  private Queue<HeldRecord> readRecords(RecordId firstId, Blob blob) {
+    var records = new ArrayDeque<>(codec.fromBytes(blob.readBytes()).records());
+    records.removeIf(record -> record.offset() < firstId.offset());
+    return records;
+  }
+
+  private Blob storeRecords(int partition, List<HeldRecord> records) {
+    Blob blob = context.storage().createBlob(codec.toBytes(new Batch(records)));
+    blobs.put(new RecordId(partition, records.getFirst().offset()), blob);
     return blob;
   }
 }

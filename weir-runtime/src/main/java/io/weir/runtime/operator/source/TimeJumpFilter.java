@@ -4,6 +4,7 @@ import io.weir.runtime.record.Times;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ final class TimeJumpFilter {
 
   private static final long MAX_HELD_BYTES = 256 * 1024;
 
-  /** A smaller record stays on the heap, where {@link #MAX_RUN_LENGTH} limits their total. */
+  /** A smaller record leaves the heap only in a batch, by the {@link HeldRecordBudget}. */
   private static final long MIN_SPILLED_BYTES = 1024;
 
   /** A longer lead that a record refutes is taken for a wrong date, such as a wrong year. */
@@ -148,6 +149,25 @@ final class TimeJumpFilter {
   boolean mustSpillRecord(HeldRecord record) {
     return record.getSizeBytes() >= MIN_SPILLED_BYTES
         && heldBytes + record.getSizeBytes() > MAX_HELD_BYTES;
+  }
+
+  List<HeldRecord> listHeapRecords() {
+    return run.stream()
+        .map(Entry::record)
+        .filter(Objects::nonNull)
+        .filter(record -> !record.isStub())
+        .toList();
+  }
+
+  void replaceRecordsWithStubs() {
+    for (int index = 0; index < run.size(); index++) {
+      HeldRecord record = run.get(index).record();
+      if (record != null && !record.isStub()) {
+        HeldRecord stub = record.toStub();
+        heldBytes += stub.getSizeBytes() - record.getSizeBytes();
+        run.set(index, new Entry(run.get(index).time(), stub));
+      }
+    }
   }
 
   /** Returns the offset of the first held record, or {@code Long.MAX_VALUE}. */

@@ -26,7 +26,10 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   record Item(int id, int partition, long timestamp) {}
 
   boolean reachable = true;
+
+  /** The requests of all readers for the partition count. */
   int requestCount;
+
   long clockOffsetMillis;
   int valueBytes = 1;
 
@@ -98,7 +101,6 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   /** Observes the log once it is reachable, and delivers the result later. */
   private <R> CompletableFuture<R> respondLater(Supplier<R> query, CompletableFuture<R> response) {
     if (reachable) {
-      requestCount++;
       R result = query.get();
       queue.scheduleAfterMillis(
           1 + queue.random.nextInt(MAX_RESPONSE_MILLIS), () -> response.complete(result));
@@ -150,6 +152,7 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
 
     @Override
     public CompletableFuture<Integer> fetchPartitionCount() {
+      requestCount++;
       return respondLater(partitions::size, createResponse());
     }
 

@@ -1,9 +1,9 @@
 package io.weir.coordinator.membership;
 
 import io.weir.api.store.ObjectContent;
+import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.concurrent.Scheduler;
-import io.weir.protocol.job.StoredFormat;
 import io.weir.protocol.net.Link;
 import io.weir.protocol.net.MessageReceiver;
 import io.weir.protocol.net.Network;
@@ -34,10 +34,16 @@ public final class SameStoreNetwork implements Network {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_PENDING_COUNT = 256;
 
-  /** The stored form. */
-  record Announcement(long incarnation) {}
+  private record ProcessId(String nodeId, long incarnation) {
+    String getNodePrefix() {
+      return PREFIX + UUID.nameUUIDFromBytes(nodeId.getBytes(StandardCharsets.UTF_8));
+    }
 
-  private record ProcessId(String nodeId, long incarnation) {}
+    /** Differs between processes, since a killed one's write can land after its successor's. */
+    String getObjectName() {
+      return getNodePrefix() + "-" + Long.toHexString(incarnation);
+    }
+  }
 
   private enum State {
     UNVERIFIED,
@@ -57,15 +63,22 @@ public final class SameStoreNetwork implements Network {
     this.scheduler = scheduler;
   }
 
-  /** Blocks until {@code store} has the incarnation of this process. */
+  /** Blocks until {@code store} has the incarnation of this process, and no earlier one. */
   public static Network announceProcess(Network network, ObjectStore store, Scheduler scheduler)
       throws InterruptedException {
     NodeAddress local = network.getLocalAddress();
-    byte[] bytes =
-        StoredFormat.encodeValue(Announcement.class, new Announcement(local.incarnation()));
+    var process = new ProcessId(local.id(), local.incarnation());
     while (true) {
       try {
-        store.putObject(getObjectName(local.id()), ObjectContent.wrapBytes(bytes));
+        List<String> earlierNames =
+            store.listObjects(process.getNodePrefix(), "").stream()
+                .map(ObjectInfo::name)
+                .filter(name -> !name.equals(process.getObjectName()))
+                .toList();
+        store.putObject(
+            process.getObjectName(),
+            ObjectContent.wrapBytes(local.id().getBytes(StandardCharsets.UTF_8)));
+        store.deleteObjects(earlierNames);
         return new SameStoreNetwork(network, store, scheduler);
       } catch (IOException exception) {
         LOGGER.warn("waiting until the store accepts a write: {}", exception.toString());
@@ -109,16 +122,9 @@ public final class SameStoreNetwork implements Network {
     network.addPeerListener(listener);
   }
 
-  private static String getObjectName(String nodeId) {
-    return PREFIX + UUID.nameUUIDFromBytes(nodeId.getBytes(StandardCharsets.UTF_8));
-  }
-
   private boolean isAnnounced(ProcessId process) {
     try {
-      if (ClusterIdentity.readIfPresent(store, getObjectName(process.nodeId()))
-          .map(bytes -> StoredFormat.decodeValue(Announcement.class, bytes))
-          .filter(stored -> stored.incarnation() == process.incarnation())
-          .isPresent()) {
+      if (ClusterIdentity.readIfPresent(store, process.getObjectName()).isPresent()) {
         return true;
       }
       LOGGER.warn(

@@ -8,6 +8,7 @@ import io.weir.coordinator.session.ControlMessage;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.AttemptId;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
 import java.nio.file.Path;
@@ -96,6 +97,21 @@ final class CrashPolicyTest {
     assertThat(listStoppedNames()).containsExactly("healthy");
     crashWorker(2, null, true);
     assertThat(listStoppedNames()).containsExactly("faulty");
+  }
+
+  @Test
+  void resumesASuspectWithoutRepartitioningItsSinks() {
+    cluster.submitJob("faulty");
+    var parameters = Map.of(RuntimeParameters.REPARTITION_SINKS, "true", "limit", "1");
+    cluster.callLeader(
+        leader -> leader.submitJob(ScriptedCluster.createSpec("healthy", parameters)));
+    crashWorker(0, "healthy", true);
+    crashWorker(1, null, true);
+    crashWorker(2, null, true);
+
+    assertThat(listStoppedNames()).containsExactly("faulty");
+    assertThat(cluster.getJob("healthy").record().deployment().job().parameters())
+        .containsOnlyKeys("limit");
   }
 
   @Test

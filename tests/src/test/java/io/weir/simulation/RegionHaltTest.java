@@ -5,6 +5,7 @@ import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Halts and ends jobs in which one region or one task is far behind. */
 final class RegionHaltTest {
   private static final Map<String, String> REGIONS = Map.of(REGION_PARAMETER, "alerts");
+  private static final Map<String, String> UNEQUAL_OFFSETS =
+      Map.of(REGION_PARAMETER, "alerts", ALLOW_UNEQUAL_OFFSETS, "true");
 
   @TempDir Path directory;
 
@@ -124,10 +127,58 @@ final class RegionHaltTest {
   }
 
   @SeededTest(seedCount = 3)
+  void resetsATimeOnlyAtEqualOffsetsAfterAnUpdateWithUnequalOffsets(long seed) {
+    UpdateScenario scenario = createScenario(seed);
+    scenario.submitJob(REGIONS);
+    assertThat(scenario.updateJob(UNEQUAL_OFFSETS)).isCompleted();
+    scenario.appendReading(0);
+    scenario.checkReadings("counted");
+    scenario.pausedRegionName = "main";
+    appendMisdatedReading(scenario);
+
+    assertThat(resetTime(scenario)).isCompletedExceptionally();
+
+    scenario.pausedRegionName = "";
+    assertThat(resetTime(scenario)).isCompleted();
+    scenario.appendReading(0);
+    scenario.checkReadings("alerts");
+    scenario.checkReadings("counted");
+  }
+
+  @SeededTest(seedCount = 2)
+  void resetsATimeThatOnlyOneCopyHasReached(long seed) {
+    UpdateScenario scenario = createScenario(seed);
+    scenario.submitJob(REGIONS);
+    scenario.appendReading(0);
+    scenario.checkReadings("counted");
+    scenario.pausedRegionName = "main";
+    appendMisdatedReading(scenario);
+    var repair = new Repair(0, Repair.Action.SKIP_RECORD, "readings", 0, 1L, null);
+    assertThat(scenario.callLeader(leader -> leader.repairJob("job", repair))).isCompleted();
+    scenario.pausedRegionName = "";
+
+    assertThat(resetTime(scenario)).isCompleted();
+
+    scenario.appendReading(0);
+    scenario.checkReadings("alerts");
+    scenario.waitUntil(() -> scenario.readRows("counted").size() > 1);
+    assertThat(scenario.readColumn("counted", "id")).containsExactly(0, 2);
+  }
+
+  @SeededTest(seedCount = 3)
   void finishesWithUnequalEndsOnlyWithConsent(long seed) {
+    checkUnequalEnds(seed, REGIONS);
+  }
+
+  @SeededTest(seedCount = 3)
+  void acceptsNoUnequalEndsThatAriseAfterTheOption(long seed) {
+    checkUnequalEnds(seed, UNEQUAL_OFFSETS);
+  }
+
+  private void checkUnequalEnds(long seed, Map<String, String> initialParameters) {
     UpdateScenario scenario = createScenario(seed);
     scenario.bounded = true;
-    scenario.submitJob(REGIONS);
+    scenario.submitJob(initialParameters);
     scenario.appendReading(0);
     scenario.cluster.raft.loseMajority();
     scenario.pausedRegionName = "main";
@@ -146,9 +197,7 @@ final class RegionHaltTest {
         scenario.callLeader(
             leader -> CompletableFuture.completedFuture(leader.getJob("job").stallCause()));
     assertThat(((Optional<?>) cause.join()).orElseThrow()).asString().contains("grew while");
-    assertThat(
-            scenario.updateJob(Map.of(REGION_PARAMETER, "alerts", ALLOW_UNEQUAL_OFFSETS, "true")))
-        .isCompleted();
+    assertThat(scenario.updateJob(UNEQUAL_OFFSETS)).isCompleted();
     scenario.waitUntil(() -> scenario.cluster.getLastRecord().state() == JobRecord.State.FINISHED);
   }
 
@@ -168,6 +217,19 @@ final class RegionHaltTest {
 
     assertThat(scenario.updateJob(Map.of("defect", "true")).exceptionNow())
         .hasMessageContaining("unknown mode");
+  }
+
+  private static void appendMisdatedReading(UpdateScenario scenario) {
+    scenario.readings.clockOffsetMillis = 86_400_000;
+    scenario.appendReading(0);
+    scenario.readings.clockOffsetMillis = 0;
+    scenario.checkReadings("alerts");
+  }
+
+  private static CompletableFuture<?> resetTime(UpdateScenario scenario) {
+    var repair =
+        new Repair(0, Repair.Action.RESET_TIME, "readings", null, null, scenario.queue.getMillis());
+    return scenario.callLeader(leader -> leader.repairJob("job", repair));
   }
 
   /** Returns a job whose declared region has finished, while the other has read nothing. */

@@ -4,12 +4,15 @@ import io.weir.coordinator.leader.CrashHistory.Crash;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.AttemptId;
 import io.weir.protocol.job.JobError;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.RuntimeParameters;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -131,9 +134,18 @@ final class CrashPolicy {
               && former.getMainRegion().readHistory().findStopError() != null
               && resumedJobs.add(former)) {
             LOGGER.warn("job={} resumes, since workers have ended without it", former.getName());
-            var _ = new JobUpdate(context, planning, former, former.getSpec()).runUpdate();
+            var _ =
+                new JobUpdate(context, planning, former, removeRepartitioning(former.getSpec()))
+                    .runUpdate();
           }
         });
+  }
+
+  /** The last update's option does not cover the partitions that were added after that update. */
+  private static JobSpec removeRepartitioning(JobSpec spec) {
+    var parameters = new TreeMap<>(spec.parameters());
+    parameters.remove(RuntimeParameters.REPARTITION_SINKS);
+    return spec.withParameters(parameters);
   }
 
   /** The thread that finds the heap full need not be the one that has filled it. */

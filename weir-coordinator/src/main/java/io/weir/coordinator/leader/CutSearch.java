@@ -21,6 +21,9 @@ final class CutSearch {
   /** The sources pause only if no region is further behind than this. */
   private static final long MAX_LAG_MILLIS = 3000;
 
+  /** Times that differ for this long at equal offsets result from a repair or from other code. */
+  private static final long TIME_CONVERGENCE_MILLIS = 5000;
+
   /** What the search waits for. */
   enum State {
     /** Regions that are close to each other. All of them still read. */
@@ -37,13 +40,18 @@ final class CutSearch {
   private record PartitionId(String sourceId, int partition) {}
 
   private final List<JobSupervisor> regions;
+  private final boolean requiresEqualTimes;
   private final Map<JobSupervisor, Long> checkpointIds = new HashMap<>();
   private State state;
   private Map<PartitionId, Long> targetOffsets = Map.of();
   private long targetMillis;
   private Map<String, Map<Integer, Long>> offsetLimits = Map.of();
 
-  CutSearch(List<JobSupervisor> regions) {
+  /** When the regions reached equal offsets, or {@link Long#MAX_VALUE}. */
+  private long equalOffsetsMillis = Long.MAX_VALUE;
+
+  CutSearch(List<JobSupervisor> regions, boolean requiresEqualTimes) {
+    this.requiresEqualTimes = requiresEqualTimes;
     this.regions =
         regions.stream().filter(region -> !region.getRole().sharedSourceIds().isEmpty()).toList();
     state = this.regions.isEmpty() ? State.ABANDONED : State.CATCHING_UP;
@@ -83,7 +91,7 @@ final class CutSearch {
       state = State.ALIGNING;
     } else if (state == State.ALIGNING
         && regions.stream().allMatch(region -> region.findAligned() != null)) {
-      compareOffsets();
+      compareOffsets(nowMillis);
     }
   }
 
@@ -101,9 +109,13 @@ final class CutSearch {
     return marked;
   }
 
-  private void compareOffsets() {
+  private void compareOffsets(long nowMillis) {
     var sources = new SharedSources(regions.stream().map(JobSupervisor::describeCopy).toList());
-    if (sources.hasEqualOffsets() && sources.hasEqualTimes() && sources.hasEqualLogTimes()) {
+    boolean equalOffsets = sources.hasEqualOffsets();
+    equalOffsetsMillis = equalOffsets ? Math.min(equalOffsetsMillis, nowMillis) : Long.MAX_VALUE;
+    if (equalOffsets
+        && ((sources.hasEqualTimes() && sources.hasEqualLogTimes())
+            || (!requiresEqualTimes && nowMillis - equalOffsetsMillis > TIME_CONVERGENCE_MILLIS))) {
       state = State.REACHED;
       for (JobSupervisor region : regions) {
         CommitProposal.Aligned aligned = requireNonNull(region.findAligned());

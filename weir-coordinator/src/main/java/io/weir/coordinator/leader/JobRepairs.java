@@ -43,7 +43,7 @@ final class JobRepairs {
     return job.requestHalt(
             unanimous ? job.listRegions() : copies,
             _ -> new HaltRequest.ApplyRepair(repair, unanimous),
-            unanimous ? JobUpdate.selectCut(job.getSpec()) : JointRequest.Cut.UNUSED,
+            unanimous ? JointRequest.Cut.EQUAL_OFFSETS : JointRequest.Cut.UNUSED,
             JointRequest.RecordFactory.UNCHANGED_REGIONS)
         .thenApply(_ -> combineResults(job, copies, repair));
   }

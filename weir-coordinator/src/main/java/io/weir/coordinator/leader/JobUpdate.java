@@ -35,13 +35,14 @@ final class JobUpdate {
     this.context = context;
     this.planning = planning;
     this.job = job;
-    this.spec = spec;
+    this.spec =
+        selectCut(spec).requiresEqualOffsets() ? spec : new UnequalEnds(job).recordAcceptance(spec);
     job.listRegions()
         .forEach(
             region -> deployments.put(region.getRole().name(), region.getRecord().deployment()));
   }
 
-  /** Returns what a change of the results needs under {@code spec}. */
+  /** Returns what a change of the results needs under the {@code spec} of its own request. */
   static JointRequest.Cut selectCut(JobSpec spec) {
     return "true".equals(spec.parameters().get(RuntimeParameters.ALLOW_UNEQUAL_OFFSETS))
         ? JointRequest.Cut.PREFERRED

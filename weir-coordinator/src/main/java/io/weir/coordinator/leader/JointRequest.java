@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One operation on some regions of a job. Each takes its own {@link HaltRequest} up to the
  * transition that would complete it, and waits there with its attempt fenced. One stored record
- * then changes all of them. If one refuses, the others continue unchanged.
+ * then changes all of them. If one refuses, the others continue unchanged. Once the write of that
+ * record has begun, the request cannot be refused.
  */
 final class JointRequest {
   /** After this time, a request that can do without a cut accepts unequal offsets. */
@@ -32,7 +33,21 @@ final class JointRequest {
   enum Cut {
     UNUSED,
     PREFERRED,
-    REQUIRED
+    /** Like {@link #REQUIRED}, but accepts times that remain different at equal offsets. */
+    EQUAL_OFFSETS,
+    REQUIRED;
+
+    boolean requiresEqualOffsets() {
+      return this == EQUAL_OFFSETS || this == REQUIRED;
+    }
+  }
+
+  /** The state of the record that puts the request into effect. */
+  private enum WriteState {
+    UNSTARTED,
+    IN_PROGRESS,
+    /** A repair still waits for its first commit. A failure only ends that wait. */
+    COMPLETE
   }
 
   /** A region that waits to continue from {@code base}. */
@@ -73,6 +88,7 @@ final class JointRequest {
   private final Queue<Outcome> outcomes = new ArrayDeque<>();
   private final Map<JobSupervisor, Deployment.Base> pins = new HashMap<>();
   private @Nullable Throwable failure;
+  private WriteState writeState = WriteState.UNSTARTED;
 
   /** True while released regions continue until the others have halted. */
   private boolean deferred;
@@ -91,7 +107,10 @@ final class JointRequest {
     this.requests = requests;
     this.cut = cut;
     this.recordFactory = recordFactory;
-    search = new CutSearch(cut == Cut.UNUSED ? List.of() : List.copyOf(requests.keySet()));
+    search =
+        new CutSearch(
+            cut == Cut.UNUSED ? List.of() : List.copyOf(requests.keySet()),
+            cut != Cut.EQUAL_OFFSETS);
     unstartedRegions = new ArrayDeque<>(requests.keySet());
     startMillis = context.workers.getMillis();
     waitStartMillis = startMillis;
@@ -117,7 +136,7 @@ final class JointRequest {
     advanceRequest();
   }
 
-  /** Withdraws the request from the regions in which it has not taken effect. */
+  /** Ends the request early. It fails with {@code cause} only if it takes no effect. */
   void failRequest(Throwable cause) {
     failure = failure == null ? cause : failure;
     advanceRequest();
@@ -125,6 +144,9 @@ final class JointRequest {
 
   /** Takes the steps that are possible now. Regions call it again from within those steps. */
   void advanceRequest() {
+    if (writeState == WriteState.IN_PROGRESS) {
+      return;
+    }
     if (failure == null && search.isSearching()) {
       advanceSearch();
     }
@@ -143,7 +165,7 @@ final class JointRequest {
     }
     if (unstartedRegions.isEmpty() && pendingRegions.isEmpty()) {
       var _ =
-          failure == null
+          failure == null || writeState == WriteState.COMPLETE
               ? result.complete(search.markCut(pins))
               : result.completeExceptionally(failure);
     }
@@ -200,7 +222,9 @@ final class JointRequest {
     long nowMillis = context.workers.getMillis();
     search.advanceSearch(nowMillis);
     if (nowMillis - startMillis
-        > (cut == Cut.REQUIRED ? RequestProgress.REQUEST_TIMEOUT_MILLIS : OPTIONAL_CUT_MILLIS)) {
+        > (cut.requiresEqualOffsets()
+            ? RequestProgress.REQUEST_TIMEOUT_MILLIS
+            : OPTIONAL_CUT_MILLIS)) {
       search.abandonSearch();
     }
     if (search.getState() == CutSearch.State.ABANDONED) {
@@ -214,11 +238,12 @@ final class JointRequest {
   }
 
   private @Nullable RefusalException checkOffsets(Collection<Deployment.Base> bases) {
-    return cut == Cut.REQUIRED && bases.stream().anyMatch(Deployment.Base::unequalOffsets)
+    return cut.requiresEqualOffsets() && bases.stream().anyMatch(Deployment.Base::unequalOffsets)
         ? new RefusalException(
             "the regions of job "
                 + job.getName()
-                + " are at unequal offsets, since one is stopped, failing or far behind, so they would apply the change to different records: repeat the command once they run and have caught up, or use job update with --allow-unequal-offsets")
+                + " are at unequal offsets, since one is stopped, failing or far behind, so they would apply the change to different records: repeat the command once they run and have caught up"
+                + (isUpdate() ? ", or use job update with --allow-unequal-offsets" : ""))
         : null;
   }
 
@@ -281,14 +306,25 @@ final class JointRequest {
             .thenApply(job::checkSize)
             .whenComplete(
                 (records, error) -> {
-                  if (error == null) {
-                    job.saveRecords(
-                        records,
-                        () -> decided.forEach(outcome -> outcome.successor().listener().run()));
+                  Throwable cause = failure == null ? error : failure;
+                  if (cause == null) {
+                    writeRecords(records, decided);
                   } else {
                     outcomes.addAll(decided);
-                    failRequest(error);
+                    failRequest(cause);
                   }
                 });
+  }
+
+  private void writeRecords(List<JobRecord> records, List<Outcome> decided) {
+    writeState = WriteState.IN_PROGRESS;
+    search.abandonSearch();
+    job.saveRecords(
+        records,
+        () -> {
+          decided.forEach(outcome -> outcome.successor().listener().run());
+          writeState = WriteState.COMPLETE;
+          advanceRequest();
+        });
   }
 }

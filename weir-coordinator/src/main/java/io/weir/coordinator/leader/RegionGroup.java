@@ -206,11 +206,7 @@ final class RegionGroup {
 
   /** Returns why the job must not end although its regions have finished, or null. */
   @Nullable String findUnequalEnd() {
-    return JobUpdate.selectCut(getSpec()) == JointRequest.Cut.REQUIRED
-            && listRegions().stream().allMatch(JobSupervisor::hasFinished)
-        ? new SharedSources(listRegions().stream().map(JobSupervisor::describeCopy).toList())
-            .findUnequalEnd()
-        : null;
+    return new UnequalEnds(this).findUnacceptedEnd();
   }
 
   boolean isSearchingCut() {

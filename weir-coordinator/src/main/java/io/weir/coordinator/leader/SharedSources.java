@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -107,8 +108,9 @@ final class SharedSources {
         .allMatch(logTimes -> logTimes.size() == 1);
   }
 
-  /** Describes a partition that one copy has read beyond the end that another found, or null. */
-  @Nullable String findUnequalEnd() {
+  /** Describes each partition that one copy has read beyond the end that another found. */
+  List<String> listUnequalEnds() {
+    var descriptions = new TreeSet<String>();
     var endOffsets = new TreeMap<String, Map<Integer, Long>>();
     for (Copy region : regions) {
       for (SharedPosition position : streamPositions(region).toList()) {
@@ -117,17 +119,18 @@ final class SharedSources {
                 .computeIfAbsent(position.sourceId(), this::findEndOffsets)
                 .get(position.partition());
         if (endOffset != null && position.nextOffset() > endOffset) {
-          return "partition=%d of source %s grew while it was read, so one region has ended at offset=%d and region %s at offset=%d: submit the job again, or let it finish with job update --allow-unequal-offsets"
-              .formatted(
-                  position.partition(),
-                  position.sourceId(),
-                  endOffset,
-                  region.role().name(),
-                  position.nextOffset());
+          descriptions.add(
+              "partition=%d of source %s grew while it was read, so one region has ended at offset=%d and region %s at offset=%d: submit the job again, or let it finish with job update --allow-unequal-offsets"
+                  .formatted(
+                      position.partition(),
+                      position.sourceId(),
+                      endOffset,
+                      region.role().name(),
+                      position.nextOffset()));
         }
       }
     }
-    return null;
+    return List.copyOf(descriptions);
   }
 
   private Map<Integer, Long> findEndOffsets(String sourceId) {

@@ -202,8 +202,7 @@ public final class ApiClient {
   }
 
   /** Returns the leader's response as it is, without waiting for an election. */
-  Response forwardRequest(String path, byte @Nullable [] body) throws IOException {
-    String url = findLeaderUrl().orElseThrow(HttpException::createNoLeader);
+  Response forwardRequest(String url, String path, byte @Nullable [] body) throws IOException {
     return body == null
         ? sendRequest(url, path, null, QUERY_TIMEOUT_MILLIS)
         : sendChange(url, path, body);

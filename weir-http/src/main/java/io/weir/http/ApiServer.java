@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,17 +52,31 @@ public final class ApiServer implements AutoCloseable {
   private final ClusterSecret secret;
   private final ApiClient peers;
   private final ApiRoutes routes;
+  private final PauseDetector pauses;
   private @Nullable HttpServer server;
   private final ScheduledExecutorService sampler =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+      Executors.newScheduledThreadPool(2, Thread.ofVirtual().factory());
 
   /** {@code peers} addresses all coordinators, which may include this one. */
   public ApiServer(
       ClusterControl control, ObjectStore store, ClusterSecret secret, ApiClient peers) {
+    this(control, store, secret, peers, System::nanoTime);
+  }
+
+  ApiServer(
+      ClusterControl control,
+      ObjectStore store,
+      ClusterSecret secret,
+      ApiClient peers,
+      LongSupplier nanoClock) {
     this.control = control;
     this.secret = secret;
     this.peers = peers;
     routes = new ApiRoutes(control, store);
+    pauses = new PauseDetector(nanoClock);
+    var _ =
+        sampler.scheduleWithFixedDelay(
+            pauses::sampleClock, 0, PauseDetector.SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     System.setProperty("sun.net.httpserver.nodelay", "true");
     System.setProperty("sun.net.httpserver.maxReqTime", "120");
   }
@@ -128,6 +143,7 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private Response routeRequest(HttpExchange exchange) throws IOException {
+    long receivedNanos = pauses.sampleClock();
     String path = exchange.getRequestURI().getRawPath();
     if (path.equals("/health")) {
       String challenge = exchange.getRequestHeaders().getFirst(PlaintextProof.CHALLENGE_HEADER);
@@ -168,7 +184,13 @@ public final class ApiServer implements AutoCloseable {
               + LEADER_ONLY_HEADER
               + " disables forwarding");
     }
-    return peers.forwardRequest(path, body);
+    String leaderUrl = peers.findLeaderUrl().orElseThrow(HttpException::createNoLeader);
+    if (body != null && pauses.mayHaveWaited(receivedNanos)) {
+      throw new HttpException(
+          HTTP_UNAVAILABLE,
+          "this coordinator was paused and does not forward a request that may be outdated: repeat it in a few seconds");
+    }
+    return peers.forwardRequest(leaderUrl, path, body);
   }
 
   private void checkCredentials(HttpExchange exchange) {

@@ -24,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +44,7 @@ class ApiServerTest {
   private final List<FakeControl> controls = List.of(new FakeControl(job), new FakeControl(job));
   private final List<String> urls = new CopyOnWriteArrayList<>();
   private final List<ApiServer> servers = new ArrayList<>();
+  private final AtomicLong clockNanos = new AtomicLong();
   private final HttpClient http =
       HttpClient.newBuilder()
           .proxy(HttpClient.Builder.NO_PROXY)
@@ -58,7 +61,8 @@ class ApiServerTest {
               control,
               ObjectStores.openStore(directory.toString()),
               secret,
-              new ApiClient(urls, secret)));
+              new ApiClient(urls, secret),
+              clockNanos::get));
       urls.add(
           "http://127.0.0.1:"
               + servers
@@ -114,6 +118,22 @@ class ApiServerTest {
     assertThat(sendRequest("/api/jobs/sample/cancel", token, "").body())
         .isEqualTo("{\"done\":true}");
     assertThat(sendRequest("/api/jobs/other", token, null).statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void forwardsNoChangeThatMayHaveWaitedDuringAPause() throws Exception {
+    var stopCount = new AtomicInteger();
+    controls.getLast().stopListener = stopCount::incrementAndGet;
+    clockNanos.addAndGet(TimeUnit.SECONDS.toNanos(10));
+    assertThat(sendRequest("/api/jobs/sample/stop", token, "").statusCode()).isEqualTo(503);
+    assertThat(stopCount).hasValue(0);
+
+    for (int second = 0; second < 5; second++) {
+      clockNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+      assertThat(sendRequest("/api/jobs/sample", token, null).statusCode()).isEqualTo(200);
+    }
+    var _ = sendRequest("/api/jobs/sample/stop", token, "");
+    assertThat(stopCount).hasValue(1);
   }
 
   @Test

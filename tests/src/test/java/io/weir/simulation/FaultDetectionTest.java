@@ -43,6 +43,14 @@ final class FaultDetectionTest {
     }
   }
 
+  @SeededTest(seedCount = 3)
+  void finishesIfAWorkerCanWriteOnlySmallObjects(long seed) {
+    var scenario = new RescueScenario(seed, directory);
+    String rootId = scenario.getView().record().deployment().placement().workers().getFirst().id();
+    scenario.cluster.nodes.get(rootId).maxObjectBytes = 16;
+    scenario.finishJob();
+  }
+
   @SeededTest(seedCount = 6)
   void finishesAfterConnectionsWereRefusedWithoutALeader(long seed) {
     var scenario = new RescueScenario(seed, directory);
@@ -136,6 +144,31 @@ final class FaultDetectionTest {
     cluster.workers.getLast().stallCause = "a failed flush of its state";
     commitCheckpoints(cluster, jobId, 12);
     assertThat(listMemberIds(cluster)).containsExactly("worker-0", "worker-1");
+  }
+
+  @Test
+  void ignoresTheProbesOfAnEarlierLeadershipPeriod() throws IOException {
+    var cluster = new ScriptedCluster(3);
+    String jobId = cluster.submitJob("job");
+    String firstLeaderId = cluster.raft.getLeaderId();
+    cluster.workers.getLast().reachesStore = false;
+    cluster.advanceClock(20_000);
+    assertThat(listMemberIds(cluster)).containsExactly("worker-0", "worker-1");
+    while (firstLeaderId.equals(cluster.raft.getLeaderId())) {
+      cluster.changeLeader();
+    }
+    cluster.workers.getLast().reachesStore = true;
+    cluster.callLeader(leader -> leader.stopJob("job"));
+    cluster.callLeader(leader -> leader.updateJob("job", spec -> spec));
+    assertThat(listMemberIds(cluster)).contains("worker-2");
+    int attempt = cluster.getJob(jobId).record().deployment().attempt();
+
+    while (!firstLeaderId.equals(cluster.raft.getLeaderId())) {
+      commitCheckpoints(cluster, jobId, 1);
+      cluster.changeLeader();
+    }
+    commitCheckpoints(cluster, jobId, 3);
+    assertThat(cluster.getJob(jobId).record().deployment().attempt()).isEqualTo(attempt);
   }
 
   private static void commitCheckpoints(ScriptedCluster cluster, String jobId, int count)

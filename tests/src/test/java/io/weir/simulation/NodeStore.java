@@ -12,6 +12,9 @@ import java.util.List;
 record NodeStore(ObjectStore store, SimulatedNode node) implements ObjectStore {
   @Override
   public void putObject(String name, ObjectContent content) throws IOException {
+    if (content.getSizeBytes() > node.maxObjectBytes) {
+      throw new IOException("injected timeout above maxObjectBytes=" + node.maxObjectBytes);
+    }
     reachStore().putObject(name, content);
   }
 

@@ -41,6 +41,7 @@ final class SimulatedNode implements Scheduler, Network {
   long pausedUntilNanos;
   long slowUntilNanos;
   long storeOutageUntilNanos;
+  long maxObjectBytes = Long.MAX_VALUE;
   boolean reachesCheckpointLogs = true;
   long loopCpuNanos;
   long clockOffsetMillis;

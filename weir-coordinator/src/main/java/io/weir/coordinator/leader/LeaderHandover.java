@@ -3,8 +3,8 @@ package io.weir.coordinator.leader;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
-import io.weir.api.store.ObjectContent;
 import io.weir.codec.Codecs;
+import io.weir.coordinator.session.StoreProbe;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
@@ -25,7 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaderHandover {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderHandover.class);
-  private static final String PROBE_PREFIX = "coordinator/probes/replica-";
   private static final long REPORT_INTERVAL_MILLIS = 1000;
   private static final long STORE_TIMEOUT_MILLIS = 3000;
   private static final int MAX_PROBE_LISTENER_COUNT = 16;
@@ -191,17 +190,15 @@ final class LeaderHandover {
       return;
     }
     probeListeners.add(listener);
-    String name =
-        PROBE_PREFIX + Integer.toHexString(services.network().getLocalAddress().id().hashCode());
     services
         .scheduler()
         .executeBlocking(
             () -> {
               try {
-                services
-                    .store()
-                    .getObjectStore()
-                    .putObject(name, ObjectContent.wrapBytes(new byte[0]));
+                String name =
+                    StoreProbe.writeProbe(
+                        services.store().getObjectStore(),
+                        services.network().getLocalAddress().id());
                 // Only a listing verifies the identity of a store on a server.
                 var _ = services.store().getObjectStore().listObjects(name, "");
                 mailbox.execute(() -> List.copyOf(probeListeners).forEach(Runnable::run));

@@ -28,6 +28,8 @@ final class StoreProber {
 
   StoreProber(LeaderContext context) {
     this.context = context;
+    // The table outlives a leadership period, and a follower probes no worker.
+    context.workers.clearMissedProbes();
     roundStartMillis = context.workers.getMillis();
   }
 

@@ -344,6 +344,10 @@ public final class WorkerTable {
     return reports;
   }
 
+  void clearMissedProbes() {
+    workers.values().forEach(worker -> worker.missedProbeCount = 0);
+  }
+
   long getMillis() {
     return TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime());
   }

@@ -3,7 +3,6 @@ package io.weir.coordinator.session;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.Backoff;
-import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.concurrent.Mailbox;
 import io.weir.protocol.concurrent.Scheduler;
@@ -54,11 +53,6 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
    */
   private static final Backoff SLOW_EXCLUSION =
       new Backoff(TimeUnit.MINUTES.toMillis(10), TimeUnit.MINUTES.toMillis(1280));
-
-  /**
-   * Each worker probes an object of its own, since a store may serialize the writes of one name.
-   */
-  private static final String PROBE_PREFIX = "coordinator/probes/";
 
   private record TimedSuspicion(
       NodeAddress peer, boolean processEnded, long startNanos, long expiryNanos) {}
@@ -307,9 +301,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
       scheduler.executeBlocking(
           () -> {
             try {
-              store.putObject(
-                  PROBE_PREFIX + Integer.toHexString(network.getLocalAddress().id().hashCode()),
-                  ObjectContent.wrapBytes(new byte[0]));
+              var _ = StoreProbe.writeProbe(store, network.getLocalAddress().id());
               sendReply(leader, new ControlMessage.StoreReached());
             } catch (IOException | UncheckedIOException _) {
               // The missing reply is the result.

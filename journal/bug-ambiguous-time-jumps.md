@@ -22,7 +22,7 @@ Any finite continuation fits both: further records near `t` can be a gateway's d
 - If a version function also feeds a keyed sink, it must take `T` before the last record for the sink's order, and in log time order for the versions. So either `T` gets the log time `t`, which is wrong in the first case,
   or the last record is late, which is wrong in the second. No output suits both, and waiting brings no evidence. `T` gets the log time, which loses no record.
   Stopping would let every misdated record in a backlog stop the job. `withoutJumpConfirmation()` selects the other result, and a function of its own for the join avoids the conflict.
-- Versions behind [two shuffles](bug-misdated-version-overrides-successors.md) get the log time too, since the join cannot tell which of them a later one replaces.
+- The input of a version function behind [two shuffles](bug-misdated-version-overrides-successors.md) gets the log time too, since its sorter needs each partition's records in offset order to find the overtaken ones.
 - After an outage of more than 30 days, `T` gets the log time in any source. Without that limit, one wrong year in a backlog would hold a partition's ordered output for a year of input.
 
 `HeldVersionsTest.keepsTheTimeOfALoggedVersionBetweenAnOutageAndALateRecord` is expected to fail.

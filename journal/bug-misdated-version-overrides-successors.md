@@ -13,6 +13,7 @@ With versions of one key from two partitions, the result was stale and depended 
 - After a further shuffle the records of a partition arrive in any order. There the source gives a refuted record the log time, as it does for a sorted sink.
 
 **Other attempts.** Dropping a version when one with a higher offset and a lower time is already stored would have covered further shuffles. It was written and removed: after an operator resets the offsets, it would drop correct versions.
+That was a wrong guess, and [a later fix](bug-misdated-version-behind-rekeyed-function.md) does so.
 
 **Test.** `MisdatedVersionTest`, seeded, over five routes, with restarts. All six cases fail without the fix.
 

@@ -33,6 +33,7 @@ final class MisdatedVersionTest {
   enum Route {
     DIRECT,
     REDUCE,
+    REKEYED_REDUCE,
     STATELESS,
     STATELESS_AND_REDUCE,
     TWO_REDUCES;
@@ -45,7 +46,8 @@ final class MisdatedVersionTest {
         case STATELESS ->
             byName.<Event>process("copy", Event.class, (event, context) -> context.emit(event));
         case STATELESS_AND_REDUCE -> REDUCE.addOperators(STATELESS.addOperators(source));
-        case TWO_REDUCES -> REDUCE.addOperators(byName.reduce("by-name", (_, next) -> next));
+        case REKEYED_REDUCE -> byName.reduce("by-name", (_, next) -> next);
+        case TWO_REDUCES -> REDUCE.addOperators(REKEYED_REDUCE.addOperators(source));
       };
     }
   }
@@ -107,6 +109,27 @@ final class MisdatedVersionTest {
       driver.finishInput();
       assertThat(driver.readOutput("results", String.class)).containsExactly("correct64");
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DIRECT", "REDUCE", "STATELESS", "REKEYED_REDUCE"})
+  void keepsTheTimeOfAVersionBetweenAnOutageAndADelayedRecord(Route route) {
+    try (var driver = new JobTestDriver(createJob(route), Map.of())) {
+      for (int second = 0; second < 30; second++) {
+        pipeVersion(driver, 0, "key", 1000L * second, "old");
+      }
+      pipeVersion(driver, 0, "key", HOUR, "new");
+      pipeVersion(driver, 0, "delayed", 29_000, "");
+      assertThat(lookUpVersions(driver, MINUTE, HOUR)).containsExactly("old", "new");
+    }
+  }
+
+  private static List<String> lookUpVersions(JobTestDriver driver, long... millis) {
+    for (long each : millis) {
+      driver.pipeInputAt("events", 0, START + each, new Event("key", START + each, ""));
+    }
+    driver.finishInput();
+    return driver.readOutput("results", String.class);
   }
 
   /** Each key's versions end with a correct one. Those of different partitions have no ties. */

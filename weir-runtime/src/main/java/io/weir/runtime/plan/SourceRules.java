@@ -12,6 +12,7 @@ import io.weir.runtime.record.Origins;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,14 +57,12 @@ public record SourceRules(
     }
     boolean holdsJumpRecords =
         typeError == null
-            && regions.stream()
-                .anyMatch(region -> feedsWaitingOperator(region, source, (_, _) -> true));
+            && regions.stream().anyMatch(region -> feedsWaitingOperator(region, source, _ -> true));
     boolean keepsLogTimeOrder =
         regions.stream()
             .anyMatch(
                 region ->
-                    feedsWaitingOperator(
-                        region, source, (node, port) -> needsLogTimeOrder(region, node, port)));
+                    feedsWaitingOperator(region, source, node -> needsLogTimeOrder(region, node)));
     KeyDecoder<?> keyDecoder = read.source().getKeyDecoder();
     if (keyDecoder != null && eventTime.tombstonesAsHeartbeats()) {
       throw new IllegalArgumentException(
@@ -83,16 +82,13 @@ public record SourceRules(
   }
 
   /**
-   * Directly behind their sources, a stateful function and a join's versions restore each key's
-   * offset order by themselves. After another shuffle they cannot.
+   * A join restores each key's offset order on any route. A stateful function does so only directly
+   * behind its sources.
    */
-  private static boolean needsLogTimeOrder(PhysicalGraph graph, Node node, int port) {
-    if (node.operation() instanceof Operation.TemporalJoin) {
-      StreamProperties versions = graph.getInputProperties(node, 1);
-      return port == 1 && versions.statefulDepth() == 0 && versions.needsReordering();
-    }
-    return PhysicalGraph.requestsOffsetOrder(node)
-        || graph.getInputProperties(node, 0).needsReordering();
+  private static boolean needsLogTimeOrder(PhysicalGraph graph, Node node) {
+    return !(node.operation() instanceof Operation.TemporalJoin)
+        && (PhysicalGraph.requestsOffsetOrder(node)
+            || graph.getInputProperties(node, 0).needsReordering());
   }
 
   private static boolean feedsJoin(PhysicalGraph graph, Node source) {
@@ -108,11 +104,11 @@ public record SourceRules(
   }
 
   /**
-   * Returns true if the log times of the source's records reach a port that {@code filter} accepts
-   * and in which records wait for their log time. Only a window replaces them.
+   * Returns true if the log times of the source's records reach an operator that {@code filter}
+   * accepts and in which records wait for their log time. Only a window replaces them.
    */
   private static boolean feedsWaitingOperator(
-      PhysicalGraph graph, Node source, BiPredicate<Node, Integer> filter) {
+      PhysicalGraph graph, Node source, Predicate<Node> filter) {
     Set<String> sortedNames = VersionOrder.findSortedOperators(graph);
     BiPredicate<Node, Input> passesLogTime =
         (consumer, input) ->
@@ -123,10 +119,10 @@ public record SourceRules(
             node ->
                 node.operation() instanceof Operation.TemporalJoin
                     || sortedNames.contains(node.name()))
+        .filter(filter)
         .flatMap(
             node ->
                 Stream.of(0, 1)
-                    .filter(port -> filter.test(node, port))
                     .flatMap(
                         port -> UpstreamSources.listOperators(node, port, passesLogTime).stream()))
         .anyMatch(node -> node.name().equals(source.name()));

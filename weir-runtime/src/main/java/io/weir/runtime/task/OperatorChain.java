@@ -250,6 +250,7 @@ final class OperatorChain {
         setup.context(),
         node,
         getLateness(node),
+        setup.graph().getInputProperties(node, 1),
         getStore(),
         new Emitter(setup.context().record(), targets),
         RestoredStamps.selectJoinRule(setup.context().deployment(), setup.graph(), node),

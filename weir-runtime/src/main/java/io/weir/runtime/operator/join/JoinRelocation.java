@@ -42,20 +42,18 @@ public final class JoinRelocation {
             result.add(RestoredState.removeKeyedOperator(snapshot, TemporalJoinOperator.SECTION)));
     var sorter = new OffsetSorter(storage);
     for (TaskSnapshot snapshot : former) {
+      var restored = new RestoredState(List.of(snapshot), false);
       TemporalJoinOperator.State state =
-          new RestoredState(List.of(snapshot), false)
+          restored
               .readSections(TemporalJoinOperator.SECTION, TemporalJoinOperator.State.class)
               .getFirst()
               .value();
       state
           .waitingBlobs()
           .forEach(index -> addOwnRecords(snapshot.blobs().get(index).readBytes(), sorter));
-      result.add(
-          finishSnapshot(
-              new SnapshotWriter(0, storage),
-              state.minLookupTime(),
-              List.of(),
-              snapshot.keyedState()));
+      var writer = new SnapshotWriter(0, storage);
+      ReplacedVersions.copySection(restored, writer);
+      result.add(finishSnapshot(writer, state.minLookupTime(), List.of(), snapshot.keyedState()));
     }
     result.add(mergeRecords(sorter));
     return result;

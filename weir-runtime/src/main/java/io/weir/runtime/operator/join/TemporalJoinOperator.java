@@ -13,7 +13,7 @@ import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.operator.RecordEncoder;
 import io.weir.runtime.operator.TimeResets;
-import io.weir.runtime.plan.UpstreamSources;
+import io.weir.runtime.plan.StreamProperties;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Origins;
@@ -81,6 +81,7 @@ public final class TemporalJoinOperator implements Operator {
       OperatorContext context,
       Node node,
       long latenessMillis,
+      StreamProperties versionProperties,
       KeyedStore store,
       Emitter output,
       UnaryOperator<byte[]> stampRule,
@@ -95,17 +96,14 @@ public final class TemporalJoinOperator implements Operator {
     this.valueCodec = RecordEncoder.createValueCodec(context.vertex(), node, 0);
     this.latenessMillis = latenessMillis;
     TimeResets versionResets = TimeResets.findUpstream(context, node, 1);
-    this.replaced = new ReplacedVersions(context, versionResets);
-    boolean isDirect =
-        UpstreamSources.listOperators(node, 1, (_, _) -> true).stream()
-            .flatMap(upstream -> upstream.inputs().stream())
-            .allMatch(input -> input.key() == null);
+    this.replaced = new ReplacedVersions(context.restored(), versionResets);
     this.versions =
         new VersionTable(
             store,
             RecordEncoder.createValueCodec(context.vertex(), node, 1),
             context.memoryBytes(),
-            isDirect ? replaced : null);
+            replaced,
+            versionProperties.needsReordering());
     this.waiting = new WaitingRecords(context, join.broadcast());
     this.released = new RecordCursor(current);
     this.outputTimeLimit = new OutputTimeLimit(latenessMillis);

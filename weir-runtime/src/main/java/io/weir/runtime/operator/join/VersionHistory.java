@@ -2,9 +2,11 @@ package io.weir.runtime.operator.join;
 
 import io.weir.api.io.Codec;
 import io.weir.runtime.operator.TimeResets;
+import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Times;
 import io.weir.state.StateKey;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -108,11 +110,26 @@ final class VersionHistory {
     return value;
   }
 
+  /** Returns the last version of {@code origin} below {@code logTime}, even if it is pruned. */
+  @Nullable Version findPreviousVersion(int origin, long logTime) {
+    for (int index = findSegmentIndex(logTime); index >= 0; index--) {
+      for (Version version : getSegment(index).versions.reversed()) {
+        if (version.origin == origin && version.logTime < logTime) {
+          return version;
+        }
+      }
+    }
+    return storage.readPrunedPosition(key, origin);
+  }
+
   /** Drops the versions that affect no lookup from {@code minTime} on. */
   void pruneVersions(long minTime) {
     int firstIndex = findSegmentIndex(minTime);
     VersionSegment first = getSegment(firstIndex);
     List<Version> kept = first.selectVersionsFrom(minTime);
+    if (storage.keepsPrunedPositions()) {
+      writePrunedPositions(minTime, kept);
+    }
     if (firstIndex > 0) {
       removeSegments(1, firstIndex + 1);
     }
@@ -157,6 +174,27 @@ final class VersionHistory {
         + (long) INDEX_ENTRY_BYTES * starts.length
         + lookupBytes
         + segmentBytes;
+  }
+
+  /**
+   * Stores the position of each origin's last version through {@code minTime}, unless it is kept.
+   */
+  private void writePrunedPositions(long minTime, List<Version> kept) {
+    var lastByOrigin = new HashMap<Integer, Version>();
+    int lastIndex = findSegmentIndex(minTime);
+    for (int index = 0; index <= lastIndex; index++) {
+      VersionSegment cached = segments[index];
+      VersionSegment segment = cached != null ? cached : storage.readSegment(key, starts[index]);
+      segment
+          .versions
+          .subList(0, segment.countVersionsThrough(minTime))
+          .forEach(version -> lastByOrigin.put(version.origin, version));
+    }
+    lastByOrigin.remove(Origins.NONE);
+    if (!kept.isEmpty()) {
+      lastByOrigin.remove(kept.getFirst().origin, kept.getFirst());
+    }
+    lastByOrigin.values().forEach(version -> storage.writePrunedPosition(key, version));
   }
 
   /** Returns true if about half of the history is obsolete. */

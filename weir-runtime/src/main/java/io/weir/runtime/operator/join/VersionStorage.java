@@ -12,6 +12,7 @@ import io.weir.state.memory.EntryCursor;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of version histories. Each segment is a list of versions in order of arrival. A
@@ -23,13 +24,17 @@ final class VersionStorage {
   private final StateTable firstSegments;
   private final StateTable laterSegments;
   private final StateTable indexes;
+  private final StateTable prunedPositions;
+  private final boolean keepsPrunedPositions;
   private final DerivedKey derivedKey = new DerivedKey();
   private final ByteWriter buffer = new ByteWriter();
 
-  VersionStorage(KeyedStore store) {
+  VersionStorage(KeyedStore store, boolean keepsPrunedPositions) {
+    this.keepsPrunedPositions = keepsPrunedPositions;
     firstSegments = store.getTable("versions", Integer.MAX_VALUE);
     laterSegments = store.getTable("version-segments", Integer.MAX_VALUE);
     indexes = store.getTable("version-indexes", Integer.MAX_VALUE);
+    prunedPositions = store.getTable("pruned-version-positions", KeyedStore.NO_LIST);
   }
 
   /** Returns the starts of the key's segments in ascending order. */
@@ -72,6 +77,29 @@ final class VersionStorage {
     selectTable(start).removeEntry(0, deriveKey(key, start));
   }
 
+  boolean keepsPrunedPositions() {
+    return keepsPrunedPositions;
+  }
+
+  /** Stores the log time and offset of the last pruned version of a key and an origin. */
+  void writePrunedPosition(StateKey key, Version version) {
+    buffer.setPosition(0);
+    buffer.writeLong(version.logTime);
+    buffer.writeLong(version.offset);
+    prunedPositions.putValue(
+        0, deriveKey(key, version.origin), buffer.getArray(), 0, buffer.getPosition());
+  }
+
+  /** Returns the version of {@link #writePrunedPosition} without its value, or null. */
+  @Nullable Version readPrunedPosition(StateKey key, int origin) {
+    buffer.setPosition(0);
+    if (!prunedPositions.getValue(0, deriveKey(key, origin), buffer)) {
+      return null;
+    }
+    ByteReader reader = new ByteReader().wrapRange(buffer.getArray(), 0, buffer.getPosition());
+    return new Version(reader.readLong(), origin, reader.readLong(), reader);
+  }
+
   /** Visits each key at least once. {@code visitor} must not write. */
   void visitKeys(Consumer<StateKey> visitor) {
     for (StateTable table : List.of(firstSegments, indexes)) {
@@ -86,11 +114,11 @@ final class VersionStorage {
     return start == FIRST_START ? firstSegments : laterSegments;
   }
 
-  private StateKey deriveKey(StateKey key, long start) {
-    if (start == FIRST_START) {
+  private StateKey deriveKey(StateKey key, long suffix) {
+    if (suffix == FIRST_START) {
       return key;
     }
-    derivedKey.startKey(key).writeLong(start);
+    derivedKey.startKey(key).writeLong(suffix);
     return derivedKey.finishKey();
   }
 

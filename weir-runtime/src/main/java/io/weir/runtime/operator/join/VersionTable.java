@@ -25,9 +25,10 @@ final class VersionTable {
   private final DeletedKeys deletedKeys;
   private final Codec<Object> codec;
   private final long cacheBudgetBytes;
+  private final ReplacedVersions replaced;
 
-  /** Null if a keyed operator lies between the versions' sources and the join. */
-  private final @Nullable ReplacedVersions replaced;
+  /** True if the versions of a partition can arrive out of offset order. */
+  private final boolean reordered;
 
   private @Nullable VersionHistory[] slots = new VersionHistory[INITIAL_SLOT_COUNT];
   private RecentLookups lookups = new RecentLookups(INITIAL_SLOT_COUNT / 4);
@@ -38,9 +39,11 @@ final class VersionTable {
       KeyedStore store,
       Codec<Object> codec,
       long cacheBudgetBytes,
-      @Nullable ReplacedVersions replaced) {
+      ReplacedVersions replaced,
+      boolean reordered) {
     this.replaced = replaced;
-    this.storage = new VersionStorage(store);
+    this.reordered = reordered;
+    this.storage = new VersionStorage(store, reordered);
     this.deletedKeys = new DeletedKeys(store);
     this.codec = codec;
     this.cacheBudgetBytes = cacheBudgetBytes;
@@ -95,14 +98,14 @@ final class VersionTable {
     VersionHistory history = getHistory(key);
     long previousBytes = history.estimateHeapBytes();
     var version = new Version(record.logTime, record.origin, record.offset, cursor.getValue());
-    if (replaced != null) {
+    if (!reordered || !ReplacedVersions.isReplaced(version, history)) {
       replaced.removeVersionsReplacedBy(version, history);
+      if (version.isDeletion()) {
+        deletedKeys.addKey(history.key, version.logTime);
+      }
+      history.addVersion(version, minLookupTime);
+      lookups.removeKey(key);
     }
-    if (version.isDeletion()) {
-      deletedKeys.addKey(history.key, version.logTime);
-    }
-    history.addVersion(version, minLookupTime);
-    lookups.removeKey(key);
     accountChange(history, previousBytes);
   }
 

@@ -13,6 +13,7 @@ An update between `joinTemporal` and `joinBroadcast` also lost the section `vers
 Stateless routes no longer need the source to give a refuted record the log time, which narrows [ambiguous time jumps](bug-ambiguous-time-jumps.md).
 
 A rewind raises a partition's offset base, and an update cannot reuse a removed source's id, so the offsets that the join compares never start again.
+0.1.0 lacks that refusal: a join whose source it added back on another log needs a new id if a keyed operator lies between them.
 
 **Other attempts.** Both rejected on paper. Giving refuted records the log time before every stateful function would apply correct versions early after an outage.
 The planner cannot limit that to functions with another key, since it cannot compare key selectors. Expiring the pruned positions needs a bound on a refuted record's lead, and the reporting interval has none.

@@ -50,7 +50,7 @@ record HeldRecord(
 
   /** Returns what represents this record in its run while it is spilled. */
   HeldRecord toStub() {
-    return new HeldRecord(offset, -1, -1, NO_BYTES, null, null);
+    return new HeldRecord(offset, -1, valueLength, NO_BYTES, null, null);
   }
 
   /** A held record has a value, an error or the key of a tombstone. */

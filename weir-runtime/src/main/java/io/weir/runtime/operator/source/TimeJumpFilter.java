@@ -76,6 +76,12 @@ final class TimeJumpFilter {
   /** The records of the run that contradict it, and that its jumps outnumber. */
   private int delayedCount;
 
+  /**
+   * The log time before a confirmation, until its replay reaches the confirmed entry. Otherwise
+   * {@link Times#END}.
+   */
+  private long replayStartTime = Times.END;
+
   TimeJumpFilter(SourcePartition partition, JumpSettings settings) {
     this.partition = partition;
     this.settings = settings;
@@ -245,9 +251,9 @@ final class TimeJumpFilter {
   private void addEntry(Entry entry, boolean staysJump) {
     long time = entry.time() == NO_TIME ? NO_TIME : partition.clampTime(entry.time());
     if (refutesFirstTime(time)) {
-      refuteRun(time);
+      refuteRun(time, time);
     } else if (delayedCount > 0 && time > partition.logTime && contradictsRun(time)) {
-      refuteRun(partition.logTime);
+      refuteRun(partition.logTime, time);
     }
     if (isJump(time) || (staysJump && settings.confirmsJumps())) {
       jumpIndexes.set(run.size());
@@ -273,7 +279,7 @@ final class TimeJumpFilter {
       confirmRun();
       addEntry(entry);
     } else {
-      refuteRun(partition.logTime);
+      refuteRun(partition.logTime, time);
       acceptEntry(entry, time);
     }
     partition.minFilteredTime =
@@ -374,6 +380,7 @@ final class TimeJumpFilter {
   private void acceptEntry(Entry entry, long time) {
     if (time != NO_TIME) {
       refutations = refutations.addStaleRecord();
+      replayStartTime = Times.END;
       advanceLogTime(time);
     }
     emitEntry(entry, partition.logTime);
@@ -471,7 +478,7 @@ final class TimeJumpFilter {
             Times.addMillis(findClockMillis(), settings.getMaxJumpMillis()),
             findMaxOwnTime(partition.logTime)),
         partition.logTime,
-        false);
+        Times.END);
     var entries = new ArrayList<Entry>();
     var indexes = new BitSet();
     for (int index = 0; index < run.size(); index++) {
@@ -488,24 +495,26 @@ final class TimeJumpFilter {
 
   /** Confirms the run's lowest time. The entries that are far ahead of it form the next run. */
   private void confirmRun() {
+    replayStartTime = partition.logTime == Times.UNKNOWN ? Times.END : partition.logTime;
     advanceLogTime(minJumpTime);
     replayEntries(takeRun(), false);
+    replayStartTime = Times.END;
   }
 
   /**
    * Emits the run's jumps at {@code logTime}, except those that an outage or the reporting interval
    * explains: the refuting record may be the one that is delayed.
    */
-  private void refuteRun(long logTime) {
+  private void refuteRun(long logTime, long refutingTime) {
     provisionalTime = NO_TIME;
     if (settings.rules().keepsLogTimeOrder()) {
-      emitRun(logTime, logTime, logTime, true);
+      emitRun(logTime, logTime, logTime, refutingTime);
     } else {
       long maxOutageTime =
           Math.min(
               Times.addMillis(findClockMillis(), MAX_CLOCK_SKEW_MILLIS),
               Times.addMillis(logTime, MAX_OUTAGE_MILLIS));
-      emitRun(logTime, findMaxOwnTime(logTime), maxOutageTime, true);
+      emitRun(logTime, findMaxOwnTime(logTime), maxOutageTime, refutingTime);
     }
     BitSet jumps = jumpIndexes;
     List<Entry> entries = takeRun();
@@ -536,16 +545,28 @@ final class TimeJumpFilter {
 
   /**
    * Emits the held records. Those up to {@code maxOwnTime} get the log time that they would have
-   * without confirmation, as far as that makes none of a {@code refuted} run late. Later ones up to
-   * {@code maxOutageTime} keep their time, and pass it on only to records within the lateness. The
-   * others get the lowest log time that the order permits.
+   * without confirmation, as far as that makes none of a refuted run late. Later ones up to {@code
+   * maxOutageTime} keep their time, and pass it on only to records within the lateness. The others
+   * get the lowest log time that the order permits.
+   *
+   * @param refutingTime the time of the refuting record, or {@link Times#END}. A record without a
+   *     time takes none from the jumps that it contradicts.
    */
-  private void emitRun(long logTime, long maxOwnTime, long maxOutageTime, boolean refuted) {
+  private void emitRun(long logTime, long maxOwnTime, long maxOutageTime, long refutingTime) {
+    boolean refuted = refutingTime != Times.END;
+    long maxValidTime = Times.addMillis(refutingTime, settings.disorderMillis());
+    long validTime = Math.min(logTime, replayStartTime);
     long ownTime = logTime;
     long outageTime = logTime;
-    for (Entry entry : run) {
+    for (int index = 0; index < run.size(); index++) {
+      Entry entry = run.get(index);
       long time = entry.time() == NO_TIME ? NO_TIME : partition.clampTime(entry.time());
-      if (time > maxOwnTime && time <= maxOutageTime) {
+      if (time <= maxValidTime || !jumpIndexes.get(index)) {
+        validTime = Math.max(validTime, Math.min(time, maxOwnTime));
+      }
+      if (refuted && time == NO_TIME) {
+        emitEntry(entry, needsLogTimeOrder(entry) ? logTime : validTime);
+      } else if (time > maxOwnTime && time <= maxOutageTime) {
         outageTime =
             time < Times.subtractMillis(outageTime, settings.latenessMillis())
                 ? time
@@ -557,11 +578,18 @@ final class TimeJumpFilter {
         ownTime = Math.max(ownTime, time);
         emitEntry(
             entry,
-            refuted && time != NO_TIME
+            refuted
                 ? Math.clamp(Times.addMillis(time, settings.latenessMillis()), logTime, ownTime)
                 : ownTime);
       }
     }
+  }
+
+  /** A deletion reaches only joins, so its log time can be below those of earlier records. */
+  private boolean needsLogTimeOrder(Entry entry) {
+    HeldRecord record = entry.record();
+    boolean tombstone = record != null && record.valueLength() < 0;
+    return settings.rules().keepsLogTimeOrder() && !(tombstone && settings.rules().deletesKeys());
   }
 
   private List<Entry> takeRun() {

@@ -135,6 +135,20 @@ final class CrashPolicyTest {
     assertThat(listStoppedNames()).isEmpty();
   }
 
+  @Test
+  void attributesALibraryThreadOnlyToOwnersThatStillRun() {
+    String ownerId = cluster.submitJob("owner");
+    cluster.submitJob("faulty");
+    crashWorker(0, null, true, ownerId);
+    crashWorker(1, null, true, ownerId);
+    assertThat(listStoppedNames()).containsExactly("owner");
+    cluster.callLeader(leader -> leader.stopJob("owner"));
+
+    crashWorker(2, null, true, ownerId);
+    crashWorker(3, null, true, ownerId);
+    assertThat(listStoppedNames()).containsExactlyInAnyOrder("owner", "faulty");
+  }
+
   @SeededTest(seedCount = 8)
   void continuesExactlyAfterTheStop(long seed, @TempDir Path directory) {
     var scenario = new RescueScenario(seed, directory);
@@ -156,22 +170,28 @@ final class CrashPolicyTest {
   }
 
   /** {@code jobName} is that of the failed thread, or null. */
-  private void crashWorker(int index, String jobName, boolean outOfMemory) {
+  private void crashWorker(
+      int index, String jobName, boolean outOfMemory, String... threadOwnerIds) {
     cluster.advanceClock(1000);
     SimulatedNode node = cluster.nodes.get("worker-" + index);
     sendReport(
-        node, jobName == null ? null : cluster.getJob(jobName).record().deployment(), outOfMemory);
+        node,
+        jobName == null ? null : cluster.getJob(jobName).record().deployment(),
+        outOfMemory,
+        threadOwnerIds);
     cluster.advanceClock(100);
     node.killNode();
     cluster.advanceClock(3000);
   }
 
-  static void sendReport(SimulatedNode node, Deployment deployment, boolean outOfMemory) {
+  static void sendReport(
+      SimulatedNode node, Deployment deployment, boolean outOfMemory, String... threadOwnerIds) {
     var report =
         new ControlMessage.CrashReport(
             node.getLocalAddress().id(),
             deployment == null ? null : new AttemptId(deployment.job().id(), deployment.attempt()),
             List.of(),
+            List.of(threadOwnerIds),
             outOfMemory,
             "an injected crash",
             "");

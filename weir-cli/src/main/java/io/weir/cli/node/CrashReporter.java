@@ -116,6 +116,7 @@ public final class CrashReporter {
               network.getLocalAddress().id(),
               attempt,
               List.of(),
+              List.of(),
               failure instanceof OutOfMemoryError,
               cause,
               stackTrace);
@@ -131,8 +132,10 @@ public final class CrashReporter {
     if (report == null) {
       return;
     }
-    List<String> suspects =
-        new JobRegistry(options.dataDirectory).findSuspects(report.stackTrace());
+    var registry = new JobRegistry(options.dataDirectory);
+    report =
+        report.withSuspects(
+            registry.findSuspects(report.stackTrace()), registry.listThreadOwners());
     ClusterStore store = ClusterStore.waitForIdentity(ObjectStores.openStore(options.store));
     String id = options.id + " crash reporter";
     var network =
@@ -145,7 +148,7 @@ public final class CrashReporter {
             options.loadTlsContext());
     network.startNetwork();
     var _ = SameStoreNetwork.announceProcess(network, store.store(), new ThreadScheduler(id, 1));
-    sendReport(network, options.getCoordinators(), report.withSuspects(suspects), REPLY_TIMEOUT);
+    sendReport(network, options.getCoordinators(), report, REPLY_TIMEOUT);
   }
 
   /** Waits for all replicas or the timeout, and ignores all further control messages. */

@@ -45,22 +45,29 @@ final class JobRegistry implements JobScope.UsageListener {
     }
   }
 
-  /**
-   * Returns the jobs with code in {@code stackTrace}: of those, any that have started threads. A
-   * library's thread has no job's code, so then it returns all jobs that have started threads.
-   */
+  /** Returns the jobs with code in {@code stackTrace}: of those, any that have started threads. */
   List<String> findSuspects(String stackTrace) throws IOException {
-    List<Entry> entries =
-        (Files.exists(file) ? Files.readAllLines(file) : List.<String>of())
-            .stream()
-                .map(line -> line.split("\t", -1))
-                .filter(fields -> fields.length == 3)
-                .map(fields -> new Entry(fields[0], fields[1], Boolean.parseBoolean(fields[2])))
-                .toList();
     List<Entry> matches =
-        entries.stream().filter(entry -> stackTrace.contains(" " + entry.classPrefix())).toList();
-    boolean needsThreads = matches.isEmpty() || matches.stream().anyMatch(Entry::startsThreads);
-    return (matches.isEmpty() ? entries : matches)
-        .stream().filter(entry -> entry.startsThreads() == needsThreads).map(Entry::jobId).toList();
+        readEntries().stream()
+            .filter(entry -> stackTrace.contains(" " + entry.classPrefix()))
+            .toList();
+    boolean needsThreads = matches.stream().anyMatch(Entry::startsThreads);
+    return matches.stream()
+        .filter(entry -> entry.startsThreads() == needsThreads)
+        .map(Entry::jobId)
+        .toList();
+  }
+
+  List<String> listThreadOwners() throws IOException {
+    return readEntries().stream().filter(Entry::startsThreads).map(Entry::jobId).toList();
+  }
+
+  private List<Entry> readEntries() throws IOException {
+    return (Files.exists(file) ? Files.readAllLines(file) : List.<String>of())
+        .stream()
+            .map(line -> line.split("\t", -1))
+            .filter(fields -> fields.length == 3)
+            .map(fields -> new Entry(fields[0], fields[1], Boolean.parseBoolean(fields[2])))
+            .toList();
   }
 }

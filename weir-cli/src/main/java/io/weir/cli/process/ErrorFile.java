@@ -57,6 +57,7 @@ public record ErrorFile(String text) {
         workerId,
         AttemptId.parseThreadName(findGroup("^Current thread .*JavaThread \"(.*)\"")),
         List.of(),
+        List.of(),
         !memory.isEmpty() || signal.isEmpty(),
         cause,
         frames.substring(0, Math.min(frames.length(), MAX_STACK_TRACE_LENGTH)));

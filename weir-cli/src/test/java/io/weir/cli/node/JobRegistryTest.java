@@ -11,14 +11,15 @@ final class JobRegistryTest {
   private static final String LIBRARY_TRACE = "\tat org.example.Cache.run(Cache.java:1)";
 
   @Test
-  void suspectsTheJobsWithThreadsIfNoJobIsInTheStackTrace(@TempDir Path directory)
+  void separatesTheJobsWithThreadsFromThoseInTheStackTrace(@TempDir Path directory)
       throws IOException {
     var registry = new JobRegistry(directory);
     registry.recordUsage("without-threads", Path.class, false);
-    assertThat(registry.findSuspects(LIBRARY_TRACE)).isEmpty();
+    assertThat(registry.listThreadOwners()).isEmpty();
 
     registry.recordUsage("with-threads", IOException.class, true);
-    assertThat(registry.findSuspects(LIBRARY_TRACE)).containsExactly("with-threads");
+    assertThat(registry.listThreadOwners()).containsExactly("with-threads");
+    assertThat(registry.findSuspects(LIBRARY_TRACE)).isEmpty();
     assertThat(registry.findSuspects("\tat java.nio.file.Path.of(Path.java:1)"))
         .containsExactly("without-threads");
   }

@@ -88,7 +88,7 @@ final class CrashPolicy {
         .filter(
             job ->
                 candidates.size() == 1
-                    || !crash.report().suspectJobIds().isEmpty()
+                    || !listSuspectIds(crash).isEmpty()
                     || countNamings.applyAsLong(job) > 0)
         .max(
             Comparator.comparingLong(countNamings)
@@ -101,8 +101,18 @@ final class CrashPolicy {
     return listAttempts(crash, job).getFirst().attempt() < stopAttempts.getOrDefault(job, 0);
   }
 
+  /** A library's thread has no job's code, and counts for the running jobs that start threads. */
+  private static List<String> listSuspectIds(Crash crash) {
+    return crash.report().suspectJobIds().isEmpty()
+        ? crash.attempts().stream()
+            .map(AttemptId::jobId)
+            .filter(crash.report().threadOwnerIds()::contains)
+            .toList()
+        : crash.report().suspectJobIds();
+  }
+
   private static boolean isCandidate(Crash crash, RegionGroup job) {
-    List<String> suspectIds = crash.report().suspectJobIds();
+    List<String> suspectIds = listSuspectIds(crash);
     return !listAttempts(crash, job).isEmpty()
         && (suspectIds.isEmpty() || suspectIds.stream().anyMatch(id -> job.findRegion(id) != null));
   }

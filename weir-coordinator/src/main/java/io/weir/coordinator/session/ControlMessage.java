@@ -89,17 +89,20 @@ public sealed interface ControlMessage {
    *
    * @param threadAttempt the one that the failed thread worked for, or null if that is unknown
    * @param suspectJobIds in the latter case, the regions whose code that thread may have run
+   * @param threadOwnerIds the regions that have started threads in the process, also ended ones
    */
   record CrashReport(
       String workerId,
       @Nullable AttemptId threadAttempt,
       List<String> suspectJobIds,
+      List<String> threadOwnerIds,
       boolean outOfMemory,
       String cause,
       String stackTrace)
       implements ControlMessage {
-    public CrashReport withSuspects(List<String> jobIds) {
-      return new CrashReport(workerId, threadAttempt, jobIds, outOfMemory, cause, stackTrace);
+    public CrashReport withSuspects(List<String> jobIds, List<String> ownerIds) {
+      return new CrashReport(
+          workerId, threadAttempt, jobIds, ownerIds, outOfMemory, cause, stackTrace);
     }
   }
 

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -266,6 +267,38 @@ final class SharedSourceJumpTest {
     assertThat(ids).hasSize(itemCount - scenario.readRows("rejects").size());
     assertThat(scenario.readColumn("copy", "id")).containsExactlyInAnyOrderElementsOf(ids);
     assertThat(scenario.readColumn("moved", "id")).containsExactlyInAnyOrderElementsOf(ids);
+  }
+
+  @SeededTest(seedCount = 8)
+  void joinsTheSameVersionsInAllCopiesOfABoundedSource(long seed) {
+    UpdateScenario scenario = createJoinScenario();
+    var random = new SplittableRandom(seed);
+    scenario.readings.knowsEndOffsets = random.nextBoolean();
+    startJoin(scenario, REGIONS);
+    int[] clockOffsets = {0, 0, -3_000, 2_000, 20_000, 305_000, 86_400_000};
+    for (int step = random.nextInt(3, 16); step > 0; step--) {
+      Item item = appendReading(scenario, clockOffsets[random.nextInt(clockOffsets.length)]);
+      if (random.nextInt(3) == 0) {
+        scenario.readings.heartbeatIds.add(item.id());
+      }
+      scenario.versions.appendItem(0);
+      scenario.pausedRegionName = List.of("", "main", REGION_NAME).get(random.nextInt(3));
+      scenario.advanceClock(random.nextInt(random.nextBoolean() ? 30 : 8_000));
+      if (random.nextInt(8) == 0) {
+        scenario.pausedRegionName = "";
+        assertThat(
+                scenario.updateJob(
+                    Map.of(REGION_PARAMETER, "copy", "step", Integer.toString(step))))
+            .isCompleted();
+      }
+    }
+    scenario.inputEnded = true;
+    scenario.advanceClock(random.nextInt(3_000));
+    scenario.pausedRegionName = "";
+    scenario.waitUntil(() -> !scenario.cluster.getLastRecord().isActive());
+    assertThat(scenario.readRows("copy"))
+        .hasSizeGreaterThanOrEqualTo(20)
+        .containsExactlyInAnyOrderElementsOf(scenario.readRows("main"));
   }
 
   /** The main region closes a window with a heartbeat, which the other has not read. */

@@ -8,6 +8,7 @@ import io.weir.coordinator.leader.Leader;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -238,6 +239,18 @@ final class FaultDetectionTest {
     cluster.workers.getFirst().reachesStore = false;
     cluster.submitJob("job");
     assertThat(listMemberIds(cluster)).containsExactly("worker-1", "worker-2");
+  }
+
+  @Test
+  @ExpectedFailure("worker-without-broker")
+  void plansOnAnotherWorkerIfTheFirstLacksTheBroker() {
+    var cluster = new ScriptedCluster(3);
+    cluster.workers.getFirst().reachesConnectors = false;
+    var submission =
+        cluster.startOperation(
+            leader -> leader.submitJob(ScriptedCluster.createSpec("job", Map.of())));
+    cluster.advanceClock(60_000);
+    assertThat(submission).isCompleted();
   }
 
   @Test

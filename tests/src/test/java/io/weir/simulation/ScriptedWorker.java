@@ -41,6 +41,7 @@ final class ScriptedWorker implements JobHost {
 
   long heapBytes = 1L << 30;
   boolean reachesStore = true;
+  boolean reachesConnectors = true;
   boolean halted;
   String stallCause;
 
@@ -123,6 +124,9 @@ final class ScriptedWorker implements JobHost {
     previousPlan = previous;
     if (!reachesStore) {
       return new CompletableFuture<>();
+    }
+    if (!reachesConnectors) {
+      return CompletableFuture.failedFuture(new IOException("injected outage of the broker"));
     }
     String regionParallelism = job.parameters().get(REGION_PARAMETER);
     return CompletableFuture.completedFuture(

@@ -96,6 +96,18 @@ final class Database {
     return getState(exception).matches("08...|57014|25P04");
   }
 
+  static boolean isLockTimeout(SQLException exception) {
+    return getState(exception).equals("55P03");
+  }
+
+  /**
+   * Returns true for a syntax error or an internal error. The input functions of some types, such
+   * as {@code tsvector} and {@code hstore}, report an invalid value as one.
+   */
+  static boolean isPossibleInputError(SQLException exception) {
+    return getState(exception).matches("42601|XX000");
+  }
+
   static boolean isRowRefusal(SQLException exception) {
     ServerErrorMessage message =
         exception instanceof PSQLException server ? server.getServerErrorMessage() : null;

@@ -54,6 +54,15 @@ final class ProgressTable {
         WHERE former.job_sequence <> claimed.job_sequence %2$s)
       SELECT %3$s FROM claimed""";
 
+  /**
+   * No timeout of the server ends a backend that waits for the rest of a request. A row's {@code
+   * xmax} is the transaction that has locked it.
+   */
+  private static final String TERMINATE_WRITER =
+      """
+      SELECT pg_terminate_backend(pid) FROM %s progress JOIN pg_stat_activity ON backend_xid = progress.xmax
+      WHERE writer_id = ? AND state = 'active' AND wait_event_type = 'Client'""";
+
   private record Row(SinkProgress progress, UUID writerId) {}
 
   private final Session session;
@@ -96,6 +105,11 @@ final class ProgressTable {
         .formatted(name, condition, REQUIRE_DURABILITY);
   }
 
+  /** Returns the id of the writer that has last claimed the shard. */
+  Optional<UUID> readWriterId(ConnectorContext context, int shard) throws IOException {
+    return readRow(context.jobName(), context, shard).map(Row::writerId);
+  }
+
   /** Gives the shard's row to {@code writerId}, and returns its sequence. */
   long claimShard(ConnectorContext context, int shard, ShardClaim claim, UUID writerId)
       throws SQLException, IOException {
@@ -110,22 +124,30 @@ final class ProgressTable {
     if (current.isEmpty()) {
       createIfAbsent();
     }
-    List<List<String>> claimed =
-        session.executeTransaction(
-            CLAIM_ROW.formatted(name, REPLACE_ROW, REQUIRE_DURABILITY),
-            context.jobName(),
-            context.operatorId(),
-            targetTable,
-            shard,
-            (int) TableWriter.FORMAT_VERSION,
-            context.jobId(),
-            context.jobSequence(),
-            context.attempt(),
-            writerId,
-            sequence,
-            current.map(Row::writerId).orElse(writerId),
-            current.map(row -> row.progress().sequence()).orElse(0L),
-            UUID.randomUUID());
+    List<List<String>> claimed;
+    try {
+      claimed =
+          session.executeTransaction(
+              CLAIM_ROW.formatted(name, REPLACE_ROW, REQUIRE_DURABILITY),
+              context.jobName(),
+              context.operatorId(),
+              targetTable,
+              shard,
+              (int) TableWriter.FORMAT_VERSION,
+              context.jobId(),
+              context.jobSequence(),
+              context.attempt(),
+              writerId,
+              sequence,
+              current.map(Row::writerId).orElse(writerId),
+              current.map(row -> row.progress().sequence()).orElse(0L),
+              UUID.randomUUID());
+    } catch (SQLException exception) {
+      if (Database.isLockTimeout(exception) && current.isPresent()) {
+        terminateWriter(current.get().writerId(), exception);
+      }
+      throw exception;
+    }
     if (claimed.isEmpty()) {
       throw new IOException("another writer has changed the progress of table=" + targetTable);
     }
@@ -139,6 +161,15 @@ final class ProgressTable {
             .map(List::getFirst)
             .toList()
         : List.of();
+  }
+
+  /** Rolls back the transaction of a superseded writer, so that the next claim gets its lock. */
+  private void terminateWriter(UUID writerId, SQLException lockTimeout) {
+    try {
+      session.executeTransaction(TERMINATE_WRITER.formatted(name), writerId);
+    } catch (SQLException exception) {
+      lockTimeout.addSuppressed(exception);
+    }
   }
 
   private Optional<Row> readRow(String jobName, ConnectorContext context, int shard)

@@ -5,7 +5,6 @@ import io.weir.codec.json.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /**
  * One row of a chunk. After an update, a chunk can have rows of the sink's earlier record types.
@@ -28,7 +27,7 @@ record StagedRow(String json, List<String> columnNames) {
       char character = text.charAt(index);
       if (character == '"') {
         int stringStart = index;
-        index = findClosingQuote(text, index);
+        index = JsonText.findClosingQuote(text, index);
         if (depth == 1 && text.charAt(index + 1) == ':') {
           quotedNames.append(',').append(text, stringStart, index + 1);
         }
@@ -62,20 +61,8 @@ record StagedRow(String json, List<String> columnNames) {
     return batches;
   }
 
-  static String createArray(List<StagedRow> rows) {
-    return rows.stream().map(StagedRow::json).collect(Collectors.joining(",", "[", "]"));
-  }
-
   boolean hasColumnsOf(StagedRow other) {
     return columnNames.equals(other.columnNames);
-  }
-
-  private static int findClosingQuote(String text, int openingIndex) {
-    int index = openingIndex + 1;
-    while (text.charAt(index) != '"') {
-      index += text.charAt(index) == '\\' ? 2 : 1;
-    }
-    return index;
   }
 
   private static List<String> decodeNames(String quotedNames) {

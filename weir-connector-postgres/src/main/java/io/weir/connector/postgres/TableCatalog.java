@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * What the database's catalog says about a sink's table.
  *
  * @param table the quoted name with its schema
+ * @param types those of the columns, with all types that they contain
  * @param triggered true if an insert can read or change other rows, or change its own: through a
  *     trigger, a rule, a view or a foreign key to the same table
  * @param constrained true if a constraint other than NOT NULL and one unique index can refuse a row
@@ -20,6 +21,7 @@ record TableCatalog(
     String schema,
     String table,
     List<Attribute> attributes,
+    List<DataType> types,
     boolean triggered,
     boolean constrained,
     boolean customIndex,
@@ -49,6 +51,14 @@ record TableCatalog(
               AND (ev_type <> '1' OR refobjid = coalesce(substring(
                 replace(ev_action::text, ':relid ' || w.oid || ' ', ''), ':relid ([0-9]+) ')::oid,
                 refobjid))) END)),
+      types(id) AS (
+        SELECT atttypid FROM target JOIN pg_attribute ON attrelid = target.oid
+        WHERE attnum > 0 AND NOT attisdropped
+        UNION
+        SELECT unnest((
+          SELECT array_remove(ARRAY[typelem, typbasetype] || ARRAY(
+            SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0), 0::oid)
+          FROM pg_type WHERE oid = id)) FROM types),
       tree AS MATERIALIZED (SELECT array_agg(oid) AS oids FROM walk),
       indexes AS (SELECT i.* FROM tree, pg_index i WHERE indrelid = ANY (oids) AND indisunique)
       SELECT json_build_object(
@@ -56,12 +66,23 @@ record TableCatalog(
         'table', relnamespace::regnamespace::text || '.' || quote_ident(relname),
         'attributes', ARRAY(
           SELECT json_build_object('name', attname, 'type', format_type(atttypid, atttypmod),
+            'type_id', atttypid::bigint, 'modifier', atttypmod,
             'output_function', (SELECT typoutput::text FROM pg_type WHERE oid = atttypid),
             'not_null', attnotnull,
             'deterministic',
             coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation), true))
           FROM pg_attribute WHERE attrelid = target.oid AND attnum > 0 AND NOT attisdropped
           ORDER BY attnum),
+        'types', ARRAY(
+          SELECT (
+            SELECT json_build_object('id', id::bigint, 'element_id', typelem::bigint,
+              'base_id', typbasetype::bigint, 'output_function', typoutput::text,
+              'modifier', typtypmod, 'fields', ARRAY(
+                SELECT json_build_object('name', attname, 'type_id', atttypid::bigint, 'modifier', atttypmod)
+                FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped
+                ORDER BY attnum))
+            FROM pg_type WHERE oid = id)
+          FROM types ORDER BY id),
         'triggered', relkind NOT IN ('r', 'p') OR relhasrules
           OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (oids) AND NOT tgisinternal)
           OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = ANY (oids) AND confrelid = ANY (oids)),
@@ -89,7 +110,51 @@ record TableCatalog(
    * @param deterministic false if its collation considers different strings equal
    */
   record Attribute(
-      String name, String type, String outputFunction, boolean notNull, boolean deterministic) {}
+      String name,
+      String type,
+      long typeId,
+      int modifier,
+      String outputFunction,
+      boolean notNull,
+      boolean deterministic) {}
+
+  /**
+   * One row of {@code pg_type}.
+   *
+   * @param elementId the type of an array's elements, or 0
+   * @param baseId the base type of a domain, or 0
+   */
+  record DataType(
+      long id,
+      long elementId,
+      long baseId,
+      String outputFunction,
+      int modifier,
+      List<Field> fields) {
+    DataType withModifier(int value) {
+      return new DataType(id, elementId, baseId, outputFunction, value, fields);
+    }
+
+    /** An interval's modifier is -1, or has a mask of the units in its upper half. */
+    boolean isUnitlessInterval() {
+      return outputFunction.equals("interval_out") && ((modifier >> 16) & 0x7FFF) == 0x7FFF;
+    }
+
+    boolean isComposite() {
+      return outputFunction.equals("record_out");
+    }
+
+    boolean isJson() {
+      return outputFunction.equals("json_out") || outputFunction.equals("jsonb_out");
+    }
+
+    boolean hasDate() {
+      return outputFunction.equals("date_out") || outputFunction.startsWith("timestamp");
+    }
+  }
+
+  /** One field of a composite type. The {@code modifier} holds an interval's unit. */
+  record Field(String name, long typeId, int modifier) {}
 
   static String fetchDescription(Session session, String table) throws SQLException {
     List<List<String>> rows = session.executeSql(DESCRIBE_TABLE, table);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,9 +98,75 @@ final class TableCheck {
     if (!defects.isEmpty()) {
       throw new SQLException(defects.getFirst().getFirst(), "55000");
     }
+    checkIntervalUnits(session, catalog, mapping, 0);
     for (TableColumn column : statements.columns()) {
       checkType(session, new TableStatements(catalog, mapping, List.of(column)));
     }
+  }
+
+  /**
+   * Returns the count of numeric components whose column or field is an interval without a unit.
+   * PostgreSQL reads those as seconds.
+   *
+   * @throws SQLException if it exceeds {@code maxUnitlessCount}
+   */
+  static int checkIntervalUnits(
+      Session session, TableCatalog catalog, TableMapping mapping, int maxUnitlessCount)
+      throws SQLException {
+    var columnTypes = new LinkedHashMap<String, String>();
+    catalog.attributes().forEach(attribute -> columnTypes.put(attribute.name(), attribute.type()));
+    List<String> defects =
+        catalog.types().stream().anyMatch(type -> type.outputFunction().equals("interval_out"))
+            ? listUnitlessIntervals(session, "", columnTypes, mapping.type())
+            : List.of();
+    if (defects.size() > maxUnitlessCount) {
+      throw new SQLException(
+          String.join(", and ", defects)
+              + ": write a String such as \"1500 milliseconds\", or for seconds alter the type to \"interval second\"",
+          "42804");
+    }
+    return defects.size();
+  }
+
+  private static List<String> listUnitlessIntervals(
+      Session session, String pathPrefix, Map<String, String> sqlTypes, Class<?> recordType)
+      throws SQLException {
+    var defects = new ArrayList<String>();
+    for (var component : TableMapping.mapColumns(recordType).entrySet()) {
+      String sqlType = sqlTypes.get(component.getKey());
+      if (sqlType == null) {
+        continue;
+      }
+      String path = pathPrefix + component.getKey();
+      Type type = component.getValue().getGenericType();
+      if (getElementType(type) instanceof Class<?> nested && nested.isRecord()) {
+        defects.addAll(
+            listUnitlessIntervals(session, path + ".", fetchFieldTypes(session, sqlType), nested));
+      } else if (createSamples(type).stream().anyMatch(sample -> sample.matches("\\[*[0-9].*"))
+          && !sqlType.matches("interval [a-z]+.*")
+          && !session.executeSql(FIND_INTERVAL, sqlType).isEmpty()) {
+        defects.add(
+            "column=%s of type=%s has no unit for a component of type=%s"
+                .formatted(path, sqlType, type.getTypeName()));
+      }
+    }
+    return defects;
+  }
+
+  /** Returns the type of the innermost elements of a list, or any other {@code type} itself. */
+  private static Type getElementType(Type type) {
+    return type instanceof ParameterizedType generic && generic.getRawType() == List.class
+        ? getElementType(generic.getActualTypeArguments()[0])
+        : type;
+  }
+
+  private static Map<String, String> fetchFieldTypes(Session session, String sqlType)
+      throws SQLException {
+    var fieldTypes = new LinkedHashMap<String, String>();
+    session
+        .executeSql(LIST_FIELDS, sqlType)
+        .forEach(field -> fieldTypes.put(field.getFirst(), field.getLast()));
+    return fieldTypes;
   }
 
   /** Refuses the only column of {@code statements} if its type parses no sample value. */
@@ -123,15 +190,6 @@ final class TableCheck {
       Session session, String path, String sqlType, Type type, String relation, String key)
       throws SQLException {
     List<String> samples = createSamples(type);
-    // PostgreSQL reads a number as seconds, unless the type names a field such as "interval day".
-    if (samples.stream().anyMatch(sample -> sample.matches("\\[*[0-9].*"))
-        && !sqlType.matches("interval [a-z]+.*")
-        && !session.executeSql(FIND_INTERVAL, sqlType).isEmpty()) {
-      throw new SQLException(
-          "column=%s of type=%s has no unit for a component of type=%s: write a String such as \"1500 milliseconds\", or for seconds alter the type to \"interval second\""
-              .formatted(path, sqlType, type.getTypeName()),
-          "42804");
-    }
     // An enum takes only its labels, and a range or geometric type only lists of its own length.
     if (samples.isEmpty()
         || session
@@ -163,13 +221,8 @@ final class TableCheck {
   /** PostgreSQL would silently drop a nested component that a composite type lacks. */
   private static void checkFields(Session session, String path, String sqlType, Type type)
       throws SQLException {
-    if (type instanceof ParameterizedType generic && generic.getRawType() == List.class) {
-      checkFields(session, path, sqlType, generic.getActualTypeArguments()[0]);
-    } else if (type instanceof Class<?> nested && nested.isRecord()) {
-      var fieldTypes = new LinkedHashMap<String, String>();
-      session
-          .executeSql(LIST_FIELDS, sqlType)
-          .forEach(field -> fieldTypes.put(field.getFirst(), field.getLast()));
+    if (getElementType(type) instanceof Class<?> nested && nested.isRecord()) {
+      Map<String, String> fieldTypes = fetchFieldTypes(session, sqlType);
       if (fieldTypes.isEmpty()) {
         return;
       }

@@ -55,6 +55,10 @@ record TableColumn(Attribute attribute, Type componentType, boolean key) {
         : getQuotedName();
   }
 
+  boolean hasConversion() {
+    return takesEpochMillis() || takesJsonText() || takesJsonTextList();
+  }
+
   /** Returns true if values that differ in the record certainly differ in the column. */
   boolean keepsValuesDistinct() {
     String type = attribute.type();

@@ -31,22 +31,39 @@ final class TableWriter implements SinkWriter {
   private final TableMapping mapping;
   private final StatementLimit limit;
   private final ProgressTable progress;
-  private final UUID writerId = UUID.randomUUID();
+  private final UUID writerId;
+  private final boolean requiresUnits;
   private String description;
   private TableCatalog catalog;
+  private RowConverter converter;
   private long publishedSequence;
 
   /** The rows of the whole chunks after {@code previousSequence}, up to {@code lastSequence}. */
   private record Transaction(List<StagedRow> rows, long previousSequence, long lastSequence) {}
 
-  private TableWriter(Session session, TableMapping mapping, StatementLimit limit)
-      throws SQLException {
+  private TableWriter(
+      Session session,
+      TableMapping mapping,
+      StatementLimit limit,
+      ConnectorContext context,
+      int shard)
+      throws SQLException, IOException {
     this.session = session;
     this.mapping = mapping;
     this.limit = limit;
     description = TableCatalog.fetchDescription(session, mapping.table());
     catalog = TableCatalog.parseDescription(description);
     progress = new ProgressTable(session, catalog);
+    int maxUnitlessCount =
+        progress
+            .readWriterId(context, shard)
+            .map(WriterId::getUnitlessCount)
+            .orElse(WriterId.MAX_UNITLESS_COUNT);
+    requiresUnits = maxUnitlessCount == 0;
+    converter = new RowConverter(catalog, requiresUnits);
+    writerId =
+        WriterId.createId(
+            TableCheck.checkIntervalUnits(session, catalog, mapping, maxUnitlessCount));
   }
 
   static TableWriter claimShard(
@@ -60,7 +77,7 @@ final class TableWriter implements SinkWriter {
     try {
       Session session = database.openSession();
       try {
-        var writer = new TableWriter(session, mapping, limit);
+        var writer = new TableWriter(session, mapping, limit, context, shard);
         writer.publishedSequence =
             writer.progress.claimShard(context, shard, claim, writer.writerId);
         return writer;
@@ -145,8 +162,11 @@ final class TableWriter implements SinkWriter {
           return;
         }
       } catch (SQLException exception) {
-        if (Database.isTransient(exception) || !refreshCatalog()) {
+        if (Database.isTransient(exception)) {
           throw exception;
+        }
+        if (!refreshCatalog()) {
+          throw classifyError(exception, transaction.rows());
         }
         continue;
       }
@@ -164,7 +184,10 @@ final class TableWriter implements SinkWriter {
     if (current.equals(description)) {
       return false;
     }
-    catalog = TableCatalog.parseDescription(current);
+    TableCatalog altered = TableCatalog.parseDescription(current);
+    TableCheck.checkIntervalUnits(session, altered, mapping, WriterId.getUnitlessCount(writerId));
+    catalog = altered;
+    converter = new RowConverter(altered, requiresUnits);
     description = current;
     return true;
   }
@@ -190,7 +213,7 @@ final class TableWriter implements SinkWriter {
     boolean advanced;
     try {
       if (batches.size() == 1 && diverter == null && session.sendsOneRequest()) {
-        String json = StagedRow.createArray(transaction.rows());
+        String json = createArray(transaction.rows());
         advanced =
             !session
                 .executeTransaction(
@@ -236,6 +259,14 @@ final class TableWriter implements SinkWriter {
           insertAcceptedRows(batch, refused);
         }
       }
+      // The table's lock does not exclude ALTER TYPE.
+      if (catalog.types().stream().anyMatch(TableCatalog.DataType::isComposite)
+          && !TableCatalog.parseDescription(TableCatalog.fetchDescription(session, catalog.table()))
+              .types()
+              .equals(catalog.types())) {
+        session.executeSql("ROLLBACK");
+        return false;
+      }
       if (diverter != null && !refused.isEmpty()) {
         diverter.divertRecords(refused);
       }
@@ -255,7 +286,14 @@ final class TableWriter implements SinkWriter {
       insertRows(rows);
     } catch (SQLException exception) {
       if (!Database.isRowRefusal(exception)) {
-        throw exception;
+        if (!Database.isPossibleInputError(exception)) {
+          throw exception;
+        }
+        session.executeSql("ROLLBACK TO weir_rows");
+        SQLException classified = classifyError(exception, rows);
+        if (!Database.isRowRefusal(classified)) {
+          throw classified;
+        }
       }
       session.executeSql("ROLLBACK TO weir_rows");
       if (rows.size() == 1) {
@@ -270,13 +308,39 @@ final class TableWriter implements SinkWriter {
     session.executeSql("RELEASE weir_rows");
   }
 
+  /** Returns {@code error} as a data error if the conversion of {@code rows} alone repeats it. */
+  private SQLException classifyError(SQLException error, List<StagedRow> rows) {
+    if (!Database.isPossibleInputError(error)) {
+      return error;
+    }
+    try {
+      for (List<StagedRow> batch : StagedRow.splitRows(rows, limit.getRowCount())) {
+        session.executeSql(
+            "SELECT count(converted.*) FROM " + createStatements(batch).createRelation("?"),
+            createArray(batch));
+      }
+      return error;
+    } catch (SQLException exception) {
+      return Database.isPossibleInputError(exception)
+          ? new SQLException(exception.getMessage(), "22P02", exception)
+          : exception;
+    }
+  }
+
   private void insertRows(List<StagedRow> rows) throws SQLException {
-    session.executeSql(createInsert(rows, "SELECT"), StagedRow.createArray(rows));
+    session.executeSql(createInsert(rows, "SELECT"), createArray(rows));
+  }
+
+  private String createArray(List<StagedRow> rows) throws SQLException {
+    return converter.createArray(rows, createStatements(rows).columns());
   }
 
   /** All {@code rows} must have the same columns. */
+  private TableStatements createStatements(List<StagedRow> rows) throws SQLException {
+    return TableStatements.createStatements(catalog, mapping, rows.getFirst().columnNames());
+  }
+
   private String createInsert(List<StagedRow> rows, String condition) throws SQLException {
-    return TableStatements.createStatements(catalog, mapping, rows.getFirst().columnNames())
-        .createConditionalInsert(condition);
+    return createStatements(rows).createConditionalInsert(condition);
   }
 }

@@ -276,6 +276,141 @@ class StoredValueTest extends TableTest {
   }
 
   @Test
+  void refusesRowsWhileACompositeFieldIsRenamed() throws Exception {
+    record History(List<Reading> readings) {}
+    server.executeSql(
+        "CREATE TYPE reading AS (meter text, time bigint, energy float8); CREATE TABLE target (readings reading[])");
+    Sink<History> sink = createAppendSink(History.class);
+    var history = new History(List.of(new Reading("a", 1, 2)));
+    SinkWriter writer = openWriter(sink);
+    server.executeSql("ALTER TYPE reading RENAME ATTRIBUTE energy TO power");
+
+    assertThatThrownBy(() -> writer.publishChunks(List.of(createChunk(history)), 1))
+        .hasMessageContaining("column=readings has no field=energy");
+    assertThatThrownBy(() -> publishRecords(sink, history))
+        .isInstanceOf(RecordRefusedException.class);
+    server.executeSql("ALTER TYPE reading RENAME ATTRIBUTE power TO energy");
+    publishRecords(sink, history);
+    assertThat(server.executeSql("SELECT readings[1] FROM target")).containsExactly("(a,1,2)");
+  }
+
+  @Test
+  void stopsPublishingWhileAnAlteredColumnHasNoUnit() throws Exception {
+    server.executeSql("CREATE TABLE target (meter text, time bigint, energy float8)");
+    Sink<Reading> sink = createAppendSink(Reading.class);
+    var reading = new Reading("a", 90, 1);
+    SinkWriter writer = openWriter(sink);
+    server.executeSql("ALTER TABLE target ALTER time TYPE interval USING NULL");
+
+    assertThatThrownBy(() -> writer.publishChunks(List.of(createChunk(reading)), 1))
+        .hasMessageContaining("no unit");
+    assertThatThrownBy(() -> publishRecords(sink, reading)).hasMessageContaining("no unit");
+    assertThatThrownBy(() -> publishRecords(createAppendSink(Upgraded.class), reading))
+        .hasMessageContaining("no unit for value=90");
+    server.executeSql("ALTER TABLE target ALTER time TYPE interval second");
+    publishRecords(sink, reading);
+    assertThat(readRows()).containsExactly("(a,00:01:30,1)");
+  }
+
+  @Test
+  void continuesAJobOfAnEarlierReleaseThatWritesSeconds() throws Exception {
+    server.executeSql("CREATE TABLE target (meter text, time interval, energy float8)");
+    Sink<Reading> sink = createAppendSink(Reading.class);
+    openWriter(sink);
+    server.executeSql("UPDATE weir_progress SET writer_id = gen_random_uuid()");
+
+    publishRecords(sink, new Reading("a", 90, 1));
+    publishRecords(sink, new Reading("b", 1, 1));
+
+    assertThat(readRows()).containsExactly("(a,00:01:30,1)", "(b,00:00:01,1)");
+    server.executeSql("ALTER TABLE target ALTER energy TYPE interval USING NULL");
+    assertThatThrownBy(() -> openWriter(sink)).hasMessageContaining("column=energy");
+  }
+
+  @Test
+  void refusesOnlyAMapWithAKeyThatItsCompositeTypeLacks() throws Exception {
+    server.executeSql(
+        "CREATE TYPE tags AS (\"a\"\"ä\" text, b text); CREATE TABLE target (text text, tags tags)");
+    Sink<Document> sink = createAppendSink(Document.class);
+    var refused = new ArrayList<RefusedRecord>();
+
+    openWriter(sink)
+        .publishAcceptedRecords(
+            createChunk(
+                new Document("empty", Map.of()),
+                new Document("known", Map.of("a\"ä", "},")),
+                new Document("unknown", Map.of("c", "1"))),
+            1,
+            refused::addAll);
+
+    assertThat(refused).singleElement().asString().contains("has no field=c");
+    assertThat(server.executeSql("SELECT text FROM target")).containsExactly("empty", "known");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"date", "timestamptz"})
+  void refusesAnIntThatIsNotADate(String type) throws Exception {
+    server.executeSql("CREATE TABLE target (meter text, phase text, time " + type + ")");
+    Sink<TypedPhase> sink = createAppendSink(TypedPhase.class);
+
+    publishRecords(sink, new TypedPhase("a", Phase.L1, 20270104));
+
+    assertThatThrownBy(() -> publishRecords(sink, new TypedPhase("b", Phase.L1, 1799000101)))
+        .isInstanceOf(RecordRefusedException.class)
+        .hasMessageContaining("YYYYMMDD");
+    assertThat(server.executeSql("SELECT time::date FROM target")).containsExactly("2027-01-04");
+  }
+
+  @Test
+  void parsesOnlyJsonDocumentsInNestedTypes() throws Exception {
+    record Nested(String original, Document document, List<String> texts) {}
+    server.executeSql(
+        """
+        CREATE DOMAIN content AS jsonb; CREATE TYPE document AS (text content, tags jsonb);
+        CREATE TABLE target (original text, document document, texts content[]);
+        CREATE FUNCTION parse_document(value text) RETURNS jsonb LANGUAGE plpgsql AS $$BEGIN
+          RETURN CASE WHEN jsonb_typeof(value::jsonb) IN ('object', 'array') THEN value::jsonb ELSE to_jsonb(value) END;
+          EXCEPTION WHEN data_exception THEN RETURN to_jsonb(value); END$$""");
+    var texts =
+        new ArrayList<>(
+            List.of(
+                "",
+                "null",
+                "42",
+                "[INFO] a",
+                "{},\"tags\":1",
+                "{}}",
+                "\f[]",
+                " {\"a\":\n[1, \"ä\\\"\\\\\"]} "));
+    List<String> tokens =
+        List.of("[", "]", "{", "}", "\"a\"", "\"", "\\", ":", ",", "1", "0", "-", "\t", "null");
+    var random = new Random(1);
+    for (int index = 0; index < 1000; index++) {
+      texts.add(
+          "["
+              + String.join(
+                  "",
+                  random.ints(random.nextInt(5), 0, tokens.size()).mapToObj(tokens::get).toList())
+              + "]");
+    }
+
+    publishRecords(
+        createAppendSink(Nested.class),
+        texts.stream()
+            .map(
+                text ->
+                    new Nested(text, new Document(text, Map.of("a", "{}")), List.of(text, "{}")))
+            .toArray(Record[]::new));
+
+    assertThat(
+            server.executeSql(
+                """
+                SELECT original FROM target WHERE (document).text = parse_document(original)
+                  AND texts::jsonb[] = ARRAY[parse_document(original), '{}'] AND (document).tags = '{"a": "{}"}'"""))
+        .containsExactlyInAnyOrderElementsOf(texts);
+  }
+
+  @Test
   void stopsPublishingWhileTheTableIsUnlogged() throws Exception {
     server.executeSql(CREATE_TABLE);
     Sink<Reading> sink = createAppendSink(Reading.class);

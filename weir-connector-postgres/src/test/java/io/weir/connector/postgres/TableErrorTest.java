@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** Each error is refused at submission, can be diverted, or passes in a retry. */
 class TableErrorTest extends TableTest {
@@ -216,6 +217,65 @@ class TableErrorTest extends TableTest {
 
     assertThat(refused).singleElement().asString().contains("\"meter\":\"b\"");
     assertThat(readRows()).containsExactly("(a,1,1)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tsvector", "hstore"})
+  void divertsAValueWhoseTypeReportsNoDataError(String type) throws Exception {
+    server.executeSql(
+        "CREATE EXTENSION hstore; CREATE TABLE target (meter %s, time bigint, energy float8)"
+            .formatted(type));
+    Sink<Reading> sink = createAppendSink(Reading.class);
+    byte[] chunk =
+        createChunk(
+            new Reading("a=>b", 1, 1), new Reading("'a=>", 2, 2), new Reading("c=>d", 3, 3));
+    var refused = new ArrayList<RefusedRecord>();
+
+    assertThatThrownBy(() -> openWriter(sink).publishChunks(List.of(chunk), 1))
+        .isInstanceOf(RecordRefusedException.class);
+    openWriter(sink).publishAcceptedRecords(chunk, 1, refused::addAll);
+
+    assertThat(refused).singleElement().asString().contains("\"time\":2");
+    assertThat(server.executeSql("SELECT time FROM target")).containsExactly("1", "3");
+  }
+
+  @Test
+  void divertsNoRowForASyntaxErrorInATrigger() throws Exception {
+    server.executeSql(CREATE_TABLE + CREATE_TRIGGER.formatted("EXECUTE 'SELEC'"));
+    SinkWriter writer = openWriter(createAppendSink(Reading.class));
+    var refused = new ArrayList<RefusedRecord>();
+
+    assertThatThrownBy(
+            () ->
+                writer.publishAcceptedRecords(
+                    createChunk(new Reading("a", 1, 1)), 1, refused::addAll))
+        .hasMessageContaining("42601");
+    assertThat(refused).isEmpty();
+  }
+
+  /** During COPY, a backend waits for its client as it does within an incomplete request. */
+  @Test
+  void terminatesOnlyALockHolderWithAnIncompleteRequest() throws Exception {
+    server.executeSql(CREATE_TABLE);
+    Sink<Reading> sink =
+        PostgresSink.ofAppend(
+            server.getUrl() + "&options=-c%20lock_timeout=100", "target", Reading.class);
+    openWriter(createAppendSink(Reading.class));
+    try (var connection = DriverManager.getConnection(server.getUrl());
+        var statement = connection.createStatement()) {
+      statement.execute("BEGIN; UPDATE weir_progress SET sequence = 7");
+      assertThatThrownBy(() -> openWriter(sink)).hasMessageContaining("55P03");
+      connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY target FROM STDIN");
+      while (server
+          .executeSql(
+              "SELECT pid FROM pg_stat_activity WHERE query LIKE 'COPY%' AND wait_event = 'ClientRead'")
+          .isEmpty()) {
+        Thread.sleep(10);
+      }
+
+      assertThatThrownBy(() -> openWriter(sink)).isInstanceOf(IOException.class);
+      assertThat(openWriter(createAppendSink(Reading.class)).getPublishedSequence()).isZero();
+    }
   }
 
   @Test

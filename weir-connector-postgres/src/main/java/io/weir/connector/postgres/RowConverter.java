@@ -1,0 +1,124 @@
+package io.weir.connector.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import io.weir.connector.postgres.TableCatalog.DataType;
+import io.weir.connector.postgres.TableCatalog.Field;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
+
+/** Converts or refuses the values that {@code json_to_recordset} would silently drop or misread. */
+final class RowConverter {
+  /** PostgreSQL reads all but the last 4 digits as the year, also those of an epoch time. */
+  private static final Pattern OVERLONG_DATE = Pattern.compile("[0-9]{9,}");
+
+  private static final Pattern TEXT_LIST = Pattern.compile("[\\[\\],nul]+\"");
+
+  private final Map<Long, DataType> typesById = new HashMap<>();
+  private final JsonText jsonText = new JsonText();
+  private final boolean requiresUnits;
+
+  /** With {@code requiresUnits}, it refuses a number for an interval without a unit. */
+  RowConverter(TableCatalog catalog, boolean requiresUnits) {
+    this.requiresUnits = requiresUnits;
+    catalog.types().forEach(type -> typesById.put(type.id(), type));
+  }
+
+  /**
+   * Returns {@code rows} as a JSON array.
+   *
+   * @throws SQLException with the SQLSTATE of a data error, if a row is refused
+   */
+  String createArray(List<StagedRow> rows, List<TableColumn> columns) throws SQLException {
+    var typesByColumn = new HashMap<String, DataType>();
+    for (TableColumn column : columns) {
+      DataType type = resolveType(column.attribute().typeId(), column.attribute().modifier());
+      if (!column.hasConversion() && needsInspection(type)) {
+        typesByColumn.put(column.attribute().name(), type);
+      }
+    }
+    JsonText.MemberMapper mapper =
+        (name, value) -> {
+          DataType type = typesByColumn.get(name);
+          return type == null ? value : convertValue(name, type, value);
+        };
+    var array = new StringJoiner(",", "[", "]");
+    for (StagedRow row : rows) {
+      array.add(typesByColumn.isEmpty() ? row.json() : jsonText.mapMembers(row.json(), mapper));
+    }
+    return array.toString();
+  }
+
+  private boolean needsInspection(DataType type) {
+    return type.elementId() != 0
+        ? needsInspection(resolveType(type.elementId(), type.modifier()))
+        : type.isComposite() || type.isJson() || type.hasDate() || type.isUnitlessInterval();
+  }
+
+  private String convertValue(String path, DataType type, String json) throws SQLException {
+    if (type.elementId() != 0 && json.startsWith("[")) {
+      DataType elementType = resolveType(type.elementId(), type.modifier());
+      if (elementType.isJson() && TEXT_LIST.matcher(json).lookingAt()) {
+        return JsonText.quoteString(createJsonArrayLiteral(json));
+      }
+      return jsonText.mapMembers(
+          json,
+          (_, value) -> convertValue(path, value.startsWith("[") ? type : elementType, value));
+    }
+    if (type.isComposite() && json.startsWith("{")) {
+      return jsonText.mapMembers(json, (name, value) -> convertField(path, type, name, value));
+    }
+    if (type.hasDate() && OVERLONG_DATE.matcher(json).matches()) {
+      throw new SQLException(
+          "column=%s reads a number as YYYYMMDD, which value=%s is not: write a String, or for a timestamp column a long of epoch milliseconds"
+              .formatted(path, json),
+          "22008");
+    }
+    if (requiresUnits
+        && type.isUnitlessInterval()
+        && (json.startsWith("-") || Character.isDigit(json.charAt(0)))) {
+      throw new SQLException(
+          "column=%s has no unit for value=%s from before an update: alter its type back until that row is published"
+              .formatted(path, json),
+          "22000");
+    }
+    return type.isJson() && json.startsWith("\"") ? jsonText.unquoteDocument(json) : json;
+  }
+
+  /** In a JSON array, PostgreSQL would read a document that is an array as a further dimension. */
+  private String createJsonArrayLiteral(String json) throws SQLException {
+    if (json.startsWith("[")) {
+      String array = jsonText.mapMembers(json, (_, value) -> createJsonArrayLiteral(value));
+      return "{" + array.substring(1, array.length() - 1) + "}";
+    }
+    return json.equals("null") ? json : JsonText.quoteElement(jsonText.unquoteDocument(json));
+  }
+
+  private String convertField(String path, DataType type, String name, String json)
+      throws SQLException {
+    if (json.equals("null")) {
+      return json;
+    }
+    for (Field field : type.fields()) {
+      if (field.name().equals(name)) {
+        return convertValue(path + "." + name, resolveType(field.typeId(), field.modifier()), json);
+      }
+    }
+    throw new SQLException(
+        "column=%s has no field=%s, only %s"
+            .formatted(path, name, type.fields().stream().map(Field::name).toList()),
+        "22000");
+  }
+
+  /** Returns the type {@code id}, or its base type if it is a domain. */
+  private DataType resolveType(long id, int modifier) {
+    DataType type = requireNonNull(typesById.get(id));
+    return type.baseId() == 0
+        ? type.withModifier(modifier)
+        : resolveType(type.baseId(), type.modifier());
+  }
+}

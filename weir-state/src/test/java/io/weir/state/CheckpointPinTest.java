@@ -18,6 +18,7 @@ import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -27,6 +28,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The collector and the pins of savepoints. */
 final class CheckpointPinTest {
@@ -149,6 +152,33 @@ final class CheckpointPinTest {
       cluster.deleteObjects(List.of("first/savepoint"));
       PinnedCheckpoints.deleteUnpinned(cluster, jobPrefix);
       assertThat(listNames(cluster, jobPrefix)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"corrupt", "truncated", "missing"})
+  void collectsWhatIsNewerThanADamagedSavepoint(String damage) throws IOException {
+    try (var scheduler = new ThreadScheduler("test", 1);
+        var cluster = new DirectoryStore(directory)) {
+      finishSavepoint(pinFile(cluster, "first"));
+      byte[] bytes = cluster.readObject(CHECKPOINT);
+      cluster.deleteObjects(List.of(PIN, CHECKPOINT));
+      bytes[bytes.length - 1] ^= 1;
+      if (!damage.equals("missing")) {
+        cluster.putIfAbsent(CHECKPOINT, damage.equals("corrupt") ? bytes : Arrays.copyOf(bytes, 2));
+      }
+      JobStorage storage =
+          new StateBackend(cluster, directory.resolve("local"), 1 << 20, scheduler).openJob(JOB_ID);
+      storage.writeCheckpoint(4, 0, List.of());
+      storage.writeCheckpoint(5, 0, List.of());
+
+      assertThatIOException()
+          .isThrownBy(() -> storage.collectGarbage(5, 1))
+          .withMessageContaining("prefix=first/");
+
+      assertThat(listNames(cluster, StoreLayout.getJobPrefix(JOB_ID)))
+          .filteredOn(name -> !name.equals(CHECKPOINT))
+          .containsExactly(FILE, StoreLayout.getCheckpointObject(JOB_ID, 5, 0));
     }
   }
 

@@ -3,7 +3,6 @@ package io.weir.coordinator.leader;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.store.ObjectContent;
-import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.JobStore;
@@ -58,10 +57,9 @@ final class Savepoints {
     ObjectStore store = jobStore.getObjectStore();
     CompletableFuture<?> deleted =
         context
-            .callStore(() -> store.listObjects(StoreLayout.getPinPrefix(jobId), ""))
+            .callStore(() -> StoreLayout.listPins(store, jobId))
             // A deposed leader's listing may have the pins of its successor.
             .thenCompose(pins -> context.confirmPeriod().thenApply(_ -> pins))
-            .thenApply(pins -> pins.stream().map(ObjectInfo::name).toList())
             .thenCompose(names -> context.runInStore(() -> store.deleteObjects(names)));
     cleanup = CompletableFuture.allOf(cleanup, deleted.exceptionally(_ -> null));
   }

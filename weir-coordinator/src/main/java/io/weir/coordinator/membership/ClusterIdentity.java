@@ -61,6 +61,7 @@ public record ClusterIdentity(String clusterId, List<String> replicaIds) {
         || (formerIds.isEmpty() && !store.listObjects(LogWitness.PREFIX, "").isEmpty())) {
       AdoptedRecords records = AdoptedRecords.listRecords(store);
       ReplicaRegistry.checkWitnessesStopped(store, sleeper);
+      records.fenceCollectors(store);
       records.writeTo(store);
     }
     store.putObject(OBJECT_NAME, ObjectContent.wrapBytes(generateBytes(replicaIds)));

@@ -3,6 +3,7 @@ package io.weir.coordinator.state;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
+import io.weir.protocol.job.StoreLayout;
 import io.weir.protocol.job.StoredFormat;
 import java.io.IOException;
 import java.util.List;
@@ -26,6 +27,19 @@ public record AdoptedRecords(List<String> names) {
   public void writeTo(ObjectStore store) throws IOException {
     store.putObject(
         OBJECT_NAME, ObjectContent.wrapBytes(StoredFormat.encodeValue(AdoptedRecords.class, this)));
+  }
+
+  /**
+   * A job that was stalled during the adoption can commit afterwards, and collect its former state.
+   */
+  public void fenceCollectors(ObjectStore store) throws IOException {
+    for (String name : names) {
+      if (RecordStore.RECORD_NAME.matcher(name).matches()) {
+        store.putObject(
+            StoreLayout.getCollectorFenceObject(RecordStore.parseJobId(name)),
+            ObjectContent.wrapBytes(new byte[0]));
+      }
+    }
   }
 
   /** Returns true if {@code recordName} was written after an adoption from release 0.1.0. */

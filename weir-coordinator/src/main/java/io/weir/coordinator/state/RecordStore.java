@@ -24,8 +24,7 @@ final class RecordStore {
   static final String RECORD_PREFIX = "coordinator/jobs/";
   private static final String RESERVATION_PREFIX = "coordinator/submissions/";
   private static final String JOB_ID_REGEX = "[^/]+-[0-9]{1,18}";
-  private static final Pattern RECORD_NAME =
-      Pattern.compile(RECORD_PREFIX + JOB_ID_REGEX + "/[0-9]{19}");
+  static final Pattern RECORD_NAME = Pattern.compile(RECORD_PREFIX + JOB_ID_REGEX + "/[0-9]{19}");
 
   /**
    * The stored form of a job. It has no regions if its submission was aborted. Format version 1 has
@@ -156,7 +155,7 @@ final class RecordStore {
     return StoredFormat.encodeValue(StoredJob.class, new StoredJob(regions));
   }
 
-  private static String parseJobId(String recordName) {
+  static String parseJobId(String recordName) {
     return recordName.substring(RECORD_PREFIX.length(), recordName.lastIndexOf('/'));
   }
 

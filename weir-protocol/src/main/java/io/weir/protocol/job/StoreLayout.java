@@ -1,6 +1,10 @@
 package io.weir.protocol.job;
 
+import io.weir.api.store.ObjectInfo;
+import io.weir.api.store.ObjectStore;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
@@ -78,6 +82,11 @@ public final class StoreLayout {
     return "coordinator/limit-fences/" + jobId + "/attempt-";
   }
 
+  /** Returns an empty object that ends a savepoint's publication limit. It outlasts the job. */
+  public static String getCheckedChunksObject(String jobId, UUID digest) {
+    return "restores/checked-chunks/" + jobId + "/" + digest;
+  }
+
   static String getLimitRemovalsObject(String jobId) {
     return getJobPrefix(jobId) + "limit-removals";
   }
@@ -94,6 +103,22 @@ public final class StoreLayout {
   /** Returns the name of a pin. {@code pinId} distinguishes the pins of one checkpoint. */
   public static String getPinObject(String jobId, long checkpointId, int objectCount, long pinId) {
     return getPinPrefix(jobId) + formatId(checkpointId) + "-" + pinId + "-" + objectCount;
+  }
+
+  /**
+   * Returns the empty object that disables the collector of release 0.1.0 for a job. That collector
+   * parses each name under the pin prefix before it deletes anything, and fails at this one.
+   */
+  public static String getCollectorFenceObject(String jobId) {
+    return getPinPrefix(jobId) + "adopted-by-a-later-release";
+  }
+
+  /** Returns the names of the job's pins. */
+  public static List<String> listPins(ObjectStore store, String jobId) throws IOException {
+    return store.listObjects(getPinPrefix(jobId), "").stream()
+        .map(ObjectInfo::name)
+        .filter(name -> !name.equals(getCollectorFenceObject(jobId)))
+        .toList();
   }
 
   /** Returns the object count of a pin, or the index of a checkpoint object. */

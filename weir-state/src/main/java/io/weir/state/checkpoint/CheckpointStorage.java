@@ -243,16 +243,27 @@ public final class CheckpointStorage implements JobStorage {
     var referenced = new ObjectNameSet();
     new CheckpointReferences(store, jobId, committedCheckpointId, objectCount)
         .visitNames(referenced::addName, referenced::addName);
-    for (ObjectInfo pin : store.listObjects(StoreLayout.getPinPrefix(jobId), "")) {
-      addPinnedNames(pin.name(), referenced);
+    for (String pinName : StoreLayout.listPins(store, jobId)) {
+      addPinnedNames(pinName, referenced);
     }
-    PinnedCheckpoints.visitNames(store, StoreLayout.getJobPrefix(jobId), referenced::addName);
+    try {
+      PinnedCheckpoints.visitNames(store, StoreLayout.getJobPrefix(jobId), referenced::addName);
+    } catch (PinnedCheckpoints.DamagedCheckpointException damage) {
+      deleteInRange(damage.checkpointId + 1, committedCheckpointId, referenced);
+      throw damage;
+    }
+    deleteInRange(0, committedCheckpointId, referenced);
+  }
+
+  private void deleteInRange(long firstId, long lastId, ObjectNameSet referenced)
+      throws IOException {
     ObjectSweeper.deleteMatching(
         store,
         StoreLayout.getJobPrefix(jobId),
         name ->
             StoreLayout.hasCheckpointId(name)
-                && StoreLayout.parseCheckpointId(name) <= committedCheckpointId
+                && StoreLayout.parseCheckpointId(name) >= firstId
+                && StoreLayout.parseCheckpointId(name) <= lastId
                 && !referenced.containsName(name));
   }
 

@@ -10,6 +10,7 @@ import io.weir.protocol.job.SavepointLink;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.protocol.job.StoredFormat;
 import io.weir.state.file.ChecksumMismatchException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -31,6 +32,18 @@ public record PinnedCheckpoints(List<PinnedCheckpoint> checkpoints) {
 
   /** Follows the prefix of a cancelled job whose pinned files remain. */
   private static final String TOMBSTONE_NAME = "cancelled";
+
+  /** The files of a pinned checkpoint are unknown. None has an id above {@code checkpointId}. */
+  static final class DamagedCheckpointException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    final long checkpointId;
+
+    DamagedCheckpointException(long checkpointId, String message, IOException cause) {
+      super(message, cause);
+      this.checkpointId = checkpointId;
+    }
+  }
 
   /**
    * The checkpoint of one region.
@@ -71,8 +84,9 @@ public record PinnedCheckpoints(List<PinnedCheckpoint> checkpoints) {
       try {
         new CheckpointReferences(store, jobId, checkpointId, objectCount)
             .visitNames(visitor, _ -> {});
-      } catch (ChecksumMismatchException exception) {
-        throw new IOException(
+      } catch (ChecksumMismatchException | EOFException exception) {
+        throw new DamagedCheckpointException(
+            checkpointId,
             "the pinned savepoint at prefix=%s is damaged, since %s: restore the object or delete the savepoint"
                 .formatted(savepointPrefix, exception.getMessage()),
             exception);
@@ -81,7 +95,8 @@ public record PinnedCheckpoints(List<PinnedCheckpoint> checkpoints) {
         String description = savepointPrefix + Savepoint.JOB_ID;
         if (store.listObjects(description, "").stream()
             .anyMatch(object -> object.name().equals(description))) {
-          throw new IOException(
+          throw new DamagedCheckpointException(
+              checkpointId,
               "the pinned savepoint at prefix=%s lacks object=%s: restore the object or delete the savepoint"
                   .formatted(savepointPrefix, exception.getFile()),
               exception);
@@ -124,16 +139,28 @@ public record PinnedCheckpoints(List<PinnedCheckpoint> checkpoints) {
   /**
    * Reports at least the pinned files under {@code jobPrefix}. It must follow the listing or the
    * deletion of the job's checkpoint pins, which protect the files until the reference exists.
+   *
+   * @throws DamagedCheckpointException for the newest damaged checkpoint, after the files of all
+   *     intact ones
    */
   public static void visitNames(ObjectStore store, String jobPrefix, Consumer<String> visitor)
       throws IOException {
+    DamagedCheckpointException damage = null;
     for (ObjectInfo reference : store.listObjects(REFERENCE_PREFIX + jobPrefix, "")) {
       String savepointPrefix = parseSavepointPrefix(reference.name());
       for (PinnedCheckpoint checkpoint : readFrom(store, savepointPrefix).checkpoints()) {
         if (StoreLayout.getJobPrefix(checkpoint.jobId()).equals(jobPrefix)) {
-          checkpoint.visitNames(store, savepointPrefix, visitor);
+          try {
+            checkpoint.visitNames(store, savepointPrefix, visitor);
+          } catch (DamagedCheckpointException exception) {
+            damage =
+                damage == null || exception.checkpointId > damage.checkpointId ? exception : damage;
+          }
         }
       }
+    }
+    if (damage != null) {
+      throw damage;
     }
   }
 

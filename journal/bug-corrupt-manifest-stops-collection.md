@@ -6,4 +6,4 @@
 - **Fix.** A collector that reads a corrupt, truncated or missing object tells all workers of its attempt, once for each object. Their tasks put a new copy of the manifest in memory into the next checkpoint.
 - **Rejected.** Failing the job would discard the only intact copy.
 - **Test.** `ManifestDamageTest`.
-- **Cost.** One more message type, and one write of all manifests for each damaged object. Deltas in the same object are not repaired. A pinned savepoint with that manifest still stops the collection, since its files are unknown; the warning says to restore the object or delete the savepoint.
+- **Cost.** One more message type, and one write of all manifests for each damaged object. See also [the deltas in that object](bug-manifest-repair-keeps-damaged-deltas.md) and [a pinned savepoint with it](bug-damaged-savepoint-stops-collection.md).

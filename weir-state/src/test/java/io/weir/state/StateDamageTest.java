@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
+import io.weir.protocol.job.StoreLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -66,6 +67,31 @@ final class StateDamageTest extends TieredStateFixture {
       scheduler.runActions(2);
     }
     assertThat(store.isOverBudget()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesTheDeltasInAnObjectWithADamagedManifest(boolean rollsBack) throws IOException {
+    startWorker(64 * MEMORY_BYTES, 0);
+    for (int key = 0; key < 100; key++) {
+      writeKey(key, 0);
+    }
+    writeCheckpoints(2);
+    String name = StoreLayout.getCheckpointObject("job", 1, 0);
+    objects.putObject(name, ObjectContent.wrapBytes(new byte[objects.readObject(name).length]));
+
+    storage.rewriteManifests();
+    if (rollsBack) {
+      store.takeSnapshot(++checkpointId);
+      assertThat(store.rollBack(snapshot)).isTrue();
+    }
+    writeCheckpoints(10);
+
+    assertThat(objects.listObjects(name, "")).isEmpty();
+    startWorker(0);
+    for (int key = 0; key < 100; key++) {
+      checkKey(key, 0);
+    }
   }
 
   /** A flush reads a small run back into memory, and a compaction merges a large one. */

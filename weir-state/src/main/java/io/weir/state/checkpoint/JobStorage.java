@@ -105,7 +105,10 @@ public interface JobStorage {
   /** Deletes the job's objects that neither this committed checkpoint nor a later one can need. */
   void collectGarbage(long committedCheckpointId, int objectCount) throws IOException;
 
-  /** Makes the next snapshot of each open keyed store contain a new copy of its manifest. */
+  /**
+   * Makes the next snapshot of each open keyed store contain a new copy of its manifest, and start
+   * a flush that replaces its deltas.
+   */
   void rewriteManifests();
 
   /** Returns the store, without the limit on reads. */

@@ -32,6 +32,14 @@ final class RunMaintenance implements AutoCloseable {
 
   private final Set<DeltaLog.Owner> skippedOwners = new HashSet<>();
 
+  /**
+   * The manifest generation at the last flush. A damaged manifest's object may also hold deltas.
+   */
+  private int flushedGeneration;
+
+  /** Replaces {@code flushedGeneration} once the present flush is installed. */
+  private int frozenGeneration;
+
   RunMaintenance(NamespaceDirectory directory, KeyGroupRange range, String taskName) {
     this.directory = directory;
     this.range = range;
@@ -39,6 +47,7 @@ final class RunMaintenance implements AutoCloseable {
     this.policy = new FlushPolicy(directory, taskName);
     this.manifest = new CurrentManifest(directory.resources);
     this.spills = new SpilledRuns(directory.resources, range);
+    this.flushedGeneration = directory.resources.manifestGeneration().get();
   }
 
   /** Moves the changed tables to local disk in the middle of an interval. Blocks. */
@@ -53,8 +62,10 @@ final class RunMaintenance implements AutoCloseable {
   /** Runs between two intervals. Returns true if it has frozen the tables for a flush. */
   boolean advanceTasks(long checkpointId) {
     policy.classifyNamespaces();
-    boolean freezes = flush == null && policy.isFlushDue();
+    int generation = directory.resources.manifestGeneration().get();
+    boolean freezes = flush == null && (policy.isFlushDue() || generation != flushedGeneration);
     if (freezes) {
+      frozenGeneration = generation;
       freezeTables(checkpointId);
     } else if (flush != null && flush.isComplete()) {
       installFlush(flush);
@@ -129,7 +140,7 @@ final class RunMaintenance implements AutoCloseable {
     skippedOwners.clear();
     for (Namespace namespace : directory.listNamespaces()) {
       boolean evicts = evictions.test(namespace);
-      if (!evicts && policy.staysInLog(namespace)) {
+      if (!evicts && frozenGeneration == flushedGeneration && policy.staysInLog(namespace)) {
         skippedOwners.add(namespace.ownBlobs);
         inputs.add(namespace.layers.skipFlush());
       } else {
@@ -145,6 +156,7 @@ final class RunMaintenance implements AutoCloseable {
   private void installFlush(FlushTask completed) {
     manifest.replaceManifest(completed.createManifest(), completed.getFiles());
     directory.log.removeFlushedBlobs(flushedInterval, skippedOwners);
+    flushedGeneration = frozenGeneration;
     List<Namespace> flushed =
         directory.listRetainedNamespaces().stream()
             .filter(namespace -> namespace.layers.isFlushing())

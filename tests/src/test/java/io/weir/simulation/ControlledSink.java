@@ -40,6 +40,11 @@ record ControlledSink<T>(ClaimableSink<T> sink, UpdateScenario scenario)
   }
 
   @Override
+  public List<String> listConstraints() {
+    return scenario.sinkConstraints;
+  }
+
+  @Override
   public List<String> listFields() {
     return scenario.sinkFields;
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +56,16 @@ final class UpdatePlanningTest {
 
     assertThat(scenario.updateJob(parameters).exceptionNow())
         .hasMessageContaining("injected outage");
+  }
+
+  @Test
+  void needsTheAnswerOfASinkWithAnotherConstraint() {
+    UpdateScenario scenario = createScenario(1);
+    scenario.submitJob(Map.of());
+    scenario.sinksAnswerPlanning = false;
+    scenario.sinkConstraints = List.of("unique [meter]");
+
+    assertThat(scenario.updateJob(Map.of()).exceptionNow()).hasMessageContaining("injected outage");
   }
 
   private static JobSpec replaceJar(JobSpec spec) {

@@ -135,6 +135,7 @@ final class UpdateScenario {
   boolean bounded;
   boolean sinksAnswerPlanning = true;
   boolean hashConsistent = true;
+  List<String> sinkConstraints = List.of();
   List<String> sinkFields = List.of();
 
   /** The highest offset that a reader has acknowledged in any partition. */

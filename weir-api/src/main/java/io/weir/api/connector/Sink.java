@@ -74,6 +74,14 @@ public interface Sink<T> {
     return "";
   }
 
+  /**
+   * Describes what the destination needs besides its fields, such as a unique key. An update that
+   * changes them is accepted only after a check of the destination. Performs no I/O.
+   */
+  default List<String> listConstraints() {
+    return List.of();
+  }
+
   /** Returns the names of the destination's fields that each record needs, without I/O. */
   default List<String> listFields() {
     return List.of();

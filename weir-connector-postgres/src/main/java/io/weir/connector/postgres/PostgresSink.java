@@ -124,6 +124,11 @@ public final class PostgresSink<T extends Record> implements ClaimableSink<T> {
   }
 
   @Override
+  public List<String> listConstraints() {
+    return mapping.upsert() ? List.of("unique " + mapping.keyColumns()) : List.of();
+  }
+
+  @Override
   public List<String> listFields() {
     return List.copyOf(mapping.getComponentsByColumn().keySet());
   }

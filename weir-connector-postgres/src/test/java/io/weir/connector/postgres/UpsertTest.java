@@ -92,6 +92,18 @@ class UpsertTest {
   }
 
   @Test
+  void declaresTheUniqueKeyThatOnlyAnUpsertNeeds() {
+    assertThat(
+            PostgresSink.ofUpsert(server.getUrl(), "target", TableTest.Reading.class, "meter")
+                .listConstraints())
+        .containsExactly("unique [meter]");
+    assertThat(
+            PostgresSink.ofAppend(server.getUrl(), "target", TableTest.Reading.class, "meter")
+                .listConstraints())
+        .isEmpty();
+  }
+
+  @Test
   void keepsTheLastSpellingOfAKeyAndEachRowWithoutOne() throws Exception {
     List<Row> rows =
         List.of(

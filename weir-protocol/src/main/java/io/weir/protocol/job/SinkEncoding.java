@@ -10,6 +10,9 @@ public final class SinkEncoding {
   /** The names of the destination's fields that the records have. */
   public static final String FIELDS = "sink-fields";
 
+  /** What the sink requires of the destination besides its fields. */
+  public static final String CONSTRAINTS = "sink-constraints";
+
   /** The previous plan's {@link #FIELDS} that the destination lacked at this plan's creation. */
   public static final String MISSING_FIELDS = "missing-sink-fields";
 

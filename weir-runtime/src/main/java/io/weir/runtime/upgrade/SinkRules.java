@@ -36,6 +36,7 @@ public final class SinkRules {
     return Stream.of(
             Retention.createEntry(SinkEncoding.HASH, hash),
             Retention.createEntry(SinkEncoding.FIELDS, sink.listFields()),
+            Retention.createEntry(SinkEncoding.CONSTRAINTS, sink.listConstraints()),
             Retention.createEntry(
                 SinkEncoding.MISSING_FIELDS, fetchMissingFields(vertex.id(), sink, previous)))
         .filter(entry -> !entry.valueSchemas().isEmpty())
@@ -43,14 +44,16 @@ public final class SinkRules {
   }
 
   /**
-   * Returns true if {@code sink} has the destination, key and fields of {@code vertex} in {@code
-   * previous}, so that the destination's earlier answers apply to it.
+   * Returns true if {@code sink} has the destination, key, constraints and fields of {@code vertex}
+   * in {@code previous}, so that the destination's earlier answers apply to it.
    */
   public static boolean keepsSink(JobPlan.Vertex vertex, Sink<?> sink, JobPlan previous) {
     String id = vertex.id();
     return new OperatorDescription.Sink(id, sink.getDestination(), sink.isKeyed())
             .equals(previous.findOperator(id))
         && describeHash(vertex, sink).equals(Retention.listValues(previous, id, SinkEncoding.HASH))
+        && sink.listConstraints()
+            .equals(Retention.listValues(previous, id, SinkEncoding.CONSTRAINTS))
         && Set.copyOf(sink.listFields())
             .equals(Set.copyOf(Retention.listValues(previous, id, SinkEncoding.FIELDS)));
   }

@@ -359,6 +359,46 @@ final class SinkProgressSimulationTest {
     assertThatCode(() -> restoreJob("job", savepoint)).doesNotThrowAnyException();
   }
 
+  @SeededTest(seedCount = 12)
+  void restoresASavepointWhoseOutputTheCancellationHasPublished(long seed) {
+    startJob(seed, seed % 4 != 0);
+    parameters = Map.of(SECOND_SINK_PARAMETER, "true");
+    updateJob(parameters);
+    runFor(1000);
+    startOutage(job.secondSink, seed % 3 == 0);
+    MemoryStore savepoint = stopWithSavepoint();
+    if (seed % 5 == 0) {
+      assertThatThrownBy(() -> callLeader(leader -> leader.cancelJob("job", false)))
+          .hasMessageContaining("--allow-dropped-output");
+    }
+    job.secondSink.available = true;
+    callLeader(leader -> leader.cancelJob("job", false));
+
+    restoreJob("job", savepoint);
+
+    assertExactOutput();
+  }
+
+  @SeededTest(seedCount = 6)
+  void restoresTheSavepointOfAJobThatHasOnlyPublishedInheritedOutput(long seed) {
+    startJob(seed, seed % 3 != 0);
+    startOutage(job.sink, seed % 2 == 0);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    job.sink.available = true;
+    job.sink.encoderFails = true;
+    restoreJob("job", savepoint);
+    waitForError("injected failure");
+    runFor(2000);
+    MemoryStore successor = stopWithSavepoint();
+    cancelJob("job");
+    job.sink.encoderFails = false;
+
+    restoreJob("job", successor);
+
+    assertExactOutput();
+  }
+
   @SeededTest(seedCount = 8)
   void continuesAfterRestoredJobsThatNeverCommitted(long seed) {
     startJob(seed, seed % 2 == 0);
@@ -727,6 +767,16 @@ final class SinkProgressSimulationTest {
     restoreContents.run();
     parameters = Map.of();
     return savepoint;
+  }
+
+  /** After a restart during the outage, the checkpoints have a publication limit. */
+  private void startOutage(SimulatedSink sink, boolean restartsWorkers) {
+    sink.available = false;
+    runFor(1000);
+    if (restartsWorkers) {
+      restartWorkers();
+      runFor(4000);
+    }
   }
 
   private void selectServer(String serverId) {

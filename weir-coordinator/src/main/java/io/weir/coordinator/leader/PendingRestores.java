@@ -58,7 +58,9 @@ final class PendingRestores {
   private static void checkRunningRegion(List<Output> outputs, JobRecord record) {
     Deployment deployment = record.deployment();
     Deployment.Origin origin = deployment.base() == null ? null : deployment.base().origin();
-    if (record.state() == JobRecord.State.RUNNING && origin != null) {
+    if (record.state() == JobRecord.State.RUNNING
+        && deployment.startsFromSavepoint()
+        && origin != null) {
       checkDisjoint(
           outputs, deployment.job().getSubmissionId(), listOutputs(origin, deployment.plan()));
     }

@@ -122,6 +122,7 @@ final class StateTransfer {
                 .toList()),
         first.savepoint(),
         sinkBases.stream()
+            .filter(Deployment.Base::savepoint)
             .map(Deployment.Base::origin)
             .filter(Objects::nonNull)
             .reduce(StateTransfer::mergeOrigins)

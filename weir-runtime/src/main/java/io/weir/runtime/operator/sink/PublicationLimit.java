@@ -9,6 +9,7 @@ import io.weir.runtime.snapshot.SnapshotWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last chunk that the job may have published, until a writer of this attempt has passed its
@@ -27,6 +28,9 @@ final class PublicationLimit {
   /** The limit if none from an earlier attempt applies. */
   private final Stored attemptLimit;
 
+  /** The chunks that this attempt only publishes, if their savepoints have a limit. */
+  private final @Nullable CheckedChunks originChunks;
+
   private Stored limit;
 
   /** True if a checkpoint may hold {@link #limit}. */
@@ -34,8 +38,17 @@ final class PublicationLimit {
 
   private boolean removed;
 
-  PublicationLimit(OperatorContext context, long restoredSequence) {
+  PublicationLimit(OperatorContext context, ShardState restored) {
     this.context = context;
+    Deployment.Origin origin = context.deployment().findWriterOrigin();
+    originChunks =
+        origin == null || context.restored().readSections(SECTION, Stored.class).isEmpty()
+            ? null
+            : new CheckedChunks(context, origin.getJobId(), restored.packs());
+    long restoredSequence =
+        origin != null && context.deployment().startsFromSavepoint()
+            ? applySavepointLimit(context, origin.getJobId(), restored)
+            : restored.getLastSequence();
     attemptLimit = new Stored(restoredSequence, context.deployment().attempt());
     limit =
         context.restored().readSections(SECTION, Stored.class).stream()
@@ -47,10 +60,11 @@ final class PublicationLimit {
   }
 
   /**
-   * Returns the last chunk up to {@code lastSequence} that the savepoint's job {@code originId} may
-   * have published. Blocks if the savepoint has a limit.
+   * Returns the last chunk of {@code state} that the savepoint's job {@code originId} may have
+   * published. Blocks if the savepoint has a limit.
    */
-  static long applySavepointLimit(OperatorContext context, String originId, long lastSequence) {
+  static long applySavepointLimit(OperatorContext context, String originId, ShardState state) {
+    long lastSequence = state.getLastSequence();
     List<Section<Stored>> sections = context.restored().readSections(SECTION, Stored.class);
     if (sections.isEmpty()) {
       return lastSequence;
@@ -58,10 +72,11 @@ final class PublicationLimit {
     Stored saved = sections.getFirst().value();
     try {
       return context
-              .storage()
-              .readLimitRemovals(context.deployment().job().getSubmissionId())
-              .markerNames()
-              .contains(getMarkerName(context, originId, saved))
+                  .storage()
+                  .readLimitRemovals(context.deployment().job().getSubmissionId())
+                  .markerNames()
+                  .contains(getMarkerName(context, originId, saved))
+              || new CheckedChunks(context, originId, state.packs()).isRecorded()
           ? lastSequence
           : Math.min(lastSequence, saved.sequence());
     } catch (IOException exception) {
@@ -102,6 +117,9 @@ final class PublicationLimit {
 
   /** Must follow a passed check, and precede the first publication. Blocks. */
   void removeLimit() throws IOException {
+    if (originChunks != null && !isRemoved()) {
+      originChunks.recordCheck();
+    }
     Stored current;
     synchronized (this) {
       removed |= !stored;
@@ -131,6 +149,10 @@ final class PublicationLimit {
                 .formatted(deployment.attempt(), fence));
       }
     }
+  }
+
+  private synchronized boolean isRemoved() {
+    return removed;
   }
 
   private String getMarkerName(Stored subject) {

@@ -42,12 +42,14 @@ final class ShardClaimer {
     Deployment deployment = operator.deployment();
     Deployment.Base base = deployment.base();
     this.sink = sink.withDefaultShardCount(operator.vertex().parallelism());
+    Deployment.Origin origin = deployment.findWriterOrigin();
+    var shard = ShardIdentity.of(operator, sink.isKeyed());
     context =
         new ConnectorContext(
             progressName,
-            deployment.job().getSubmissionId(),
-            deployment.job().sequence(),
-            deployment.attempt(),
+            origin == null ? deployment.job().getSubmissionId() : origin.getJobId(),
+            shard.jobSequence(),
+            shard.attempt(),
             operator.vertex().id(),
             operator.memoryBytes());
     opened =

@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.sink;
 
+import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
 import io.weir.runtime.operator.OperatorContext;
@@ -9,10 +10,11 @@ record ShardIdentity(
     String jobName, long jobSequence, int attempt, String sinkId, int index, boolean keyed) {
   static ShardIdentity of(OperatorContext context, boolean keyed) {
     JobSpec job = context.deployment().job();
+    Deployment.Origin origin = context.deployment().findWriterOrigin();
     return new ShardIdentity(
         job.name(),
-        job.sequence(),
-        context.deployment().attempt(),
+        origin == null ? job.sequence() : origin.jobSequence(),
+        origin == null ? context.deployment().attempt() : origin.attempt(),
         context.vertex().id(),
         context.getTaskIndex(),
         keyed);

@@ -86,7 +86,7 @@ final class ShardPublisher {
     ownership = state.ownership();
     publishedSequence = state.releasedSequence();
     attemptedSequence = state.getLastSequence();
-    limit = new PublicationLimit(context, attemptedSequence);
+    limit = new PublicationLimit(context, state);
     divertSequence = state.divertSequence();
     Deployment.Base base = context.deployment().base();
     confirmedBaseSequence =

@@ -55,7 +55,11 @@ record ShardState(
                 context.restored().readSections(VERSION_1_SECTION, StoredVersion1.class).stream()
                     .map(section -> migrateSection(section, deployment)))
             .findFirst()
-            .map(stored -> deployment.startsFromSavepoint() ? stored.passTo(context) : stored)
+            .map(
+                stored ->
+                    deployment.startsFromSavepoint() && deployment.findWriterOrigin() == null
+                        ? stored.passTo(context)
+                        : stored)
             .orElseGet(
                 () ->
                     createEmpty(
@@ -111,16 +115,14 @@ record ShardState(
       return createEmpty(job.name(), Status.UNRECORDED);
     }
     var predecessors = new ArrayList<>(ownership.listContinuedPredecessors());
-    String originId = origin.jobName() + "-" + origin.jobSequence();
+    String originId = origin.getJobId();
     predecessors.add(
         new Predecessor(
             originId,
             origin.jobSequence(),
             origin.attempt(),
             0,
-            unpublished
-                ? PublicationLimit.applySavepointLimit(context, originId, getLastSequence())
-                : offset));
+            unpublished ? PublicationLimit.applySavepointLimit(context, originId, this) : offset));
     predecessors.replaceAll(predecessor -> predecessor.skipChunks(offset));
     boolean recorded =
         (unpublished || (!repeating && !hasNewDestination(context, origin)))

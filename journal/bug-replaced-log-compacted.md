@@ -14,9 +14,9 @@ No identity of a bounded size closes this gap: compaction can leave any single r
 
 So the remaining evidence is kept in Kafka. A backup of the cluster includes the consumer group, whose offset is then at most the point where the two logs part.
 The job has therefore read each batch before that offset, and the rest of its leader epoch, since a restored log continues in a new one. If another one precedes the position, Weir cannot know, and the job stops. The error names `accept-log`, and `set-position` at that batch.
-A restored position is committed only after its first validation, or a failed attempt would give the next one its evidence. The identity names the group, for a savepoint that continues under another name.
+A position is committed only after its validation, or a failed attempt would give the next one its evidence. The identity names the group, for a savepoint that continues under another name.
 
-This assumes that the group is not restored from a later time than the log, that no other job of the same name has read the restored log since, and that no reader stays paused from the restore until the compaction. Otherwise only the first two checks apply.
+This assumes that the group is restored from no later time than the log, or [to a lower offset than the checkpoint knows](bug-restored-group-overwritten.md), that no other job of the same name has read the restored log since, and that no reader stays paused from the restore until the compaction. Otherwise only the first two checks apply.
 
 **Rejected.** The signatures of the last few batches would enlarge every checkpoint, and say nothing about a key that was written once, long ago.
 

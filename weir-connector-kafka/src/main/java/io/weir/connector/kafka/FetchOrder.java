@@ -20,14 +20,17 @@ final class FetchOrder {
   private static final int SAMPLE_BYTES = 1024;
 
   private long maxTime = Long.MAX_VALUE;
+  private boolean hasCapacity;
   private int rotation;
 
   /**
    * Returns those {@code readable} partitions that are due. One that has failed is retried even
-   * without {@code hasCapacity}, so that its error does not outlast the fault.
+   * without {@code hasCapacity}, so that its error does not outlast the fault. So is a validation,
+   * for which the commits wait.
    */
   List<PartitionCursor> selectCursors(
       List<PartitionCursor> readable, boolean hasCapacity, long nowNanos) {
+    this.hasCapacity = hasCapacity;
     maxTime = Long.MAX_VALUE;
     for (PartitionCursor cursor : readable) {
       boolean silent = cursor.fetching && nowNanos - cursor.requestNanos > RESPONSE_TIMEOUT_NANOS;
@@ -39,7 +42,8 @@ final class FetchOrder {
     for (PartitionCursor cursor : readable) {
       boolean due =
           cursor.failure == null
-              ? hasCapacity && (!isAhead(cursor) || isOverdue(cursor, nowNanos))
+              ? cursor.awaitsValidation()
+                  || (hasCapacity && (!isAhead(cursor) || isOverdue(cursor, nowNanos)))
               : nowNanos - cursor.retryNanos >= 0;
       if (due && !cursor.fetching) {
         selected.add(cursor);
@@ -58,7 +62,7 @@ final class FetchOrder {
   }
 
   int getPartitionBytes(PartitionCursor cursor, int maxBytes) {
-    return isAhead(cursor) ? SAMPLE_BYTES : maxBytes;
+    return isAhead(cursor) || !hasCapacity ? SAMPLE_BYTES : maxBytes;
   }
 
   private boolean isAhead(PartitionCursor cursor) {

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -57,10 +56,19 @@ final class OffsetCommitter {
   private static final int FAILURES_PER_WARNING = 20;
   private static final long POLL_MILLIS = 100;
 
+  /**
+   * Withholds commits, because {@link PositionValidator} takes a committed offset as evidence that
+   * the job has read this cluster's log up to it.
+   */
+  @FunctionalInterface
+  interface CommitGuard {
+    boolean admitCommit(int partition, long storedOffset, long nextOffset);
+  }
+
   private final String topic;
   private final String group;
   private final ConnectorContext context;
-  private final Supplier<List<Integer>> unvalidatedPartitions;
+  private final CommitGuard guard;
   private final GroupMembership membership;
 
   /** The partitions for which no earlier attempt can still commit. */
@@ -73,16 +81,8 @@ final class OffsetCommitter {
   private boolean inFlight;
   private int failureCount;
 
-  /**
-   * The {@code unvalidatedPartitions} get no commit, because {@link PositionValidator} takes a
-   * committed offset as evidence that the job has read this cluster's log up to it.
-   */
-  OffsetCommitter(
-      String topic,
-      String group,
-      ConnectorContext context,
-      Supplier<List<Integer>> unvalidatedPartitions) {
-    this.unvalidatedPartitions = unvalidatedPartitions;
+  OffsetCommitter(String topic, String group, ConnectorContext context, CommitGuard guard) {
+    this.guard = guard;
     this.topic = topic;
     this.context = context;
     this.group = group;
@@ -154,8 +154,7 @@ final class OffsetCommitter {
   }
 
   private void startCommit(BrokerClient client, boolean followsRemoval) {
-    var offsets = new HashMap<>(acknowledged);
-    unvalidatedPartitions.get().forEach(offsets::remove);
+    Map<Integer, Long> offsets = acknowledged;
     if (offsets.isEmpty()) {
       return;
     }
@@ -241,14 +240,19 @@ final class OffsetCommitter {
       boolean followsRemoval)
       throws IOException {
     var partitions = new ArrayList<OffsetCommitRequestData.OffsetCommitRequestPartition>();
+    var admitted = new HashMap<>(offsets);
     for (OffsetFetchResponsePartitions partition : stored) {
       BrokerClient.checkError(partition.errorCode(), "read the offsets of topic=" + topic);
+      long offset = requireNonNull(offsets.get(partition.partitionIndex()));
+      if (!guard.admitCommit(partition.partitionIndex(), partition.committedOffset(), offset)) {
+        admitted.remove(partition.partitionIndex());
+        continue;
+      }
       Matcher writer = matchMetadata(partition);
       boolean current = writer.matches() && !membership.isEarlierAttempt(writer);
       if (current && followsRemoval) {
         fencedPartitions.add(partition.partitionIndex());
       }
-      long offset = requireNonNull(offsets.get(partition.partitionIndex()));
       if (!isReplaced(partition, offset)) {
         // Another region's higher attempt stays, since it excludes that region's earlier ones.
         partitions.add(
@@ -265,7 +269,7 @@ final class OffsetCommitter {
       }
     }
     if (partitions.isEmpty()) {
-      completeCommit(client, offsets);
+      completeCommit(client, admitted);
     } else if (System.nanoTime() - startNanos > MAX_READ_AGE_NANOS) {
       throw new IOException("the read of the offsets is too old");
     } else {
@@ -282,7 +286,7 @@ final class OffsetCommitter {
                 outcome.<OffsetCommitResponse>getResponse().errorCounts().keySet()) {
               BrokerClient.checkError(error.code(), "commit the offsets of topic=" + topic);
             }
-            completeCommit(client, offsets);
+            completeCommit(client, admitted);
           });
     }
   }

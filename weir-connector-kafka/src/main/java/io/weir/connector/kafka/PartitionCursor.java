@@ -47,7 +47,8 @@ final class PartitionCursor {
   long endOffset = Long.MAX_VALUE;
 
   private boolean finished;
-  private boolean validatedOnce;
+  private boolean validationRequested;
+  private long lastGroupOffset = -1;
   private long time = UNKNOWN_TIME;
   private long fetchSpanMillis;
 
@@ -55,6 +56,16 @@ final class PartitionCursor {
     this.partition = partition;
     this.offset = offset;
     this.identity = identity;
+  }
+
+  /** A requested validation begins only here, since it changes the offset of the fetch. */
+  void startFetch() {
+    if (validationRequested) {
+      validationRequested = false;
+      validation = Validation.PENDING;
+    }
+    fetching = true;
+    requestNanos = System.nanoTime();
   }
 
   long getFetchOffset() {
@@ -80,7 +91,6 @@ final class PartitionCursor {
       epochRemoved = false;
     }
     offset = batches.nextOffset();
-    validatedOnce |= validation == Validation.DONE;
     failure = null;
     failureCount = 0;
     finished = batches.finished();
@@ -121,11 +131,25 @@ final class PartitionCursor {
     return maxTimestamp;
   }
 
-  /**
-   * Returns true until this reader has first compared a restored position with the broker's log.
-   */
+  /** Returns true while the position may belong to another log than the broker's. */
   boolean awaitsValidation() {
-    return !validatedOnce && validation == Validation.PENDING && identity.lastBatch() != null;
+    return identity.lastBatch() != null
+        && (validationRequested || (validation == Validation.PENDING && !finished));
+  }
+
+  /**
+   * Returns true if {@code nextOffset} may replace the group's {@code storedOffset}. A decrease of
+   * that one requires a validation: a reader that is paused or does not fetch gets no error from a
+   * restore of the cluster.
+   */
+  boolean admitCommit(long storedOffset, long nextOffset) {
+    validationRequested |= storedOffset < lastGroupOffset;
+    lastGroupOffset = Math.min(storedOffset, nextOffset);
+    if (awaitsValidation()) {
+      return false;
+    }
+    identity = identity.withGroupOffset(lastGroupOffset);
+    return true;
   }
 
   boolean isFinished() {

@@ -13,13 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param lastBatch the batch that has the offset before the position, if known
  * @param bound null in the text of release 0.2.0
  * @param group the consumer group that gets the position, or null in the text of release 0.2.0
+ * @param groupOffset an offset that the group is known to have reached, or -1
  */
 record PartitionIdentity(
     Uuid topicId,
     @Nullable BatchSignature lastBatch,
     @Nullable TimestampBound bound,
-    @Nullable String group) {
-  static final PartitionIdentity UNKNOWN = new PartitionIdentity(Uuid.ZERO_UUID, null, null, null);
+    @Nullable String group,
+    long groupOffset) {
+  static final PartitionIdentity UNKNOWN =
+      new PartitionIdentity(Uuid.ZERO_UUID, null, null, null, -1);
 
   /**
    * No batch from {@code startOffset} to the position had a timestamp above {@code maxTimestamp}.
@@ -28,8 +31,10 @@ record PartitionIdentity(
 
   static PartitionIdentity parseText(String text) {
     String[] fields = text.split(" ", 9);
+    // The group's name may have any character, so later additions extend the first field.
+    String[] header = fields[0].split(",", -1);
     return new PartitionIdentity(
-        Uuid.fromString(fields[0]),
+        Uuid.fromString(header[0]),
         fields.length == 1
             ? null
             : new BatchSignature(
@@ -41,19 +46,24 @@ record PartitionIdentity(
         fields.length < 8
             ? null
             : new TimestampBound(Long.parseLong(fields[6]), Long.parseLong(fields[7])),
-        fields.length < 9 ? null : fields[8]);
+        fields.length < 9 ? null : fields[8],
+        header.length < 2 ? -1 : Long.parseLong(header[1]));
   }
 
   PartitionIdentity withTopicId(Uuid id) {
-    return new PartitionIdentity(id, lastBatch, bound, group);
+    return new PartitionIdentity(id, lastBatch, bound, group, groupOffset);
   }
 
   PartitionIdentity withGroup(String name) {
-    return new PartitionIdentity(topicId, lastBatch, bound, name);
+    return new PartitionIdentity(topicId, lastBatch, bound, name, -1);
+  }
+
+  PartitionIdentity withGroupOffset(long offset) {
+    return new PartitionIdentity(topicId, lastBatch, bound, group, offset);
   }
 
   PartitionIdentity withLastBatch(@Nullable BatchSignature batch) {
-    return new PartitionIdentity(topicId, batch, bound, group);
+    return new PartitionIdentity(topicId, batch, bound, group, groupOffset);
   }
 
   /** Returns the identity after the batches from {@code startOffset} through {@code batch}. */
@@ -64,14 +74,15 @@ record PartitionIdentity(
         bound == null
             ? new TimestampBound(startOffset, maxTimestamp)
             : new TimestampBound(bound.startOffset, Math.max(bound.maxTimestamp, maxTimestamp)),
-        group);
+        group,
+        groupOffset);
   }
 
   String formatText() {
     return lastBatch == null
         ? topicId.toString()
         : Stream.of(
-                    topicId,
+                    topicId + "," + groupOffset,
                     lastBatch.leaderEpoch(),
                     lastBatch.baseOffset(),
                     lastBatch.lastOffset(),

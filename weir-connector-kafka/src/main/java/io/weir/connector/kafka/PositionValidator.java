@@ -187,7 +187,8 @@ final class PositionValidator {
    * No identity of a bounded size covers the batches that have survived a compaction. But a restore
    * of the cluster from a backup also sets the consumer group back, so the job has read those
    * before the group's offset. It has also read the rest of that offset's leader epoch, since a
-   * restored log continues in a new one. Throws if another batch precedes the position.
+   * restored log continues in a new one. That is not assumed of a group that has been set back,
+   * whose backup may be later than the log's. Throws if another batch precedes the position.
    */
   private void checkSurvivingBatches(
       BrokerClient client, TopicLayout layout, PartitionCursor cursor) throws IOException {
@@ -202,6 +203,7 @@ final class PositionValidator {
     long unverifiedOffset = Math.max(startOffset, committedOffset);
     if (unverifiedOffset >= cursor.offset
         || (committedOffset > 0
+            && committedOffset >= cursor.identity.groupOffset()
             && committedOffset > fetchEpochStart(client, leader, partition, cursor))) {
       return;
     }

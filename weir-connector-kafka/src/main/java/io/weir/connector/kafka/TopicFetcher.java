@@ -94,7 +94,7 @@ final class TopicFetcher {
       Runnable wakeUp) {
     this.topic = topic;
     this.bounded = bounded;
-    this.committer = new OffsetCommitter(topic, group, context, this::listUnvalidatedPartitions);
+    this.committer = new OffsetCommitter(topic, group, context, this::admitCommit);
     this.validator = new PositionValidator(topic, group);
     this.fetchBytes = Math.clamp(context.memoryBytes() / 3, MIN_FETCH_BYTES, MAX_FETCH_BYTES);
     this.maxDeferredBytes = context.memoryBytes();
@@ -233,11 +233,10 @@ final class TopicFetcher {
     client.awaitResponses();
   }
 
-  private List<Integer> listUnvalidatedPartitions() {
+  private boolean admitCommit(int partition, long storedOffset, long nextOffset) {
     return cursors.stream()
-        .filter(PartitionCursor::awaitsValidation)
-        .map(each -> each.partition)
-        .toList();
+        .filter(cursor -> cursor.partition == partition)
+        .allMatch(cursor -> cursor.admitCommit(storedOffset, nextOffset));
   }
 
   private String findStallCause(List<PartitionCursor> active, List<Node> leaders) {
@@ -328,13 +327,12 @@ final class TopicFetcher {
     order.sortCursors(selected);
     var partitions = new LinkedHashMap<TopicPartition, FetchRequest.PartitionData>();
     for (PartitionCursor cursor : selected) {
+      cursor.startFetch();
       partitions.put(
           new TopicPartition(topic, cursor.partition),
           cursor.createRequest(
               order.getPartitionBytes(cursor, maxBytes),
               layout.leaderEpochs().get(cursor.partition)));
-      cursor.fetching = true;
-      cursor.requestNanos = System.nanoTime();
     }
     fetchingNodes.add(leader);
     int waitMillis = selected.size() == cursors.size() ? MAX_IDLE_WAIT_MILLIS : MAX_WAIT_MILLIS;

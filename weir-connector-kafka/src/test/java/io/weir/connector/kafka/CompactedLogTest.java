@@ -10,6 +10,7 @@ import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
@@ -19,6 +20,8 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
@@ -111,16 +114,74 @@ final class CompactedLogTest {
     assertThat(readNextValue()).containsExactly("4");
   }
 
-  /** With a full queue, no fetch follows the error. */
+  @ParameterizedTest
+  @ValueSource(longs = {POSITION - 1, POSITION, POSITION + 1})
+  void continuesInTheSameLogAfterALeaderChange(long committedOffset) throws Exception {
+    storedOffset = committedOffset;
+    startLastEpochAt(POSITION - 1);
+
+    assertThat(readNextValue()).containsExactly("4");
+  }
+
+  /** The log's backup was taken at offset 1, and the group's at offset 2. */
   @Test
-  void keepsCommittingAValidatedPositionAfterAnError() {
-    var cursor = new PartitionCursor(0, POSITION, PartitionIdentity.parseText(identity));
-    assertThat(cursor.awaitsValidation()).isTrue();
-    cursor.validation = PartitionCursor.Validation.DONE;
+  void refusesAGroupThatWasSetBackWithinTheLastEpoch() {
+    startLastEpochAt(1);
+    PartitionCursor cursor = createValidatedCursor();
+    assertThat(cursor.admitCommit(POSITION - 1, POSITION)).isTrue();
+    identity = cursor.identity.formatText();
+    storedOffset = 2;
+
+    assertThatThrownBy(this::readNextValue).hasMessageContaining("only offset=2");
+  }
+
+  @Test
+  void withholdsCommitsAfterAnError() {
+    PartitionCursor cursor = createValidatedCursor();
     cursor.acceptData(new FetchResponseData.PartitionData().setRecords(createBatch(POSITION, 4)));
     cursor.recordFailure(new IOException("disconnected"), 0);
 
-    assertThat(cursor.awaitsValidation()).isFalse();
+    assertThat(cursor.admitCommit(2, POSITION)).isFalse();
+  }
+
+  @Test
+  void resumesCommitsAfterAnErrorWithAFullQueue() throws Exception {
+    try (var reader = new TestReader(source)) {
+      fillQueue(reader);
+      var metadataHandler = broker.handlers.get(ApiKeys.METADATA);
+      broker.handlers.put(
+          ApiKeys.METADATA,
+          request -> request.getErrorResponse(Errors.LEADER_NOT_AVAILABLE.exception()).data());
+      TestKafka.waitUntil("the error", () -> !reader.reader.getStallCause().isEmpty());
+      broker.requests.clear();
+      broker.handlers.put(ApiKeys.METADATA, metadataHandler);
+
+      TestKafka.waitUntil("the validation", () -> broker.countRequests(ApiKeys.FETCH) > 0);
+      broker.requests.clear();
+      waitForCommit();
+    }
+  }
+
+  @Test
+  void validatesBeforeItOverwritesADecreasedOffset() throws Exception {
+    try (var reader = new TestReader(source)) {
+      fillQueue(reader);
+      var offsetHandler = broker.handlers.get(ApiKeys.OFFSET_FETCH);
+      broker.handlers.put(
+          ApiKeys.OFFSET_FETCH,
+          request -> {
+            broker.handlers.put(ApiKeys.OFFSET_FETCH, offsetHandler);
+            broker.requests.clear();
+            storedOffset = 2;
+            return offsetHandler.apply(request);
+          });
+      TestKafka.waitUntil("the decrease", () -> storedOffset == 2);
+
+      waitForCommit();
+      assertThat(broker.requests.stream().map(AbstractRequest::apiKey))
+          .filteredOn(key -> key == ApiKeys.FETCH || key == ApiKeys.OFFSET_COMMIT)
+          .startsWith(ApiKeys.FETCH, ApiKeys.OFFSET_COMMIT);
+    }
   }
 
   @Test
@@ -147,7 +208,7 @@ final class CompactedLogTest {
       assertThat(broker.countRequests(ApiKeys.OFFSET_COMMIT)).isZero();
 
       broker.handlers.put(ApiKeys.FETCH, fetchHandler);
-      TestKafka.waitUntil("a commit", () -> broker.countRequests(ApiKeys.OFFSET_COMMIT) > 0);
+      waitForCommit();
     }
   }
 
@@ -208,6 +269,33 @@ final class CompactedLogTest {
     reportDivergence(POSITION + 1);
 
     assertThatThrownBy(this::readNextValue).isInstanceOf(InvalidPositionException.class);
+  }
+
+  private PartitionCursor createValidatedCursor() {
+    var cursor = new PartitionCursor(0, POSITION, PartitionIdentity.parseText(identity));
+    cursor.validation = PartitionCursor.Validation.DONE;
+    return cursor;
+  }
+
+  /** One batch fills the queue. The broker refuses each commit, so the reader repeats it. */
+  private void fillQueue(TestReader reader) throws IOException {
+    storedOffset = POSITION;
+    var record = new SimpleRecord(0, new byte[128 * 1024]);
+    broker.batches =
+        offset ->
+            offset < POSITION
+                ? null
+                : MemoryRecords.withRecords(offset, Compression.NONE, 0, record);
+    var fetchHandler = broker.handlers.put(ApiKeys.FETCH, _ -> new FetchResponseData());
+    reader.restorePartition(POSITION, identity);
+    reader.reader.acknowledgeOffsets(Map.of(0, POSITION));
+    reader.reader.pollRecords(reader);
+    broker.handlers.put(ApiKeys.FETCH, fetchHandler);
+    waitForCommit();
+  }
+
+  private void waitForCommit() {
+    TestKafka.waitUntil("a commit", () -> broker.countRequests(ApiKeys.OFFSET_COMMIT) > 0);
   }
 
   /** The broker has no consumer protocol, so commits come from outside the group. */

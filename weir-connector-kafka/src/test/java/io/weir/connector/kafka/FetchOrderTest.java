@@ -28,6 +28,7 @@ final class FetchOrderTest {
 
   private static PartitionCursor createBacklog(int partition, long timestamp) {
     var cursor = new PartitionCursor(partition, 0, PartitionIdentity.UNKNOWN);
+    cursor.validation = PartitionCursor.Validation.DONE;
     cursor.acceptData(
         new FetchResponseData.PartitionData()
             .setLastStableOffset(100)

@@ -54,7 +54,7 @@ final class GroupOffsetsTest {
   void keepsTheOffsetsThatALaterAttemptCommitsAfterTheRead() throws IOException {
     TestKafka.waitUntil("the first commit", () -> commitOffset(2, 1, 10) == 10);
     var context = new ConnectorContext(topic, "id", 2, 1, "source", 1 << 20);
-    var paused = new OffsetCommitter(topic, "weir-" + topic, context, List::of);
+    var paused = new OffsetCommitter(topic, "weir-" + topic, context, (_, _, _) -> true);
     paused.acknowledgeOffsets(Map.of(0, 10L));
     try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
       // The first commit connects, so that one poll sends the read of the second.
@@ -78,7 +78,7 @@ final class GroupOffsetsTest {
   void keepsTheOffsetsAfterAPauseAtEachRequest(int pollCount) throws IOException {
     TestKafka.waitUntil("the first commit", () -> commitOffset(1, 1, 5) == 5);
     var context = new ConnectorContext(topic, "id", 2, 1, "source", 1 << 20);
-    var paused = new OffsetCommitter(topic, "weir-" + topic, context, List::of);
+    var paused = new OffsetCommitter(topic, "weir-" + topic, context, (_, _, _) -> true);
     paused.acknowledgeOffsets(Map.of(0, 10L));
     try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
       paused.commitLatest(client);
@@ -149,7 +149,7 @@ final class GroupOffsetsTest {
   /** Makes one attempt, and returns the group's offset, or -1. */
   private long commitOffset(long jobSequence, int attempt, long offset) {
     var context = new ConnectorContext(topic, "id", jobSequence, attempt, "source", 1 << 20);
-    var committer = new OffsetCommitter(topic, "weir-" + topic, context, List::of);
+    var committer = new OffsetCommitter(topic, "weir-" + topic, context, (_, _, _) -> true);
     committer.acknowledgeOffsets(Map.of(0, offset));
     try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
       committer.finishCommits(client);

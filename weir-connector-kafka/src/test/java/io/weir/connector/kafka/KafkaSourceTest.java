@@ -274,7 +274,8 @@ final class KafkaSourceTest {
             PartitionIdentity.parseText(readIdentity(topic, 2)).topicId(),
             PartitionIdentity.parseText(readIdentity(original, 1)).lastBatch(),
             null,
-            null);
+            null,
+            -1);
 
     try (var reader = restoreReader(topic, 1, identity.formatText())) {
       assertThatThrownBy(() -> reader.readValues(1)).hasMessageContaining("written again");

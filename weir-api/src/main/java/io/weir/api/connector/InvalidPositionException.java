@@ -14,7 +14,9 @@ public final class InvalidPositionException extends IOException {
     /** The log starts after the position, as when retention removed unread records. */
     RECORDS_REMOVED,
     /** The log was replaced, truncated or rewritten before the position. */
-    LOG_CHANGED
+    LOG_CHANGED,
+    /** Compaction may have removed unread tombstones, whose keys the job would keep. */
+    TOMBSTONES_REMOVED
   }
 
   private final int partition;

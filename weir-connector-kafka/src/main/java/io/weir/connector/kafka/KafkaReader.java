@@ -51,8 +51,10 @@ final class KafkaReader<T> implements SourceReader<T> {
 
   @Override
   public String getLogIdentity(int partition) {
-    return requireNonNull(cursors.get(partition))
+    PartitionCursor partitionCursor = requireNonNull(cursors.get(partition));
+    return partitionCursor
         .identity
+        .withEndSample(partitionCursor.tombstoneExpiry.getFirstSample())
         .withLastBatch(
             current != null && current.partition() == partition
                 ? current.findBatch(records.record.offset)
@@ -115,6 +117,9 @@ final class KafkaReader<T> implements SourceReader<T> {
       return true;
     }
     output.advanceOffset(fetched.partition(), fetched.nextOffset());
+    requireNonNull(cursors.get(fetched.partition()))
+        .tombstoneExpiry
+        .advanceOffset(fetched.nextOffset());
     setLastBatch(fetched.partition(), fetched.lastBatch());
     if (fetched.finished()) {
       output.finishPartition(fetched.partition());

@@ -124,7 +124,7 @@ public final class KafkaSource<T> implements Source<T> {
   public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
     String group = "weir-" + context.jobName() + (sharesTopic ? "." + context.operatorId() : "");
     return new KafkaReader<>(
-        new TopicFetcher(settings, topic, group, bounded, context, wakeUp),
+        new TopicFetcher(settings, topic, group, bounded, keyDecoder != null, context, wakeUp),
         new TopicMonitor(settings, topic),
         decoder);
   }

@@ -20,6 +20,7 @@ final class PartitionCursor {
   }
 
   final int partition;
+  final TombstoneExpiry tombstoneExpiry = new TombstoneExpiry();
   long offset;
   volatile PartitionIdentity identity;
   Validation validation = Validation.PENDING;
@@ -56,6 +57,7 @@ final class PartitionCursor {
     this.partition = partition;
     this.offset = offset;
     this.identity = identity;
+    Optional.ofNullable(identity.endSample()).ifPresent(tombstoneExpiry::addSample);
   }
 
   /** A requested validation begins only here, since it changes the offset of the fetch. */

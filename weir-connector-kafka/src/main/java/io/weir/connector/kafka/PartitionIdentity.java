@@ -14,20 +14,25 @@ import org.jspecify.annotations.Nullable;
  * @param bound null in the text of release 0.2.0
  * @param group the consumer group that gets the position, or null in the text of release 0.2.0
  * @param groupOffset an offset that the group is known to have reached, or -1
+ * @param endSample null unless the source reads tombstones
  */
 record PartitionIdentity(
     Uuid topicId,
     @Nullable BatchSignature lastBatch,
     @Nullable TimestampBound bound,
     @Nullable String group,
-    long groupOffset) {
+    long groupOffset,
+    @Nullable EndSample endSample) {
   static final PartitionIdentity UNKNOWN =
-      new PartitionIdentity(Uuid.ZERO_UUID, null, null, null, -1);
+      new PartitionIdentity(Uuid.ZERO_UUID, null, null, null, -1, null);
 
   /**
    * No batch from {@code startOffset} to the position had a timestamp above {@code maxTimestamp}.
    */
   record TimestampBound(long startOffset, long maxTimestamp) {}
+
+  /** The last stable offset was at most {@code offset} at the wall-clock {@code timeMillis}. */
+  record EndSample(long offset, long timeMillis) {}
 
   static PartitionIdentity parseText(String text) {
     String[] fields = text.split(" ", 9);
@@ -47,23 +52,30 @@ record PartitionIdentity(
             ? null
             : new TimestampBound(Long.parseLong(fields[6]), Long.parseLong(fields[7])),
         fields.length < 9 ? null : fields[8],
-        header.length < 2 ? -1 : Long.parseLong(header[1]));
+        header.length < 2 ? -1 : Long.parseLong(header[1]),
+        header.length < 4
+            ? null
+            : new EndSample(Long.parseLong(header[2]), Long.parseLong(header[3])));
   }
 
   PartitionIdentity withTopicId(Uuid id) {
-    return new PartitionIdentity(id, lastBatch, bound, group, groupOffset);
+    return new PartitionIdentity(id, lastBatch, bound, group, groupOffset, endSample);
   }
 
   PartitionIdentity withGroup(String name) {
-    return new PartitionIdentity(topicId, lastBatch, bound, name, -1);
+    return new PartitionIdentity(topicId, lastBatch, bound, name, -1, endSample);
   }
 
   PartitionIdentity withGroupOffset(long offset) {
-    return new PartitionIdentity(topicId, lastBatch, bound, group, offset);
+    return new PartitionIdentity(topicId, lastBatch, bound, group, offset, endSample);
+  }
+
+  PartitionIdentity withEndSample(@Nullable EndSample sample) {
+    return new PartitionIdentity(topicId, lastBatch, bound, group, groupOffset, sample);
   }
 
   PartitionIdentity withLastBatch(@Nullable BatchSignature batch) {
-    return new PartitionIdentity(topicId, batch, bound, group, groupOffset);
+    return new PartitionIdentity(topicId, batch, bound, group, groupOffset, endSample);
   }
 
   /** Returns the identity after the batches from {@code startOffset} through {@code batch}. */
@@ -75,14 +87,20 @@ record PartitionIdentity(
             ? new TimestampBound(startOffset, maxTimestamp)
             : new TimestampBound(bound.startOffset, Math.max(bound.maxTimestamp, maxTimestamp)),
         group,
-        groupOffset);
+        groupOffset,
+        endSample);
   }
 
   String formatText() {
     return lastBatch == null
         ? topicId.toString()
         : Stream.of(
-                    topicId + "," + groupOffset,
+                    topicId
+                        + ","
+                        + groupOffset
+                        + (endSample == null
+                            ? ""
+                            : "," + endSample.offset + "," + endSample.timeMillis),
                     lastBatch.leaderEpoch(),
                     lastBatch.baseOffset(),
                     lastBatch.lastOffset(),

@@ -30,6 +30,7 @@ record TopicDefinition(
   private static final List<String> SETTINGS =
       List.of(
           TopicConfig.CLEANUP_POLICY_CONFIG,
+          TopicConfig.DELETE_RETENTION_MS_CONFIG,
           TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
           TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG,
           TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG,

@@ -59,6 +59,7 @@ final class TopicFetcher {
 
   private final String topic;
   private final boolean bounded;
+  private final boolean readsTombstones;
   private final OffsetCommitter committer;
   private final PositionValidator validator;
 
@@ -90,10 +91,12 @@ final class TopicFetcher {
       String topic,
       String group,
       boolean bounded,
+      boolean readsTombstones,
       ConnectorContext context,
       Runnable wakeUp) {
     this.topic = topic;
     this.bounded = bounded;
+    this.readsTombstones = readsTombstones;
     this.committer = new OffsetCommitter(topic, group, context, this::admitCommit);
     this.validator = new PositionValidator(topic, group);
     this.fetchBytes = Math.clamp(context.memoryBytes() / 3, MIN_FETCH_BYTES, MAX_FETCH_BYTES);
@@ -417,6 +420,9 @@ final class TopicFetcher {
     try {
       if (!validator.checkResponse(client, layout, cursor, data)) {
         return;
+      }
+      if (readsTombstones) {
+        cursor.tombstoneExpiry.checkResponse(client, topic, cursor, data);
       }
       fetched = cursor.acceptData(data);
     } catch (CorruptRecordException exception) {

@@ -275,7 +275,8 @@ final class KafkaSourceTest {
             PartitionIdentity.parseText(readIdentity(original, 1)).lastBatch(),
             null,
             null,
-            -1);
+            -1,
+            null);
 
     try (var reader = restoreReader(topic, 1, identity.formatText())) {
       assertThatThrownBy(() -> reader.readValues(1)).hasMessageContaining("written again");

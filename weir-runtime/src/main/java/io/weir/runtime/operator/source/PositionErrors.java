@@ -29,6 +29,9 @@ final class PositionErrors {
               .formatted(
                   formatCommand(
                       context, Repair.Action.SET_POSITION, null, Repair.SKIP_REMOVED_OFFSET));
+      case TOMBSTONES_REMOVED ->
+          "Write the tombstones of that period again, or the job keeps their keys. Then run `%s`"
+              .formatted(formatCommand(context, Repair.Action.ACCEPT_LOG, null, null));
       case LOG_CHANGED ->
           ("To read the present log, run `%s`. If it has the same records at the same offsets, run `%s`."
                   + " Without --partition, `earliest` and accept-log apply to all partitions")

@@ -1,0 +1,135 @@
+package io.weir.connector.kafka;
+
+import io.weir.api.connector.InvalidPositionException;
+import io.weir.api.connector.InvalidPositionException.Reason;
+import io.weir.connector.kafka.PartitionIdentity.EndSample;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects that compaction may have removed an unread tombstone from one partition. Kafka keeps one
+ * for at least {@code delete.retention.ms} after the last stable offset has passed it. Producers
+ * choose the timestamps, so only samples of that offset bound the age of a gap.
+ */
+final class TombstoneExpiry {
+  private static final int MAX_SAMPLE_COUNT = 32;
+
+  /** Kafka's default, for a reader without the permission {@code DescribeConfigs}. */
+  private static final String DEFAULT_RETENTION_MILLIS = "86400000";
+
+  /** In the order of their offsets. The offsets before the first sample predate the first read. */
+  private final List<EndSample> samples = new ArrayList<>();
+
+  synchronized void addSample(EndSample sample) {
+    samples.removeIf(each -> each.offset() >= sample.offset());
+    samples.add(sample);
+    if (samples.size() > MAX_SAMPLE_COUNT) {
+      int densestIndex =
+          IntStream.range(1, MAX_SAMPLE_COUNT)
+              .boxed()
+              .min(
+                  Comparator.comparingLong(
+                      index ->
+                          samples.get(index + 1).timeMillis()
+                              - samples.get(index - 1).timeMillis()))
+              .orElseThrow();
+      samples.remove(densestIndex);
+    }
+  }
+
+  /** The task has read all records before {@code nextOffset}. */
+  synchronized void advanceOffset(long nextOffset) {
+    while (samples.size() > 1 && samples.get(1).offset() <= nextOffset) {
+      samples.removeFirst();
+    }
+  }
+
+  /** Returns the sample for a checkpoint of the task's position, which trails the fetches. */
+  synchronized @Nullable EndSample getFirstSample() {
+    return samples.isEmpty() ? null : samples.getFirst();
+  }
+
+  /** Must precede {@link PartitionCursor#acceptData}. Fails like {@link PositionValidator}. */
+  void checkResponse(
+      BrokerClient client,
+      String topic,
+      PartitionCursor cursor,
+      FetchResponseData.PartitionData data)
+      throws IOException {
+    long nextOffset = cursor.offset;
+    for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
+      if (nextOffset >= cursor.endOffset) {
+        break;
+      }
+      long gapEndOffset =
+          lacksUnreadRecords(cursor, batch) ? batch.nextOffset() : batch.baseOffset();
+      EndSample sample = findSample(nextOffset, Math.min(gapEndOffset, cursor.endOffset));
+      if (sample != null) {
+        checkGapAge(client, topic, cursor.partition, Math.max(nextOffset, sample.offset()), sample);
+        break; // No later gap is older.
+      }
+      nextOffset = Math.max(nextOffset, batch.nextOffset());
+    }
+    if (data.lastStableOffset() >= cursor.offset) {
+      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - cursor.requestNanos);
+      addSample(new EndSample(data.lastStableOffset(), System.currentTimeMillis() - elapsedMillis));
+    }
+  }
+
+  /** The gaps of a partly read batch that has not changed since were checked at that time. */
+  private static boolean lacksUnreadRecords(PartitionCursor cursor, RecordBatch batch) {
+    return batch instanceof DefaultRecordBatch actual
+        && !actual.isControlBatch()
+        && actual.countOrNull() < actual.nextOffset() - actual.baseOffset()
+        && !BatchSignature.ofBatch(actual).equals(cursor.identity.lastBatch());
+  }
+
+  /** Returns the sample that bounds the age of a range of offsets, or null if none is sampled. */
+  synchronized @Nullable EndSample findSample(long startOffset, long endOffset) {
+    EndSample result = getFirstSample();
+    if (result == null || Math.max(startOffset, result.offset()) >= endOffset) {
+      return null;
+    }
+    for (EndSample sample : samples) {
+      if (sample.offset() <= startOffset) {
+        result = sample;
+      }
+    }
+    return result;
+  }
+
+  private static void checkGapAge(
+      BrokerClient client, String topic, int partition, long offset, EndSample sample)
+      throws IOException {
+    long ageMillis = System.currentTimeMillis() - sample.timeMillis();
+    long retentionMillis =
+        Long.parseLong(
+            TopicDefinition.fetchConfiguration(client, topic)
+                .getOrDefault(TopicConfig.DELETE_RETENTION_MS_CONFIG, DEFAULT_RETENTION_MILLIS));
+    if (ageMillis > retentionMillis) {
+      throw new UncheckedIOException(
+          new InvalidPositionException(
+              partition,
+              Reason.TOMBSTONES_REMOVED,
+              "compaction has removed unread records at or after offset=%d of topic=%s partition=%d. They may date from %s, more than delete.retention.ms=%d ago, so a tombstone among them may have expired"
+                  .formatted(
+                      offset,
+                      topic,
+                      partition,
+                      Instant.ofEpochMilli(sample.timeMillis()),
+                      retentionMillis)));
+    }
+  }
+}

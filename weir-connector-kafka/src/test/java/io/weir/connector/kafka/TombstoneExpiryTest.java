@@ -1,0 +1,166 @@
+package io.weir.connector.kafka;
+
+import static io.weir.connector.kafka.FakeBroker.createBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weir.api.connector.InvalidPositionException;
+import io.weir.connector.kafka.PartitionIdentity.EndSample;
+import io.weir.testing.ExpectedFailure;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A job has read offset 0 at the log's end. Compaction has since removed offset 2 of 4. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class TombstoneExpiryTest {
+  private static final long RETENTION_MILLIS = 3_600_000;
+
+  @AutoClose private final FakeBroker broker = new FakeBroker(1);
+  private final KafkaSource<String> plainSource =
+      TestReader.createSource(FakeBroker.createSettings(Map.of(), broker), FakeBroker.TOPIC);
+  private final KafkaSource<String> source =
+      plainSource.withKeyDecoder(String.class, (_, _, _) -> "key");
+  private PartitionIdentity identity;
+
+  TombstoneExpiryTest() throws Exception {
+    setRetention(RETENTION_MILLIS);
+    broker.setRecordCount(1);
+    try (var reader = new TestReader(source, 0)) {
+      reader.readValues(1);
+      identity = PartitionIdentity.parseText(reader.reader.getLogIdentity(0));
+    }
+    broker.batches = offset -> offset == 2 ? null : createBatch(offset, 0);
+    broker.setRecordCount(4);
+  }
+
+  @Test
+  void refusesAGapAfterAStopThatExceedsTheRetention() {
+    advanceTime(2 * RETENTION_MILLIS);
+
+    assertRefusal();
+  }
+
+  @Test
+  void refusesAGapInsideABatch() {
+    advanceTime(2 * RETENTION_MILLIS);
+    var builder =
+        MemoryRecords.builder(
+            ByteBuffer.allocate(256), Compression.NONE, TimestampType.CREATE_TIME, 1);
+    builder.appendWithOffset(1, 0, null, new byte[1]);
+    builder.appendWithOffset(3, 0, null, new byte[1]);
+    MemoryRecords batch = builder.build();
+    broker.batches = offset -> offset == 0 ? createBatch(0, 0) : batch;
+
+    assertRefusal();
+  }
+
+  @Test
+  void continuesAfterAShorterStop() throws Exception {
+    advanceTime(RETENTION_MILLIS / 2);
+
+    assertThat(readValues(source, 2)).containsExactly("1", "3");
+  }
+
+  @Test
+  void continuesWithoutAKeyDecoder() throws Exception {
+    advanceTime(2 * RETENTION_MILLIS);
+
+    assertThat(readValues(plainSource, 2)).containsExactly("1", "3");
+  }
+
+  @Test
+  void continuesWithoutAGapAndRenewsTheSample() throws Exception {
+    long startMillis = identity.endSample().timeMillis();
+    advanceTime(2 * RETENTION_MILLIS);
+    broker.batches = offset -> createBatch(offset, 0);
+    try (var reader = new TestReader(source)) {
+      reader.restorePartition(1, identity.formatText());
+
+      assertThat(reader.readValues(3)).containsExactly("1", "2", "3");
+      EndSample sample = PartitionIdentity.parseText(reader.reader.getLogIdentity(0)).endSample();
+      assertThat(sample.offset()).isEqualTo(4);
+      assertThat(sample.timeMillis()).isGreaterThan(startMillis - RETENTION_MILLIS);
+    }
+  }
+
+  @Test
+  void continuesFromAnIdentityWithoutASample() throws Exception {
+    identity = PartitionIdentity.parseText(FakeBroker.TOPIC_ID + " 0 0 0 1 0 0 0 weir-reader");
+
+    assertThat(readValues(source, 2)).containsExactly("1", "3");
+  }
+
+  @Test
+  void readsACompactedTopicForTheFirstTime() throws Exception {
+    setRetention(0);
+    try (var reader = new TestReader(source, 0)) {
+      assertThat(reader.readValues(3)).containsExactly("0", "1", "3");
+    }
+  }
+
+  /** Offset 2 had a tombstone for the key of offset 0 when the first read began. */
+  @Test
+  @ExpectedFailure("expired-tombstone-keeps-key")
+  void refusesAGapThatAppearsDuringALongFirstRead() {
+    identity = identity.withEndSample(new EndSample(4, identity.endSample().timeMillis()));
+    advanceTime(2 * RETENTION_MILLIS);
+
+    assertRefusal();
+  }
+
+  /** The log gains one offset in each millisecond. */
+  @Test
+  void boundsTheAgeForAReaderThatNeverReachesTheEnd() {
+    long lag = 1000;
+    var expiry = new TombstoneExpiry();
+    for (long time = 0; time < 20 * lag; time++) {
+      expiry.addSample(new EndSample(time, time));
+      long position = Math.max(0, time - lag);
+      EndSample sample = expiry.findSample(position, position + 1);
+      expiry.advanceOffset(position);
+
+      assertThat(sample.timeMillis()).isBetween(position - lag / 10, position);
+      assertThat(expiry.getFirstSample()).isEqualTo(sample);
+    }
+  }
+
+  private void assertRefusal() {
+    assertThatThrownBy(() -> readValues(source, 2))
+        .isInstanceOf(InvalidPositionException.class)
+        .hasMessageContaining("delete.retention.ms=" + RETENTION_MILLIS);
+  }
+
+  private void advanceTime(long millis) {
+    EndSample sample = identity.endSample();
+    identity = identity.withEndSample(new EndSample(sample.offset(), sample.timeMillis() - millis));
+  }
+
+  private void setRetention(long millis) {
+    var setting =
+        new DescribeConfigsResourceResult()
+            .setName("delete.retention.ms")
+            .setValue(Long.toString(millis));
+    var result = new DescribeConfigsResult().setConfigs(List.of(setting));
+    broker.handlers.put(
+        ApiKeys.DESCRIBE_CONFIGS,
+        _ -> new DescribeConfigsResponseData().setResults(List.of(result)));
+  }
+
+  private List<String> readValues(KafkaSource<String> restoredSource, int count) throws Exception {
+    try (var reader = new TestReader(restoredSource)) {
+      reader.restorePartition(1, identity.formatText());
+      return reader.readValues(count);
+    }
+  }
+}

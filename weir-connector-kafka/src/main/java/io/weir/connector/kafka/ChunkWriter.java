@@ -103,7 +103,8 @@ final class ChunkWriter {
     var transaction =
         ProgressRecord.Transaction.of(
             transactions.getProducer(), position.sequence(), offsets.getMinOffsets());
-    return ProgressRecord.of(context, sequence, position, transaction);
+    return ProgressRecord.of(
+        context, sequence, position, transaction, transactions.describeProducers());
   }
 
   /** Finds the refused records by bisection. A refusal leaves the transaction open. */

@@ -13,6 +13,7 @@ import io.weir.codec.json.JsonNaming;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sequence the last chunk that its transaction has written
  * @param partitionSequences see {@link ShardPosition}
+ * @param producers null in a record of release 0.2.0
  */
 record ProgressRecord(
     int formatVersion,
@@ -30,7 +32,8 @@ record ProgressRecord(
     int attempt,
     long sequence,
     @Nullable Map<String, Long> partitionSequences,
-    @Nullable Transaction transaction) {
+    @Nullable Transaction transaction,
+    @Nullable Producers producers) {
   private static final int FORMAT_VERSION = 2;
   private static final Encoder<ProgressRecord> ENCODER =
       Json.createEncoder(ProgressRecord.class, JsonNaming.SNAKE_CASE);
@@ -66,8 +69,20 @@ record ProgressRecord(
     }
   }
 
+  /**
+   * The producers of the record's writer, whose output may reach Kafka without its progress record.
+   *
+   * @param ids in ascending order
+   * @param unconfirmedIds those whose previous transaction may still lack a marker
+   */
+  record Producers(List<Long> ids, List<Long> unconfirmedIds) {}
+
   static ProgressRecord of(
-      ConnectorContext context, long sequence, ShardPosition start, Transaction transaction) {
+      ConnectorContext context,
+      long sequence,
+      ShardPosition start,
+      Transaction transaction,
+      Producers producers) {
     return new ProgressRecord(
         FORMAT_VERSION,
         context.jobId(),
@@ -75,7 +90,8 @@ record ProgressRecord(
         context.attempt(),
         sequence,
         convertKeys(start.partitionSequences(), String::valueOf),
-        transaction);
+        transaction,
+        producers);
   }
 
   static ProgressRecord decodeValue(byte[] value) throws MalformedRecordException {

@@ -6,6 +6,7 @@ import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.ShardClaim;
 import io.weir.connector.kafka.ProgressLog.RecordedTransaction;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,41 @@ record RetiredProducers(
       if (!transactions.hasProducerId(transaction.producerId())) {
         repairMarkers(transaction, isCommitted(each, each.equals(recorded.getLast())));
       }
+    }
+    abortUnrecordedTransactions(recorded);
+  }
+
+  /** Handles the producer ids that the records only list, each by the last record that does. */
+  private void abortUnrecordedTransactions(List<RecordedTransaction> recorded) throws IOException {
+    var checkedIds = new HashSet<Long>();
+    recorded.forEach(
+        each -> checkedIds.add(requireNonNull(each.record().transaction()).producerId()));
+    for (RecordedTransaction each : recorded.reversed()) {
+      if (each.record().producers() instanceof ProgressRecord.Producers producers) {
+        for (long producerId : producers.ids()) {
+          if (checkedIds.add(producerId) && !transactions.hasProducerId(producerId)) {
+            abortTransaction(producerId, producers);
+          }
+        }
+      }
+    }
+  }
+
+  /** A transaction never commits without its record, but compaction may have removed that one. */
+  private void abortTransaction(long producerId, ProgressRecord.Producers producers)
+      throws IOException {
+    TransactionMarkers markers = transactions.getProducer().getMarkers();
+    for (var entry : markers.fetchOpenTransactions(producerId).entrySet()) {
+      if (producers.unconfirmedIds().contains(producerId)) {
+        throw new IOException(
+            "producerId=%d has a hanging transaction at offset=%d of %s, whose outcome neither Kafka nor %s still has. `kafka-transactions.sh abort` ends it and drops its records"
+                .formatted(
+                    producerId,
+                    entry.getValue().currentTxnStartOffset(),
+                    entry.getKey(),
+                    transactions.getProgressPartition()));
+      }
+      markers.writeMarker(entry.getKey(), entry.getValue(), false);
     }
   }
 

@@ -84,11 +84,16 @@ final class ShardRecovery {
     return new ShardPosition(sequence, partitionSequences);
   }
 
-  /** Returns false if the resolved {@code position} must be committed before any output. */
+  /**
+   * Returns false if the resolved {@code position} or the producer ids must be committed before any
+   * output.
+   */
   boolean isRecorded(ShardPosition position) {
     return ownerOutput != null
         && !ownerOutput.partial
         && ownerOutput.record.jobSequence() == jobSequence
+        && ownerOutput.record.producers() instanceof ProgressRecord.Producers producers
+        && producers.ids().equals(transactions.describeProducers().ids())
         && ownerOutput.position.equals(position);
   }
 

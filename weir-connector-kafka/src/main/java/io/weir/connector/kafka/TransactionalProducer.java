@@ -120,6 +120,11 @@ final class TransactionalProducer {
         : 0;
   }
 
+  /** Returns true if the last transaction may have committed, and may lack a marker. */
+  boolean mayLackMarkers() {
+    return state == State.ENDING || state == State.ENDED || state == State.CHECKING_MARKERS;
+  }
+
   /** Returns true once every earlier producer of the id is fenced, and its transaction ended. */
   boolean tryInitialize(int timeoutMillis) throws IOException {
     if (state == State.UNINITIALIZED

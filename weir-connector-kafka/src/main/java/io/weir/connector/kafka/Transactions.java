@@ -136,6 +136,15 @@ final class Transactions {
     return producers.stream().anyMatch(producer -> producer.getProducerId() == producerId);
   }
 
+  ProgressRecord.Producers describeProducers() {
+    return new ProgressRecord.Producers(
+        producers.stream().map(TransactionalProducer::getProducerId).sorted().toList(),
+        producers.stream()
+            .filter(TransactionalProducer::mayLackMarkers)
+            .map(TransactionalProducer::getProducerId)
+            .toList());
+  }
+
   TopicPartition getProgressPartition() {
     return progressLog.getPartition();
   }

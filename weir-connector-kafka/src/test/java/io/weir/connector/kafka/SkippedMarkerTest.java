@@ -12,10 +12,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,8 +106,7 @@ final class SkippedMarkerTest {
         kafka.stopBroker(2);
         confirmed.publishChunks(chunks, 1);
       }
-      TestKafka.waitUntil(
-          "the expiry", () -> TestKafka.getResult(kafka.admin.listTransactions().all()).isEmpty());
+      waitForExpiry(kafka);
       kafka.startBroker(2);
 
       var claim =
@@ -129,6 +131,52 @@ final class SkippedMarkerTest {
       assertThat(kafka.readCommitted("committed")).hasSize(1);
       assertThat(kafka.readCommitted("aborted")).isEmpty();
     }
+  }
+
+  /** A publication that diverts records writes its output before its progress record. */
+  @Test
+  void abortsAnExpiredTransactionWithoutAProgressRecord() throws IOException {
+    try (var kafka = new TestKafka(1, _ -> createBrokerSettings(true))) {
+      KafkaSettings settings = kafka.createSettings(Map.of());
+      KafkaSink<String> sink = TestSinks.createSink(settings, "aborted");
+      createTopicsOnSecondBroker(kafka, settings);
+      // A compacted topic refuses the record without a key.
+      var policy =
+          new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, "aborted");
+      TestKafka.getResult(
+          kafka.admin.incrementalAlterConfigs(Map.of(resource, List.of(policy))).all());
+      // The next writer finds its position recorded, but gets new producer ids.
+      waitForExpiry(kafka);
+      try (SinkWriter writer = openWriter(sink)) {
+        byte[] chunk = createChunk(sink, 1, List.of("key a", "b"));
+        assertThatThrownBy(
+                () ->
+                    writer.publishAcceptedRecords(
+                        chunk,
+                        1,
+                        _ -> {
+                          kafka.stopBroker(2);
+                          throw new IOException("injected failure");
+                        }))
+            .hasMessage("injected failure");
+      }
+      TestKafka.getResult(kafka.admin.fenceProducers(kafka.listTransactionalIds("aborted")).all());
+      waitForExpiry(kafka);
+      kafka.startBroker(2);
+
+      try (SinkWriter writer = openWriter(sink)) {
+        writer.publishChunks(List.of(createChunk(sink, 1, List.of("key c"))), 1);
+      }
+      assertThat(kafka.readCommitted("aborted"))
+          .extracting(ConsumerRecord::value)
+          .containsExactly("key c");
+    }
+  }
+
+  private static void waitForExpiry(TestKafka kafka) {
+    TestKafka.waitUntil(
+        "the expiry", () -> TestKafka.getResult(kafka.admin.listTransactions().all()).isEmpty());
   }
 
   private static Map<String, String> createBrokerSettings(boolean idsExpire) {

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -123,6 +124,59 @@ final class JobIsolationTest {
         .hasMessageContaining("job cancel " + laterId);
     scenario.waitUntil(() -> scenario.callLeader(leader -> leader.cancelJob(laterId, true)));
     assertThat(scenario.getView().record().getJobId()).isEqualTo(earlierId);
+  }
+
+  @Test
+  void refusesASavepointOfACheckpointWhosePlanTheBackupLacks() throws IOException {
+    var scenario = new RescueScenario(1, directory);
+    SimulatedCluster cluster = scenario.cluster;
+    Runnable restoreBackup = cluster.store.createBackup();
+    scenario.callLeader(leader -> leader.updateJob("job", spec -> spec.withParallelism(5)));
+    scenario.advanceClock(2000);
+    cluster.nodes.keySet().forEach(id -> cluster.restartNode(id, 100));
+    Runnable restoreLaterStore = cluster.store.createBackup();
+    var laterObjects = new TreeMap<String, byte[]>();
+    for (var object : cluster.store.listObjects("jobs/", "")) {
+      laterObjects.put(object.name(), cluster.store.readObject(object.name()));
+    }
+    restoreBackup.run();
+    for (var object : laterObjects.entrySet()) {
+      cluster.store.putIfAbsent(object.getKey(), object.getValue());
+    }
+    scenario.advanceClock(5000);
+
+    assertThatThrownBy(
+            () ->
+                scenario.callLeader(
+                    leader -> leader.createSavepoint("job", new MemoryStore(() -> {}))))
+        .hasMessageContaining("lacks the job record");
+    assertThat(scenario.getView().stallCause()).contains("the whole later store");
+
+    cluster.nodes.keySet().forEach(id -> cluster.restartNode(id, 100));
+    restoreLaterStore.run();
+    scenario.finishJob();
+  }
+
+  @Test
+  void reusesNoAttemptThatHasACheckpointInTheStore() throws IOException {
+    var scenario = new RescueScenario(1, directory);
+    JobRecord record = scenario.getView().record();
+    int storedAttempt = record.deployment().attempt() + 3;
+    // A backup that is not atomic has such an object.
+    scenario.cluster.store.putIfAbsent(
+        StoreLayout.getCheckpointObject(
+            record.getJobId(), CheckpointIds.getFirstId(storedAttempt) + 100, 0),
+        new byte[0]);
+
+    scenario.cluster.restartNode(scenario.cluster.workerIds.getFirst(), 100);
+    scenario.waitUntil(
+        () ->
+            scenario.cluster.getLastRecord().deployment().attempt()
+                > record.deployment().attempt());
+
+    assertThat(scenario.cluster.getLastRecord().deployment().attempt())
+        .isGreaterThan(storedAttempt);
+    scenario.finishJob();
   }
 
   @Test

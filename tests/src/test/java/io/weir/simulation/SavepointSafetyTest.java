@@ -7,6 +7,7 @@ import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.ReplicatedLog;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
@@ -166,6 +167,20 @@ final class SavepointSafetyTest {
         .hasMessageContaining("of another cluster");
 
     assertThat(location.listObjects("restores/", "")).hasSize(1);
+  }
+
+  @Test
+  void recordsNoRestoreWhoseJobRecordIsRefused() throws IOException {
+    var scenario = new RescueScenario(1, directory);
+    ObjectStore location = replaceJobBySavepoint(scenario);
+    JobSpec spec =
+        RescueScenario.createSpec(3)
+            .withParameters(Map.of("padding", "x".repeat(ReplicatedLog.MAX_RECORD_BYTES)));
+
+    assertThatThrownBy(() -> scenario.callLeader(leader -> leader.restoreJob(spec, location, null)))
+        .hasMessageContaining("above the limit");
+
+    assertThat(location.listObjects("restores/", "")).isEmpty();
   }
 
   @Test

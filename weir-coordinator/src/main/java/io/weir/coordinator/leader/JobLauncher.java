@@ -50,7 +50,7 @@ final class JobLauncher {
         () ->
             planJob(request, new RegionPlans(Map.of()))
                 .thenCompose(this::reserveId)
-                .thenCompose(planned -> addJob(planned, Map.of())));
+                .thenCompose(planned -> addJob(planned, createRecords(planned, Map.of()))));
   }
 
   CompletableFuture<PlannedJob> restoreJob(
@@ -123,7 +123,7 @@ final class JobLauncher {
               if (origin == null) {
                 return reserveId(planned)
                     .thenCompose(_ -> restore.importState(planned, linkPrefix))
-                    .thenCompose(bases -> addJob(planned, bases));
+                    .thenCompose(bases -> addJob(planned, createRecords(planned, bases)));
               }
               var history =
                   new RestoreHistory(source, context.services.store().getObjectStore(), planned);
@@ -139,12 +139,12 @@ final class JobLauncher {
                           .thenCompose(
                               bases ->
                                   claimOutput(planned, bases, history, repetitionAllowed)
-                                      .thenCompose(_ -> addJob(planned, bases))));
+                                      .thenCompose(records -> addJob(planned, records))));
             });
   }
 
-  /** A refusal discards the imported state. */
-  private CompletableFuture<?> claimOutput(
+  /** Returns the job's records. A refusal discards the imported state, and records no restore. */
+  private CompletableFuture<List<JobRecord>> claimOutput(
       PlannedRegions planned,
       Map<String, Deployment.Base> bases,
       RestoreHistory history,
@@ -159,10 +159,13 @@ final class JobLauncher {
                         planning.checkRestore(
                             region, requireNonNull(bases.get(region.spec().region().name()))))
                 .toArray(CompletableFuture<?>[]::new))
+        .thenApplyAsync(_ -> createRecords(planned, bases), context)
         .thenCompose(
-            _ ->
-                context.runInStore(
-                    repetitionAllowed ? history::recordRestore : history::recordFirstRestore))
+            records ->
+                context
+                    .runInStore(
+                        repetitionAllowed ? history::recordRestore : history::recordFirstRestore)
+                    .thenApply(_ -> records))
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null) {
@@ -237,7 +240,7 @@ final class JobLauncher {
    * A region's first attempt follows that of its base, so that its checkpoint ids are above all
    * that the base refers to.
    */
-  private CompletableFuture<PlannedJob> addJob(
+  private List<JobRecord> createRecords(
       PlannedRegions planned, Map<String, Deployment.Base> bases) {
     var records = new ArrayList<JobRecord>();
     for (JobChange region : planned.listInPlacementOrder()) {
@@ -252,6 +255,10 @@ final class JobLauncher {
     }
     RecordSizes.checkGrowth(List.of(), records);
     records.sort(Comparator.comparing(JobRecord::getJobId));
+    return records;
+  }
+
+  private CompletableFuture<PlannedJob> addJob(PlannedRegions planned, List<JobRecord> records) {
     var result = new CompletableFuture<PlannedJob>();
     context.continueAfter(
         context.saveRecords(records),

@@ -53,6 +53,7 @@ final class JobSupervisor {
   private RootSession root;
   private RestartBackoff backoff = new RestartBackoff();
   private boolean inTransition;
+  private @Nullable TransitionSteps lastTransition;
   private int updateCount;
 
   private long restartMillis;
@@ -85,11 +86,13 @@ final class JobSupervisor {
   }
 
   /**
-   * The log can have a commit of a later attempt than the record's if the store is from a backup.
+   * The log and the store can have checkpoints of a later attempt than the record's if the store is
+   * from a backup.
    */
   int getLastAttempt() {
+    int storedAttempt = lastTransition == null ? 0 : lastTransition.getLastStoredAttempt();
     return Math.max(
-        record.deployment().attempt(),
+        Math.max(record.deployment().attempt(), storedAttempt),
         CheckpointIds.getAttempt(getState().committedCheckpointId()));
   }
 
@@ -540,7 +543,8 @@ final class JobSupervisor {
 
   private TransitionSteps startTransition() {
     inTransition = true;
-    return new TransitionSteps(context, record.deployment());
+    lastTransition = new TransitionSteps(context, record.deployment());
+    return lastTransition;
   }
 
   private JobRecord buildRecord(

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,7 +52,8 @@ final class LogRecovery {
    *
    * @param committedId the last commit in the replicated log
    */
-  CompletableFuture<Optional<Deployment.Base>> findBase(long committedId, long maxCheckpointId) {
+  CompletableFuture<Optional<Deployment.Base>> findBase(
+      long committedId, long maxCheckpointId, IntConsumer attemptListener) {
     return storeObjects(
             log -> {
               Map<String, byte[]> objects =
@@ -64,7 +66,8 @@ final class LogRecovery {
                 context.callStore(
                     () ->
                         Optional.ofNullable(
-                            store.findBase(deployment, committedId, maxCheckpointId))));
+                            store.findBase(
+                                deployment, committedId, maxCheckpointId, attemptListener))));
   }
 
   /** Completes once the store has the durable {@code checkpoint}. */
@@ -122,7 +125,10 @@ final class LogRecovery {
           // A backup can revive an earlier job of the same name.
           case JobStore.MissingCheckpointException missing ->
               cause.getMessage()
-                  + ", as after the restore of a backup or a write to a copy of the store. Add the later objects under jobs/"
+                  + ", as after the restore of a backup or a write to a copy of the store. "
+                  + (missing.hasPlan
+                      ? "Add the later objects under jobs/"
+                      : "The job's record is outdated too, so stop all nodes and restore the whole later store")
                   + (missing.hasEarlierState
                       ? describeReset(jobId)
                       : ", or run `weir job cancel %s --allow-dropped-output`. Then submit its savepoint with --allow-repeated-output, or repair the job that it replaced if `weir job list` shows that"

@@ -88,7 +88,7 @@ final class RecordAdoption {
   private static CompletableFuture<Long> findLoggedCheckpoint(
       LeaderContext context, Deployment deployment, long storedId) {
     return new LogRecovery(context, deployment)
-        .findBase(storedId, Long.MAX_VALUE)
+        .findBase(storedId, Long.MAX_VALUE, _ -> {})
         .thenApply(
             base ->
                 base.map(Deployment.Base::checkpointId)

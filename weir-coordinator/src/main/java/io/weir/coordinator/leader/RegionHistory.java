@@ -119,7 +119,7 @@ record RegionHistory(
   Deployment.@Nullable Base findLastCheckpoint() {
     Deployment deployment = record.deployment();
     long checkpointId = getReportedCheckpointId();
-    return checkpointId >= CheckpointIds.getFirstId(deployment.attempt())
+    return CheckpointIds.getAttempt(checkpointId) == deployment.attempt()
         ? deployment.createBase(checkpointId)
         : deployment.base();
   }
@@ -127,6 +127,14 @@ record RegionHistory(
   /** Is at least what any earlier leader has reported, even if the log has lost commits. */
   long getReportedCheckpointId() {
     return Math.max(committedCheckpointId, durableCheckpointId);
+  }
+
+  /**
+   * Returns true if a running record, as from a backup, precedes the attempt of the last commit.
+   */
+  boolean isRecordOutdated() {
+    return record.state() == JobRecord.State.RUNNING
+        && CheckpointIds.getAttempt(committedCheckpointId) > record.deployment().attempt();
   }
 
   boolean hasCommitted() {

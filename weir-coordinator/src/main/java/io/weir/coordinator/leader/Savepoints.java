@@ -71,6 +71,11 @@ final class Savepoints {
             cleanup, context.runInStore(new SavepointTarget(target)::checkEmpty))
         .thenComposeAsync(
             _ -> {
+              if (job.listRegions().stream()
+                  .anyMatch(region -> region.readHistory().isRecordOutdated())) {
+                throw new RefusalException(
+                    "the store lacks the job record of the last checkpoint, as after the restore of a backup: follow the advice of `weir job status` first");
+              }
               job.listRegions().forEach(region -> regionIds.add(region.getRecord().getJobId()));
               return job.requestHalt(new HaltRequest.Pin(pinId), JointRequest.Cut.PREFERRED);
             },

@@ -8,6 +8,7 @@ import io.weir.protocol.job.Placement;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class TransitionSteps {
   private final LeaderContext context;
   private final Deployment old;
+  private final AtomicInteger lastStoredAttempt = new AtomicInteger();
   private long maxCheckpointId = Long.MAX_VALUE;
 
   TransitionSteps(LeaderContext context, Deployment old) {
@@ -49,7 +51,8 @@ final class TransitionSteps {
       Consumer<Throwable> failureListener) {
     if (CheckpointLogs.isUsed(old)) {
       reportBase(
-          new LogRecovery(context, old).findBase(committedCheckpointId, maxCheckpointId),
+          new LogRecovery(context, old)
+              .findBase(committedCheckpointId, maxCheckpointId, this::recordStoredAttempt),
           listener,
           failureListener);
     } else {
@@ -68,9 +71,24 @@ final class TransitionSteps {
                     context
                         .services
                         .store()
-                        .findBase(old, committedCheckpointId, maxCheckpointId))),
+                        .findBase(
+                            old,
+                            committedCheckpointId,
+                            maxCheckpointId,
+                            this::recordStoredAttempt))),
         listener,
         failureListener);
+  }
+
+  /**
+   * Returns the last attempt with a checkpoint object that the search for a base has listed, or 0.
+   */
+  int getLastStoredAttempt() {
+    return lastStoredAttempt.get();
+  }
+
+  private void recordStoredAttempt(int attempt) {
+    lastStoredAttempt.accumulateAndGet(attempt, Math::max);
   }
 
   private void reportBase(

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,8 +44,18 @@ public final class JobStore {
     /** False if the store has no earlier checkpoint of the job either. */
     public final boolean hasEarlierState;
 
+    /**
+     * False if the checkpoint's attempt is later than the job record, so that its plan is unknown.
+     */
+    public final boolean hasPlan;
+
     MissingCheckpointException(String message, boolean hasEarlierState) {
+      this(message, hasEarlierState, true);
+    }
+
+    MissingCheckpointException(String message, boolean hasEarlierState, boolean hasPlan) {
       super(message);
+      this.hasPlan = hasPlan;
       this.hasEarlierState = hasEarlierState;
     }
   }
@@ -117,11 +128,18 @@ public final class JobStore {
   /**
    * Returns the newest checkpoint up to {@code maxCheckpointId} that all workers of a fenced
    * attempt have written, or else the attempt's own base.
+   *
+   * @param attemptListener receives the attempt of each listed object. A backup that is not atomic
+   *     can have those of later attempts than its job record.
    */
   public Deployment.@Nullable Base findBase(
-      Deployment deployment, long committedCheckpointId, long maxCheckpointId) throws IOException {
+      Deployment deployment,
+      long committedCheckpointId,
+      long maxCheckpointId,
+      IntConsumer attemptListener)
+      throws IOException {
     long durableId =
-        listDurableIds(deployment, "", committedCheckpointId).stream()
+        listDurableIds(deployment, "", committedCheckpointId, attemptListener).stream()
             .filter(id -> id <= maxCheckpointId)
             .reduce(0L, Math::max);
     Deployment.Base base = durableId == 0 ? deployment.base() : deployment.createBase(durableId);
@@ -142,7 +160,10 @@ public final class JobStore {
               .formatted(committedCheckpointId, deployment.job().name());
       throw CheckpointLogs.isUsed(deployment)
           ? new LogTail.LostException("it was truncated, and " + message)
-          : new MissingCheckpointException(message, true);
+          : new MissingCheckpointException(
+              message,
+              true,
+              CheckpointIds.getAttempt(committedCheckpointId) <= deployment.attempt());
     }
     return base;
   }
@@ -183,7 +204,7 @@ public final class JobStore {
    */
   public long findDurableCheckpoint(Deployment deployment, long firstCheckpointId)
       throws IOException {
-    List<Long> ids = listDurableIds(deployment, "", firstCheckpointId);
+    List<Long> ids = listDurableIds(deployment, "", firstCheckpointId, _ -> {});
     return ids.isEmpty() ? 0 : ids.getLast();
   }
 
@@ -194,7 +215,9 @@ public final class JobStore {
     int mismatchIndex =
         Arrays.mismatch(first.toCharArray(), StoreLayout.formatId(lastId).toCharArray());
     String idPrefix = mismatchIndex < 0 ? first : first.substring(0, mismatchIndex);
-    return listDurableIds(deployment, idPrefix, firstId).stream().filter(id -> id <= lastId).count()
+    return listDurableIds(deployment, idPrefix, firstId, _ -> {}).stream()
+            .filter(id -> id <= lastId)
+            .count()
         == lastId - firstId + 1;
   }
 
@@ -254,16 +277,20 @@ public final class JobStore {
     return base.placement().countObjects() == 0 || !store.listObjects(prefix, "").isEmpty();
   }
 
-  private List<Long> listDurableIds(Deployment deployment, String idPrefix, long firstId)
+  private List<Long> listDurableIds(
+      Deployment deployment, String idPrefix, long firstId, IntConsumer attemptListener)
       throws IOException {
     int requiredCount = deployment.placement().countObjects();
     String prefix = StoreLayout.getCheckpointPrefix(deployment.job().id());
     var objectCounts = new TreeMap<Long, Integer>();
     for (ObjectInfo object :
         store.listObjects(prefix + idPrefix, prefix + StoreLayout.formatId(firstId))) {
-      if (CHECKPOINT_NAME.matcher(object.name()).matches()
-          && StoreLayout.parseLastNumber(object.name()) < requiredCount) {
-        objectCounts.merge(StoreLayout.parseCheckpointId(object.name()), 1, Integer::sum);
+      if (CHECKPOINT_NAME.matcher(object.name()).matches()) {
+        long checkpointId = StoreLayout.parseCheckpointId(object.name());
+        attemptListener.accept(CheckpointIds.getAttempt(checkpointId));
+        if (StoreLayout.parseLastNumber(object.name()) < requiredCount) {
+          objectCounts.merge(checkpointId, 1, Integer::sum);
+        }
       }
     }
     return objectCounts.entrySet().stream()

@@ -49,10 +49,26 @@ record ControlledSource<T>(Source<T> source, UpdateScenario scenario, String reg
 
       @Override
       public CompletableFuture<Long> fetchEndOffset(int partition) {
+        assertUnfinished(partition);
+        return reader.fetchEndOffset(partition);
+      }
+
+      @Override
+      public boolean hasUnreadRecords(int partition) {
+        assertUnfinished(partition);
+        return SourceReader.super.hasUnreadRecords(partition);
+      }
+
+      @Override
+      public String getLogIdentity(int partition) throws IOException {
+        assertUnfinished(partition);
+        return SourceReader.super.getLogIdentity(partition);
+      }
+
+      private void assertUnfinished(int partition) {
         if (finishedPartitions.contains(partition)) {
           throw new IllegalStateException("partition=" + partition + " has finished");
         }
-        return reader.fetchEndOffset(partition);
       }
 
       @Override

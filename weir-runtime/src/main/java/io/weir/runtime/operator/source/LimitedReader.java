@@ -210,7 +210,9 @@ final class LimitedReader implements SourceReader<Object> {
 
   @Override
   public boolean hasUnreadRecords(int partition) {
-    return !limits.hasLimits() && reader.hasUnreadRecords(partition);
+    return !limits.hasLimits()
+        && !closedPartitions.contains(partition)
+        && reader.hasUnreadRecords(partition);
   }
 
   @Override

@@ -24,6 +24,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partition without timestamps stops holding the watermark, and makes no correct record late. */
@@ -162,6 +163,57 @@ final class IdlePartitionTest {
     assertThat(closedStarts).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 12", "2, 0", "2, 12"})
+  void confirmsNoMisdatedLastRecordByARefutedJump(int parallelism, int precedingCount) {
+    startSequentialJob(parallelism);
+    appendHours(1, -216, -216 + precedingCount, -24);
+    appendHours(1, -216 + precedingCount, -192);
+    appendHours(2, -192, -168, -48);
+    appendHours(3, -168, -144);
+    assertThat(closedStarts).hasSize(4 * 24 - 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, -24, -48", "1, -48, -24", "2, -24, -48", "2, -48, -24"})
+  void confirmsNoMisdatedLastRecordByAnother(int parallelism, long firstHour, long secondHour) {
+    startSequentialJob(parallelism);
+    appendHours(1, -216, -192, firstHour);
+    appendHours(2, -192, -168, secondHour);
+    restartJob(0);
+    appendHours(3, -168, -144);
+    assertThat(closedStarts).hasSize(4 * 24 - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void confirmsNoMisdatedLastRecordByAnEarlierPartition(int parallelism) {
+    startSequentialJob(parallelism);
+    appendHours(1, -24, -23);
+    appendHours(2, -216, -192, -48);
+    appendHours(3, -192, -168);
+    assertThat(closedStarts).hasSize(3 * 24 - 1);
+  }
+
+  @Test
+  void confirmsAJumpToThePresentAfterALongStop() {
+    startSequentialJob(1);
+    partitions.get(0).add(queue.getMillis());
+    runFor(500);
+    restartJob(6);
+    assertThat(closedStarts).hasSize(24);
+  }
+
+  @Test
+  void confirmsNoMisdatedLastRecordThatHasTheTimeOfARestart() {
+    startSequentialJob(1);
+    partitions.get(0).add(queue.getMillis() + 330_000);
+    runFor(500);
+    restartJob(6);
+    appendHours(1, -216, -192);
+    assertThat(closedStarts).hasSize(2 * 24 - 1);
+  }
+
   @Test
   void followsTheClockOnceASequentialPartitionIsLive() {
     sequential = true;
@@ -196,6 +248,32 @@ final class IdlePartitionTest {
     partitions.get(0).add(time);
     runFor(5_000);
     assertThat(closedStarts).contains(time / 1000 * 1000);
+  }
+
+  private void startSequentialJob(int parallelism) {
+    sequential = true;
+    startJob(2, parallelism);
+    appendHours(0, -240, -216);
+  }
+
+  /** Appends a record per hour and then {@code lastHours}, and waits for the idle timeout. */
+  private void appendHours(int partition, long startHour, long endHour, long... lastHours) {
+    if (partition == partitions.size()) {
+      partitions.add(new ArrayList<>());
+    }
+    LongStream.concat(LongStream.range(startHour, endHour), LongStream.of(lastHours))
+        .forEach(hour -> partitions.get(partition).add(hour * HOUR));
+    runFor(8_000);
+  }
+
+  private void restartJob(int stopMinutes) {
+    var stop = cluster.callLeader(leader -> leader.stopJob("job"));
+    queue.runUntil(60_000, stop::isDone);
+    assertThat(stop).isCompleted();
+    LongStream.range(0, 2L * stopMinutes).forEach(_ -> runFor(30_000));
+    var resumption = cluster.callLeader(leader -> leader.updateJob("job", spec -> spec));
+    runFor(8_000);
+    assertThat(resumption).isCompleted();
   }
 
   private void runFor(long millis) {

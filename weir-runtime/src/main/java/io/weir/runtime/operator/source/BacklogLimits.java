@@ -12,12 +12,21 @@ import java.util.TreeMap;
  */
 public record BacklogLimits(
     Map<Integer, Long> limitByGroup, Map<String, MaxTimes> maxTimeBySource) {
-  /** The highest log time of some partitions, and the highest jump at which one became idle. */
-  public record MaxTimes(long logTime, long jumpTime) {
-    static final MaxTimes NONE = new MaxTimes(Times.UNKNOWN, Times.UNKNOWN);
+  /** The lowest time of an idle partition whose records are all undecided jumps. */
+  public record FirstJump(int partition, long time) {
+    static final FirstJump NONE = new FirstJump(-1, Times.UNKNOWN);
+
+    FirstJump mergeWith(FirstJump other) {
+      return partition > other.partition ? this : other;
+    }
+  }
+
+  /** The highest log time of some partitions, and the first jump of the last that has one. */
+  public record MaxTimes(long logTime, FirstJump firstJump) {
+    static final MaxTimes NONE = new MaxTimes(Times.UNKNOWN, FirstJump.NONE);
 
     MaxTimes mergeWith(MaxTimes other) {
-      return new MaxTimes(Math.max(logTime, other.logTime), Math.max(jumpTime, other.jumpTime));
+      return new MaxTimes(Math.max(logTime, other.logTime), firstJump.mergeWith(other.firstJump));
     }
   }
 

@@ -2,13 +2,17 @@ package io.weir.runtime.operator.source;
 
 import io.weir.api.EventTime;
 import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.source.BacklogLimits.FirstJump;
 import io.weir.runtime.operator.source.BacklogLimits.MaxTimes;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -18,12 +22,19 @@ import java.util.TreeSet;
  */
 final class SequentialPartitions {
   private static final String SECTION = "live-partitions";
+  private static final String JUMP_SECTION = "sequential-jumps";
 
   /** A lower lead over the other tasks' knowledge waits for a checkpoint that comes anyway. */
   private static final long MIN_REPORTED_LEAD_MILLIS = 1_000;
 
   /** The stored form. */
   record State(List<Integer> partitions) {}
+
+  /** A partition's highest undecided jump, and whether it had the present time when it was read. */
+  record ObservedJump(long time, boolean current) {}
+
+  /** The stored form of what {@link #observeJumps} has seen. */
+  record JumpState(List<Integer> startedPartitions, Map<Integer, ObservedJump> jumpByPartition) {}
 
   private final OperatorContext context;
   private final long maxLagMillis;
@@ -32,8 +43,12 @@ final class SequentialPartitions {
   /** By partition, the offset at the last end of its log if its time was current then. */
   private final Map<Integer, Long> currentOffsets = new HashMap<>();
 
+  /** The partitions in which the time of some record has been accepted. */
+  private final Set<Integer> startedPartitions = new HashSet<>();
+
+  private final Map<Integer, ObservedJump> jumpByPartition = new TreeMap<>();
+  private final NavigableMap<Integer, FirstJump> firstJumpByPartition = new TreeMap<>();
   private long ownTime = Times.UNKNOWN;
-  private long ownJumpTime = Times.UNKNOWN;
   private MaxTimes sharedTimes = MaxTimes.NONE;
 
   SequentialPartitions(OperatorContext context, long latenessMillis) {
@@ -43,10 +58,17 @@ final class SequentialPartitions {
         .flatMap(section -> section.value().partitions().stream())
         .filter(context::ownsPartition)
         .forEach(livePartitions::add);
+    for (var section : context.restored().readSections(JUMP_SECTION, JumpState.class)) {
+      startedPartitions.addAll(section.value().startedPartitions());
+      jumpByPartition.putAll(section.value().jumpByPartition());
+    }
+    startedPartitions.removeIf(partition -> !context.ownsPartition(partition));
+    jumpByPartition.keySet().removeIf(partition -> !context.ownsPartition(partition));
   }
 
   /** Call it after a poll. {@code hasMore} is true if that may have ended within a backlog. */
   void observePartitions(List<SourcePartition> partitions, boolean hasMore) {
+    observeJumps(partitions);
     long minCurrentTime = Times.subtractMillis(context.scheduler().getEpochMillis(), maxLagMillis);
     for (SourcePartition partition : partitions) {
       ownTime = Math.max(ownTime, partition.logTime);
@@ -63,23 +85,56 @@ final class SequentialPartitions {
     }
   }
 
+  /** Compares new jumps with the wall clock, and removes those that have been decided. */
+  void observeJumps(List<SourcePartition> partitions) {
+    long nowMillis = context.scheduler().getEpochMillis();
+    for (SourcePartition partition : partitions) {
+      long time = partition.jumps.getMaxJumpTime();
+      ObservedJump previous = jumpByPartition.get(partition.index);
+      if (previous != null && previous.time() != time) {
+        jumpByPartition.remove(partition.index);
+      }
+      if (time != Times.UNKNOWN) {
+        boolean current =
+            time >= Times.subtractMillis(nowMillis, maxLagMillis)
+                && time <= Times.addMillis(nowMillis, maxLagMillis);
+        jumpByPartition.putIfAbsent(partition.index, new ObservedJump(time, current));
+      }
+      if (partition.jumps.hasAcceptedTime()) {
+        startedPartitions.add(partition.index);
+      }
+      FirstJump firstJump = firstJumpByPartition.get(partition.index);
+      if (firstJump != null
+          && (partition.jumps.hasAcceptedTime()
+              || firstJump.time() != partition.jumps.getMinJumpTime())) {
+        firstJumpByPartition.remove(partition.index);
+      }
+    }
+  }
+
   /**
    * Confirms the jumps of an idle {@code partition} up to {@code clockTime}. The clock is no
-   * evidence for an old timestamp, so an implausible jump waits for a later time in another
-   * partition.
+   * evidence for an old timestamp, so an implausible jump waits until the source's log time reaches
+   * it, or a later partition starts after it.
    */
   void confirmJumps(SourcePartition partition, long clockTime) {
-    long jumpTime = partition.jumps.getMaxJumpTime();
-    if (jumpTime <= clockTime) {
-      ownJumpTime = Math.max(ownJumpTime, jumpTime);
+    ObservedJump jump = jumpByPartition.get(partition.index);
+    if (jump == null) {
+      return;
     }
-    long readMillis =
-        context.scheduler().getEpochMillis()
-            - partition.measureSilenceMillis(context.scheduler().getNanoTime());
-    boolean current =
-        jumpTime >= Times.subtractMillis(readMillis, maxLagMillis)
-            && jumpTime <= Times.addMillis(readMillis, maxLagMillis);
-    if (current || jumpTime < Math.max(ownJumpTime, sharedTimes.jumpTime())) {
+    long minJumpTime = partition.jumps.getMinJumpTime();
+    if (minJumpTime <= clockTime && !startedPartitions.contains(partition.index)) {
+      firstJumpByPartition.putIfAbsent(
+          partition.index, new FirstJump(partition.index, minJumpTime));
+    }
+    FirstJump successor = getOwnTimes().firstJump();
+    FirstJump shared = sharedTimes.firstJump();
+    // A checkpoint can return a jump of this task that has since been refuted.
+    if (shared.partition() > successor.partition() && !context.ownsPartition(shared.partition())) {
+      successor = shared;
+    }
+    if (jump.current()
+        || (partition.index < successor.partition() && jump.time() < successor.time())) {
       partition.jumps.confirmRunThrough(clockTime);
     } else {
       partition.jumps.confirmPlausibleJumps(clockTime);
@@ -95,7 +150,11 @@ final class SequentialPartitions {
 
   /** Returns the highest times of this task's partitions. */
   MaxTimes getOwnTimes() {
-    return new MaxTimes(ownTime, ownJumpTime);
+    return new MaxTimes(
+        ownTime,
+        firstJumpByPartition.isEmpty()
+            ? FirstJump.NONE
+            : firstJumpByPartition.lastEntry().getValue());
   }
 
   /** Takes the highest result of {@link #getOwnTimes} among all tasks. */
@@ -107,10 +166,14 @@ final class SequentialPartitions {
   boolean needsSnapshot() {
     return context.vertex().parallelism() > 1
         && (Times.subtractMillis(ownTime, MIN_REPORTED_LEAD_MILLIS) > sharedTimes.logTime()
-            || ownJumpTime > sharedTimes.jumpTime());
+            || !sharedTimes.mergeWith(getOwnTimes()).firstJump().equals(sharedTimes.firstJump()));
   }
 
   void writeSnapshot(SnapshotWriter snapshot) {
     snapshot.putSection(SECTION, State.class, new State(List.copyOf(livePartitions)));
+    snapshot.putSection(
+        JUMP_SECTION,
+        JumpState.class,
+        new JumpState(List.copyOf(startedPartitions), new TreeMap<>(jumpByPartition)));
   }
 }

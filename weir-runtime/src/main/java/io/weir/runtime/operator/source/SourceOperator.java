@@ -231,6 +231,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     emitter.spilled.writeSnapshot(snapshot);
     floor.writeSnapshot(snapshot);
     if (sequential != null) {
+      if (!storedJumps.hasRestoredRuns()) {
+        sequential.observeJumps(partitions);
+      }
       sequential.writeSnapshot(snapshot);
     }
     if (shared != null) {

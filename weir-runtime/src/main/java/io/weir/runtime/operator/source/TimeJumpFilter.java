@@ -69,6 +69,7 @@ final class TimeJumpFilter {
   private long minJumpTime = Times.END;
   private long maxJumpTime = Times.UNKNOWN;
   private long heldBytes;
+  private boolean acceptedTime;
 
   /** True if the run has a record that is no jump, and is consistent with its first jump. */
   private boolean supported;
@@ -342,6 +343,16 @@ final class TimeJumpFilter {
     confirmRunThrough(Times.END);
   }
 
+  /** Returns true if the time of some record has been accepted since the task's start. */
+  boolean hasAcceptedTime() {
+    return acceptedTime;
+  }
+
+  /** Returns the time of the lowest undecided jump, or {@link Times#END}. */
+  long getMinJumpTime() {
+    return minJumpTime;
+  }
+
   /** Returns the time of the highest undecided jump, or {@link Times#UNKNOWN}. */
   long getMaxJumpTime() {
     return maxJumpTime;
@@ -379,6 +390,7 @@ final class TimeJumpFilter {
 
   private void acceptEntry(Entry entry, long time) {
     if (time != NO_TIME) {
+      acceptedTime = true;
       refutations = refutations.addStaleRecord();
       replayStartTime = Times.END;
       advanceLogTime(time);

@@ -150,10 +150,12 @@ final class RequestProgress {
           || hasElapsed(phaseMillis, OPTIONAL_PUBLICATION_MILLIS);
     }
     long byteCount = job.reports().sumUnpublishedBytes();
-    if (byteCount != unpublishedBytes) {
-      unpublishedBytes = byteCount;
+    // Further input raises the count, also that of a sink that publishes nothing.
+    if (byteCount < unpublishedBytes
+        || (byteCount > unpublishedBytes && job.reports().findPublicationStall() == null)) {
       publicationMillis = clockMillis.getAsLong();
     }
+    unpublishedBytes = byteCount;
     return hasElapsed(publicationMillis, PUBLICATION_TIMEOUT_MILLIS);
   }
 

@@ -69,7 +69,7 @@ final class VersionHistory {
     Predicate<Version> isKept =
         version -> version.logTime < minTime || version.logTime > maxTime || !filter.test(version);
     for (int index = findSegmentIndex(maxTime); index >= findSegmentIndex(minTime); index--) {
-      List<Version> versions = getSegment(index).versions;
+      List<Version> versions = peekSegment(index).versions;
       List<Version> kept = versions.stream().filter(isKept).toList();
       if (kept.size() == versions.size()) {
         continue;
@@ -113,7 +113,7 @@ final class VersionHistory {
   /** Returns the last version of {@code origin} below {@code logTime}, even if it is pruned. */
   @Nullable Version findPreviousVersion(int origin, long logTime) {
     for (int index = findSegmentIndex(logTime); index >= 0; index--) {
-      for (Version version : getSegment(index).versions.reversed()) {
+      for (Version version : peekSegment(index).versions.reversed()) {
         if (version.origin == origin && version.logTime < logTime) {
           return version;
         }
@@ -183,8 +183,7 @@ final class VersionHistory {
     var lastByOrigin = new HashMap<Integer, Version>();
     int lastIndex = findSegmentIndex(minTime);
     for (int index = 0; index <= lastIndex; index++) {
-      VersionSegment cached = segments[index];
-      VersionSegment segment = cached != null ? cached : storage.readSegment(key, starts[index]);
+      VersionSegment segment = peekSegment(index);
       segment
           .versions
           .subList(0, segment.countVersionsThrough(minTime))
@@ -219,6 +218,12 @@ final class VersionHistory {
       cacheSegment(index, segment);
     }
     return segment;
+  }
+
+  /** Caches nothing, since a scan can cover more than the heap holds. */
+  private VersionSegment peekSegment(int index) {
+    VersionSegment cached = segments[index];
+    return cached != null ? cached : storage.readSegment(key, starts[index]);
   }
 
   private void cacheSegment(int index, @Nullable VersionSegment segment) {

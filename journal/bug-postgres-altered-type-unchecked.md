@@ -7,4 +7,4 @@
 - **Rejected.** Repeating the whole check in the writer would stop a job of 0.2.0 that writes seconds. Comparing only in memory would forget the alteration at the restart that the failure causes. So the writer's id stores the count of such components, which may not rise (`WriterId`).
 - **Test.** `StoredValueTest.refusesRowsWhileACompositeFieldIsRenamed`, `stopsPublishingWhileAnAlteredColumnHasNoUnit` and `continuesAJobOfAnEarlierReleaseThatWritesSeconds`.
 - **Cost.** Each transaction also reads the columns' types, and each claim reads the progress twice.
-- **Not covered.** An interval that loses its unit before this release first claims the shard. Also, no table lock excludes `ALTER TYPE`, so a rename during a publication's single request may be noticed only by the next one.
+- **Not covered.** An interval that loses its unit before this release first claims the shard. A rename during a publication has [its own fix](bug-postgres-migration-drops-field.md).

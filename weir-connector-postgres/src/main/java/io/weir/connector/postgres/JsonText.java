@@ -6,6 +6,8 @@ import io.weir.codec.json.Json;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.StringJoiner;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Edits compact JSON text, and keeps the spelling of all other values. Not thread-safe. */
 final class JsonText {
@@ -15,6 +17,16 @@ final class JsonText {
   }
 
   record Envelope(String text) {}
+
+  /** Matches a quote, a surrogate pair's escapes, another escape, or an unsigned number. */
+  private static final Pattern TOKEN =
+      Pattern.compile(
+          "\"|\\\\(?:ud[89ab]..\\\\ud[c-f]..|(?<unsupported>u0000|ud[89a-f])|.)"
+              + "|(?<integer>[0-9]+)\\.?(?<fraction>[0-9]*)(?:e(?<exponent>[+-]?[0-9]+))?",
+          Pattern.CASE_INSENSITIVE);
+
+  private static final int MAX_NUMERIC_INTEGER_DIGITS = 131_072;
+  private static final int MAX_NUMERIC_FRACTION_DIGITS = 16_383;
 
   private final Decoder<Envelope> decoder = Json.createDecoder(Envelope.class, TableMapping.NAMING);
 
@@ -35,7 +47,10 @@ final class JsonText {
     return members.toString();
   }
 
-  /** Returns the content of the string {@code json} if it is one object or array, or else json. */
+  /**
+   * Returns the content of the string {@code json} if it is one object or array that {@code jsonb}
+   * accepts, or else json.
+   */
   String unquoteDocument(String json) {
     String content = decodeString(json);
     String stripped = content.stripLeading();
@@ -44,7 +59,7 @@ final class JsonText {
     }
     try {
       decodeEnvelope("\"\",\"skipped\":" + content);
-      return findValueEnd(content, 0) == content.length() ? content : json;
+      return findValueEnd(content, 0) == content.length() && fitsJsonb(content) ? content : json;
     } catch (MalformedRecordException _) {
       return json;
     }
@@ -66,6 +81,27 @@ final class JsonText {
       index += text.charAt(index) == '\\' ? 2 : 1;
     }
     return index;
+  }
+
+  /** Returns false if the valid {@code json} has a NUL, a lone surrogate or a numeric overflow. */
+  private static boolean fitsJsonb(String json) {
+    boolean quoted = false;
+    Matcher token = TOKEN.matcher(json);
+    while (token.find()) {
+      quoted ^= json.charAt(token.start()) == '"';
+      if (token.group("unsupported") != null) {
+        return false;
+      }
+      if (!quoted && token.group("integer") != null) {
+        String exponentText = token.group("exponent");
+        double exponent = exponentText == null ? 0 : Double.parseDouble(exponentText);
+        if (token.group("integer").length() + exponent > MAX_NUMERIC_INTEGER_DIGITS
+            || token.group("fraction").length() - exponent > MAX_NUMERIC_FRACTION_DIGITS) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   private static int findValueEnd(String text, int start) {

@@ -31,7 +31,8 @@ record TableCatalog(
   /**
    * Returns this record as JSON text, for the table's name. It locks no table, as {@code
    * pg_partition_tree} would. No catalog column names the table that stores a view's rows; it is
-   * the first other relation in the parse tree of the view's query.
+   * the first other relation in the parse tree of the view's query. A field's name comes from the
+   * catalog cache, as in a conversion, since the transaction's snapshot can precede a rename.
    */
   static final String DESCRIBE_TABLE =
       """
@@ -78,7 +79,9 @@ record TableCatalog(
             SELECT json_build_object('id', id::bigint, 'element_id', typelem::bigint,
               'base_id', typbasetype::bigint, 'output_function', typoutput::text,
               'modifier', typtypmod, 'fields', ARRAY(
-                SELECT json_build_object('name', attname, 'type_id', atttypid::bigint, 'modifier', atttypmod)
+                SELECT json_build_object(
+                  'name', (pg_identify_object_as_address('pg_class'::regclass, attrelid, attnum)).object_names[3],
+                  'type_id', atttypid::bigint, 'modifier', atttypmod)
                 FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped
                 ORDER BY attnum))
             FROM pg_type WHERE oid = id)
@@ -155,6 +158,10 @@ record TableCatalog(
 
   /** One field of a composite type. The {@code modifier} holds an interval's unit. */
   record Field(String name, long typeId, int modifier) {}
+
+  boolean hasCompositeType() {
+    return types.stream().anyMatch(DataType::isComposite);
+  }
 
   static String fetchDescription(Session session, String table) throws SQLException {
     List<List<String>> rows = session.executeSql(DESCRIBE_TABLE, table);

@@ -3,6 +3,7 @@ package io.weir.connector.postgres;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses, at submission, a table that would refuse every row. It writes no row. */
 final class TableCheck {
@@ -129,17 +131,18 @@ final class TableCheck {
   }
 
   private static List<String> listUnitlessIntervals(
-      Session session, String pathPrefix, Map<String, String> sqlTypes, Class<?> recordType)
+      Session session, String pathPrefix, Map<String, String> sqlTypes, Type containerType)
       throws SQLException {
     var defects = new ArrayList<String>();
-    for (var component : TableMapping.mapColumns(recordType).entrySet()) {
-      String sqlType = sqlTypes.get(component.getKey());
-      if (sqlType == null) {
+    for (var field : sqlTypes.entrySet()) {
+      Type type = findMemberType(containerType, field.getKey());
+      if (type == null) {
         continue;
       }
-      String path = pathPrefix + component.getKey();
-      Type type = component.getValue().getGenericType();
-      if (getElementType(type) instanceof Class<?> nested && nested.isRecord()) {
+      String sqlType = field.getValue();
+      String path = pathPrefix + field.getKey();
+      Type nested = getElementType(type);
+      if (createSamples(nested).contains("{}")) {
         defects.addAll(
             listUnitlessIntervals(session, path + ".", fetchFieldTypes(session, sqlType), nested));
       } else if (createSamples(type).stream().anyMatch(sample -> sample.matches("\\[*[0-9].*"))
@@ -151,6 +154,18 @@ final class TableCheck {
       }
     }
     return defects;
+  }
+
+  /** Returns the type of a map's values, or of a record's component for the field {@code name}. */
+  private static @Nullable Type findMemberType(Type containerType, String name) {
+    if (containerType instanceof ParameterizedType generic && generic.getRawType() == Map.class) {
+      return generic.getActualTypeArguments()[1];
+    }
+    RecordComponent component =
+        containerType instanceof Class<?> raw && raw.isRecord()
+            ? TableMapping.mapColumns(raw).get(name)
+            : null;
+    return component == null ? null : component.getGenericType();
   }
 
   /** Returns the type of the innermost elements of a list, or any other {@code type} itself. */

@@ -11,7 +11,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +25,16 @@ final class TableWriter implements SinkWriter {
 
   /** The time for repeated updates of one row in one transaction is quadratic in their count. */
   private static final int MAX_TRANSACTION_BYTES = 512 * 1024;
+
+  /**
+   * Aborts the transaction, by reading an undefined setting, if the table's types differ from those
+   * in a description. It follows the inserts, since none of their locks excludes ALTER TYPE.
+   */
+  private static final String CHECK_TYPES =
+      """
+      SELECT current_setting('weir.composite_type_was_altered')
+      WHERE (%s)::jsonb -> 'types' <> ?::jsonb -> 'types'"""
+          .formatted(TableCatalog.DESCRIBE_TABLE);
 
   private final Session session;
   private final TableMapping mapping;
@@ -213,13 +222,14 @@ final class TableWriter implements SinkWriter {
     boolean advanced;
     try {
       if (batches.size() == 1 && diverter == null && session.sendsOneRequest()) {
-        String json = createArray(transaction.rows());
-        advanced =
-            !session
-                .executeTransaction(
-                    lock + createInsert(transaction.rows(), advance),
-                    Stream.concat(parameters.stream(), Stream.of(json)).toArray())
-                .isEmpty();
+        String sql = lock + createInsert(transaction.rows(), advance);
+        var requestParameters = new ArrayList<>(parameters);
+        requestParameters.add(createArray(transaction.rows()));
+        if (catalog.hasCompositeType()) {
+          sql += "; " + CHECK_TYPES;
+          requestParameters.addAll(List.of(catalog.table(), description));
+        }
+        advanced = !session.executeTransaction(sql, requestParameters.toArray()).isEmpty();
       } else {
         advanced = insertBatches(lock + advance, parameters, batches, diverter);
       }
@@ -259,13 +269,8 @@ final class TableWriter implements SinkWriter {
           insertAcceptedRows(batch, refused);
         }
       }
-      // The table's lock does not exclude ALTER TYPE.
-      if (catalog.types().stream().anyMatch(TableCatalog.DataType::isComposite)
-          && !TableCatalog.parseDescription(TableCatalog.fetchDescription(session, catalog.table()))
-              .types()
-              .equals(catalog.types())) {
-        session.executeSql("ROLLBACK");
-        return false;
+      if (catalog.hasCompositeType()) {
+        session.executeSql(CHECK_TYPES, catalog.table(), description);
       }
       if (diverter != null && !refused.isEmpty()) {
         diverter.divertRecords(refused);

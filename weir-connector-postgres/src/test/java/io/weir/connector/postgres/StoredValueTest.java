@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The table gets the values of the records, also across updates and alterations. */
@@ -294,6 +295,66 @@ class StoredValueTest extends TableTest {
     assertThat(server.executeSql("SELECT readings[1] FROM target")).containsExactly("(a,1,2)");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "true, read\\%20committed",
+    "true, serializable",
+    "false, serializable",
+    "false, serializable&preferQueryMode=simple"
+  })
+  void refusesRowsAfterAFieldRenameThatAPublicationWaitsFor(boolean constrained, String options)
+      throws Exception {
+    record Latest(long id, Reading reading) {}
+    server.executeSql(
+        """
+        CREATE TYPE reading AS (meter text, time bigint, energy float8);
+        CREATE TABLE target (id bigint PRIMARY KEY %s, reading reading)"""
+            .formatted(constrained ? "CHECK (id > 0)" : ""));
+    String url = server.getUrl() + "&options=-c%20default_transaction_isolation=" + options;
+    SinkWriter writer = openWriter(PostgresSink.ofUpsert(url, "target", Latest.class, "id"));
+    List<byte[]> chunks = List.of(createChunk(new Latest(1, new Reading("a", 1, 2))));
+    try (var executor = Executors.newSingleThreadExecutor();
+        var connection = DriverManager.getConnection(server.getUrl());
+        var statement = connection.createStatement()) {
+      statement.execute("BEGIN; ALTER TYPE reading RENAME ATTRIBUTE energy TO power");
+      var publication =
+          executor.submit(
+              () -> {
+                writer.publishChunks(chunks, 1);
+                return true;
+              });
+      while (!publication.isDone()
+          && server.executeSql("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty()) {
+        Thread.sleep(10);
+      }
+      statement.execute("COMMIT");
+      assertThatThrownBy(publication::get).hasMessageContaining("has no field=energy");
+    }
+    server.executeSql("ALTER TYPE reading RENAME ATTRIBUTE power TO energy");
+    writer.publishChunks(chunks, 1);
+    assertThat(server.executeSql("SELECT reading FROM target")).containsExactly("(a,1,2)");
+  }
+
+  @Test
+  void continuesAnAcceptedJobThatWritesSecondsInAMap() throws Exception {
+    record Durations(Map<String, Long> totals, List<Map<String, Reading>> history) {}
+    server.executeSql(
+        """
+        CREATE TYPE totals AS (outage interval); CREATE TYPE reading AS (meter text, time interval, energy float8);
+        CREATE TYPE entry AS (latest reading); CREATE TABLE target (totals totals, history entry[])""");
+    Sink<Durations> sink = createAppendSink(Durations.class);
+    var durations =
+        new Durations(Map.of("outage", 90L), List.of(Map.of("latest", new Reading("a", 1, 2))));
+
+    publishRecords(sink, durations);
+    publishRecords(sink, durations);
+
+    assertThat(server.executeSql("SELECT (totals).outage + (history[1]).latest.time FROM target"))
+        .containsExactly("00:01:31", "00:01:31");
+    assertThatThrownBy(sink::fetchPartitionCount)
+        .hasMessageContainingAll("column=totals.outage", "column=history.latest.time", "no unit");
+  }
+
   @Test
   void stopsPublishingWhileAnAlteredColumnHasNoUnit() throws Exception {
     server.executeSql("CREATE TABLE target (meter text, time bigint, energy float8)");
@@ -380,6 +441,14 @@ class StoredValueTest extends TableTest {
                 "[INFO] a",
                 "{},\"tags\":1",
                 "{}}",
+                "{\"a\":\"\\u0000\"}",
+                "[\"\\\\u0000\", \"\\uD83D\\ude00\", \"1e999999\"]",
+                "[\"\\ud83d\"]",
+                "[\"\\uDE00\"]",
+                "[1e131071, -1.5E-16382]",
+                "[1e131072]",
+                "[-1.5E-16383]",
+                "[1e99999999999]",
                 "\f[]",
                 " {\"a\":\n[1, \"ä\\\"\\\\\"]} "));
     List<String> tokens =

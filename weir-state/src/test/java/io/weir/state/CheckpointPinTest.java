@@ -156,7 +156,7 @@ final class CheckpointPinTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"corrupt", "truncated", "missing"})
+  @ValueSource(strings = {"corrupt", "zeroed", "truncated", "missing"})
   void collectsWhatIsNewerThanADamagedSavepoint(String damage) throws IOException {
     try (var scheduler = new ThreadScheduler("test", 1);
         var cluster = new DirectoryStore(directory)) {
@@ -165,7 +165,13 @@ final class CheckpointPinTest {
       cluster.deleteObjects(List.of(PIN, CHECKPOINT));
       bytes[bytes.length - 1] ^= 1;
       if (!damage.equals("missing")) {
-        cluster.putIfAbsent(CHECKPOINT, damage.equals("corrupt") ? bytes : Arrays.copyOf(bytes, 2));
+        cluster.putIfAbsent(
+            CHECKPOINT,
+            switch (damage) {
+              case "corrupt" -> bytes;
+              case "zeroed" -> new byte[bytes.length];
+              default -> Arrays.copyOf(bytes, 2);
+            });
       }
       JobStorage storage =
           new StateBackend(cluster, directory.resolve("local"), 1 << 20, scheduler).openJob(JOB_ID);

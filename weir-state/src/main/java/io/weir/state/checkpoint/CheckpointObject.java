@@ -95,6 +95,7 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
   static Index readIndex(ObjectStore store, String name) throws IOException {
     var bytes = new byte[HEADER_BYTES];
     store.readRange(name, 0, ByteBuffer.wrap(bytes));
+    Checksums.verifyChecksum(bytes, 0, HEADER_CHECKSUM, Bytes.getInt(bytes, HEADER_CHECKSUM), name);
     var header = new ByteReader(bytes);
     int version = header.readInt();
     if (version != FORMAT_VERSION) {
@@ -106,7 +107,6 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
               + ", and this release reads "
               + FORMAT_VERSION);
     }
-    Checksums.verifyChecksum(bytes, 0, HEADER_CHECKSUM, Bytes.getInt(bytes, HEADER_CHECKSUM), name);
     byte[] index = readRange(store, name, header.readLong(), header.readInt());
     Checksums.verifyChecksum(index, 0, index.length, header.readInt(), name);
     return INDEX_CODEC.fromBytes(index);

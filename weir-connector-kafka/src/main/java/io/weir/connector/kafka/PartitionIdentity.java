@@ -31,8 +31,11 @@ record PartitionIdentity(
    */
   record TimestampBound(long startOffset, long maxTimestamp) {}
 
-  /** The last stable offset was at most {@code offset} at the wall-clock {@code timeMillis}. */
-  record EndSample(long offset, long timeMillis) {}
+  /**
+   * The last stable offset was at most {@code offset} at the wall-clock {@code timeMillis}, and
+   * {@code delete.retention.ms} was {@code retentionMillis}.
+   */
+  record EndSample(long offset, long timeMillis, long retentionMillis) {}
 
   static PartitionIdentity parseText(String text) {
     String[] fields = text.split(" ", 9);
@@ -53,9 +56,10 @@ record PartitionIdentity(
             : new TimestampBound(Long.parseLong(fields[6]), Long.parseLong(fields[7])),
         fields.length < 9 ? null : fields[8],
         header.length < 2 ? -1 : Long.parseLong(header[1]),
-        header.length < 4
+        header.length < 5
             ? null
-            : new EndSample(Long.parseLong(header[2]), Long.parseLong(header[3])));
+            : new EndSample(
+                Long.parseLong(header[2]), Long.parseLong(header[3]), Long.parseLong(header[4])));
   }
 
   PartitionIdentity withTopicId(Uuid id) {
@@ -100,7 +104,12 @@ record PartitionIdentity(
                         + groupOffset
                         + (endSample == null
                             ? ""
-                            : "," + endSample.offset + "," + endSample.timeMillis),
+                            : ","
+                                + endSample.offset
+                                + ","
+                                + endSample.timeMillis
+                                + ","
+                                + endSample.retentionMillis),
                     lastBatch.leaderEpoch(),
                     lastBatch.baseOffset(),
                     lastBatch.lastOffset(),

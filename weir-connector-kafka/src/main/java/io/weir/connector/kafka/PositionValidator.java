@@ -217,7 +217,7 @@ final class PositionValidator {
           cursor,
           Reason.LOG_CHANGED,
           Math.max(unverifiedOffset, batch.baseOffset()),
-          "cannot be verified: compaction has removed the batch before it, and group=%s has %s, so the batch at offset=%d may be unread. Unless Kafka was restored from a backup, the log is intact, and accept-log continues without a loss"
+          "cannot be verified: compaction has removed the batch before it, and group=%s has %s, so the batch at offset=%d may be unread. Unless Kafka was restored from a backup, the log is intact, and accept-log skips none of its records"
               .formatted(
                   readerGroup,
                   committedOffset < 0 ? "no offset" : "only offset=" + committedOffset,

@@ -25,12 +25,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class TombstoneExpiry {
   private static final int MAX_SAMPLE_COUNT = 32;
+  private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Kafka's default, for a reader without the permission {@code DescribeConfigs}. */
   private static final String DEFAULT_RETENTION_MILLIS = "86400000";
 
   /** In the order of their offsets. The offsets before the first sample predate the first read. */
   private final List<EndSample> samples = new ArrayList<>();
+
+  private long retentionMillis;
+  private long refreshNanos = System.nanoTime();
 
   synchronized void addSample(EndSample sample) {
     samples.removeIf(each -> each.offset() >= sample.offset());
@@ -68,6 +72,25 @@ final class TombstoneExpiry {
       PartitionCursor cursor,
       FetchResponseData.PartitionData data)
       throws IOException {
+    String gap = describeExpiredGap(client, topic, cursor, data);
+    if (gap != null) {
+      throw new UncheckedIOException(
+          new InvalidPositionException(cursor.partition, Reason.TOMBSTONES_REMOVED, gap));
+    }
+    if (data.lastStableOffset() >= cursor.offset) {
+      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - cursor.requestNanos);
+      long timeMillis = System.currentTimeMillis() - elapsedMillis;
+      addSample(new EndSample(data.lastStableOffset(), timeMillis, fetchRetention(client, topic)));
+    }
+  }
+
+  /** Returns null unless {@code data} has a gap that may have held an expired tombstone. */
+  @Nullable String describeExpiredGap(
+      BrokerClient client,
+      String topic,
+      PartitionCursor cursor,
+      FetchResponseData.PartitionData data)
+      throws IOException {
     long nextOffset = cursor.offset;
     for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
       if (nextOffset >= cursor.endOffset) {
@@ -77,15 +100,13 @@ final class TombstoneExpiry {
           lacksUnreadRecords(cursor, batch) ? batch.nextOffset() : batch.baseOffset();
       EndSample sample = findSample(nextOffset, Math.min(gapEndOffset, cursor.endOffset));
       if (sample != null) {
-        checkGapAge(client, topic, cursor.partition, Math.max(nextOffset, sample.offset()), sample);
-        break; // No later gap is older.
+        // No later gap is older.
+        return describeExpiry(
+            client, topic, cursor.partition, Math.max(nextOffset, sample.offset()), sample);
       }
       nextOffset = Math.max(nextOffset, batch.nextOffset());
     }
-    if (data.lastStableOffset() >= cursor.offset) {
-      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - cursor.requestNanos);
-      addSample(new EndSample(data.lastStableOffset(), System.currentTimeMillis() - elapsedMillis));
-    }
+    return null;
   }
 
   /** The gaps of a partly read batch that has not changed since were checked at that time. */
@@ -110,26 +131,30 @@ final class TombstoneExpiry {
     return result;
   }
 
-  private static void checkGapAge(
+  private @Nullable String describeExpiry(
       BrokerClient client, String topic, int partition, long offset, EndSample sample)
       throws IOException {
-    long ageMillis = System.currentTimeMillis() - sample.timeMillis();
-    long retentionMillis =
-        Long.parseLong(
-            TopicDefinition.fetchConfiguration(client, topic)
-                .getOrDefault(TopicConfig.DELETE_RETENTION_MS_CONFIG, DEFAULT_RETENTION_MILLIS));
-    if (ageMillis > retentionMillis) {
-      throw new UncheckedIOException(
-          new InvalidPositionException(
-              partition,
-              Reason.TOMBSTONES_REMOVED,
-              "compaction has removed unread records at or after offset=%d of topic=%s partition=%d. They may date from %s, more than delete.retention.ms=%d ago, so a tombstone among them may have expired"
-                  .formatted(
-                      offset,
-                      topic,
-                      partition,
-                      Instant.ofEpochMilli(sample.timeMillis()),
-                      retentionMillis)));
+    // The cleaner may have run under either setting.
+    long minRetentionMillis = Math.min(sample.retentionMillis(), fetchRetention(client, topic));
+    return System.currentTimeMillis() - sample.timeMillis() <= minRetentionMillis
+        ? null
+        : "compaction has removed unread records at or after offset=%d of topic=%s partition=%d. They may date from %s, more than delete.retention.ms=%d ago, so a tombstone among them may have expired"
+            .formatted(
+                offset,
+                topic,
+                partition,
+                Instant.ofEpochMilli(sample.timeMillis()),
+                minRetentionMillis);
+  }
+
+  private long fetchRetention(BrokerClient client, String topic) throws IOException {
+    if (System.nanoTime() - refreshNanos >= 0) {
+      retentionMillis =
+          Long.parseLong(
+              TopicDefinition.fetchConfiguration(client, topic)
+                  .getOrDefault(TopicConfig.DELETE_RETENTION_MS_CONFIG, DEFAULT_RETENTION_MILLIS));
+      refreshNanos = System.nanoTime() + REFRESH_INTERVAL_NANOS;
     }
+    return retentionMillis;
   }
 }

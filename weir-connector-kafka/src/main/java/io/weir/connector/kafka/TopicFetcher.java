@@ -3,6 +3,7 @@ package io.weir.connector.kafka;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.InvalidPositionException;
 import io.weir.api.connector.SourceReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -410,6 +411,32 @@ final class TopicFetcher {
     }
   }
 
+  private boolean checkPosition(
+      BrokerClient client,
+      TopicLayout layout,
+      PartitionCursor cursor,
+      FetchResponseData.PartitionData data)
+      throws IOException {
+    try {
+      return validator.checkResponse(client, layout, cursor, data);
+    } catch (UncheckedIOException exception) {
+      // The repair of the position also discards the evidence of an expired tombstone.
+      if (readsTombstones
+          && exception.getCause() instanceof InvalidPositionException invalid
+          && cursor.tombstoneExpiry.describeExpiredGap(client, topic, cursor, data)
+              instanceof String gap) {
+        throw new UncheckedIOException(
+            new InvalidPositionException(
+                cursor.partition,
+                invalid.getReason(),
+                invalid.getResumeOffset(),
+                "%s. In addition, %s: first write the tombstones of that period again"
+                    .formatted(invalid.getMessage(), gap)));
+      }
+      throw exception;
+    }
+  }
+
   private void acceptData(
       BrokerClient client,
       TopicLayout layout,
@@ -418,7 +445,7 @@ final class TopicFetcher {
       throws IOException {
     FetchedBatches fetched;
     try {
-      if (!validator.checkResponse(client, layout, cursor, data)) {
+      if (!checkPosition(client, layout, cursor, data)) {
         return;
       }
       if (readsTombstones) {

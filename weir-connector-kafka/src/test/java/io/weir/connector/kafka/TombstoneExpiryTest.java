@@ -52,6 +52,28 @@ final class TombstoneExpiryTest {
   }
 
   @Test
+  void refusesAGapAfterTheRetentionWasRaised() {
+    advanceTime(2 * RETENTION_MILLIS);
+    setRetention(10 * RETENTION_MILLIS);
+
+    assertRefusal();
+  }
+
+  @Test
+  void reportsAGapTogetherWithAnInvalidPosition() {
+    advanceTime(2 * RETENTION_MILLIS);
+    var builder =
+        MemoryRecords.builder(
+            ByteBuffer.allocate(256), Compression.NONE, TimestampType.CREATE_TIME, 0);
+    builder.appendWithOffset(3, 0, null, new byte[1]);
+    MemoryRecords batch = builder.build();
+    broker.batches = _ -> batch;
+
+    assertThatThrownBy(() -> readValues(source, 1))
+        .hasMessageContainingAll("truncated and written again", "write the tombstones");
+  }
+
+  @Test
   void refusesAGapInsideABatch() {
     advanceTime(2 * RETENTION_MILLIS);
     var builder =
@@ -113,7 +135,9 @@ final class TombstoneExpiryTest {
   @Test
   @ExpectedFailure("expired-tombstone-keeps-key")
   void refusesAGapThatAppearsDuringALongFirstRead() {
-    identity = identity.withEndSample(new EndSample(4, identity.endSample().timeMillis()));
+    identity =
+        identity.withEndSample(
+            new EndSample(4, identity.endSample().timeMillis(), RETENTION_MILLIS));
     advanceTime(2 * RETENTION_MILLIS);
 
     assertRefusal();
@@ -125,7 +149,7 @@ final class TombstoneExpiryTest {
     long lag = 1000;
     var expiry = new TombstoneExpiry();
     for (long time = 0; time < 20 * lag; time++) {
-      expiry.addSample(new EndSample(time, time));
+      expiry.addSample(new EndSample(time, time, RETENTION_MILLIS));
       long position = Math.max(0, time - lag);
       EndSample sample = expiry.findSample(position, position + 1);
       expiry.advanceOffset(position);
@@ -143,7 +167,9 @@ final class TombstoneExpiryTest {
 
   private void advanceTime(long millis) {
     EndSample sample = identity.endSample();
-    identity = identity.withEndSample(new EndSample(sample.offset(), sample.timeMillis() - millis));
+    identity =
+        identity.withEndSample(
+            new EndSample(sample.offset(), sample.timeMillis() - millis, sample.retentionMillis()));
   }
 
   private void setRetention(long millis) {

@@ -3,8 +3,11 @@ package io.weir.connector.kafka;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.Node;
 
 /**
  * Chooses the partitions to fetch. A partition waits while it is more than one fetch ahead of
@@ -19,6 +22,9 @@ final class FetchOrder {
 
   private static final int SAMPLE_BYTES = 1024;
 
+  /** The leaders whose last request was a scan for transaction markers. */
+  private final Set<Node> scannedLeaders = new HashSet<>();
+
   private long maxTime = Long.MAX_VALUE;
   private boolean hasCapacity;
   private int rotation;
@@ -26,7 +32,7 @@ final class FetchOrder {
   /**
    * Returns those {@code readable} partitions that are due. One that has failed is retried even
    * without {@code hasCapacity}, so that its error does not outlast the fault. So is a validation,
-   * for which the commits wait.
+   * for which the commits wait, and a scan for markers, which queues nothing.
    */
   List<PartitionCursor> selectCursors(
       List<PartitionCursor> readable, boolean hasCapacity, long nowNanos) {
@@ -43,11 +49,25 @@ final class FetchOrder {
       boolean due =
           cursor.failure == null
               ? cursor.awaitsValidation()
+                  || cursor.isScanning()
                   || (hasCapacity && (!isAhead(cursor) || isOverdue(cursor, nowNanos)))
               : nowNanos - cursor.retryNanos >= 0;
       if (due && !cursor.fetching) {
         selected.add(cursor);
       }
+    }
+    return selected;
+  }
+
+  /** A request has one isolation level, so a leader's scans alternate with its other fetches. */
+  List<PartitionCursor> selectRequest(Node leader, List<PartitionCursor> due) {
+    boolean prefersScan = !scannedLeaders.remove(leader);
+    var selected = new ArrayList<>(due);
+    if (due.stream().anyMatch(cursor -> cursor.isScanning() == prefersScan)) {
+      selected.removeIf(cursor -> cursor.isScanning() != prefersScan);
+    }
+    if (selected.getFirst().isScanning()) {
+      scannedLeaders.add(leader);
     }
     return selected;
   }
@@ -62,7 +82,7 @@ final class FetchOrder {
   }
 
   int getPartitionBytes(PartitionCursor cursor, int maxBytes) {
-    return isAhead(cursor) || !hasCapacity ? SAMPLE_BYTES : maxBytes;
+    return !cursor.isScanning() && (isAhead(cursor) || !hasCapacity) ? SAMPLE_BYTES : maxBytes;
   }
 
   private boolean isAhead(PartitionCursor cursor) {

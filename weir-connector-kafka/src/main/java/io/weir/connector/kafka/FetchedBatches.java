@@ -8,10 +8,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MutableRecordBatch;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +30,20 @@ record FetchedBatches(
     int sizeBytes,
     List<ByteBuffer> batches,
     @Nullable BatchSignature lastBatch) {
+  /** For a topic that is written without transactions. */
   static FetchedBatches selectCommitted(FetchResponseData.PartitionData data, long startOffset) {
-    return selectCommitted(data, startOffset, Long.MAX_VALUE);
+    return selectCommitted(data, startOffset, Long.MAX_VALUE, null);
   }
 
-  /** Omits the batches from {@code endOffset}, which is the boundary of a batch. */
+  /**
+   * Omits the batches from {@code endOffset}, which is the boundary of a batch, and from the first
+   * one whose outcome {@code transactions} does not know.
+   */
   static FetchedBatches selectCommitted(
-      FetchResponseData.PartitionData data, long startOffset, long endOffset) {
+      FetchResponseData.PartitionData data,
+      long startOffset,
+      long endOffset,
+      @Nullable TransactionIndex transactions) {
     var aborted =
         new PriorityQueue<>(
             Comparator.comparingLong(FetchResponseData.AbortedTransaction::firstOffset));
@@ -49,39 +55,35 @@ record FetchedBatches(
     long nextOffset = startOffset;
     DefaultRecordBatch lastBatch = null;
     int position = buffer.position();
-    for (MutableRecordBatch batch : records.batches()) {
-      if (!(batch instanceof DefaultRecordBatch defaultBatch)) {
-        throw new IllegalStateException(
-            "the batch at offset="
-                + batch.baseOffset()
-                + " has magic="
-                + batch.magic()
-                + ", and only 2 is supported");
-      }
-      if (!batch.isValid()) {
-        if (nextOffset > startOffset) {
-          break; // The next fetch starts at the corrupt batch, and reports its offset.
-        }
-        batch.ensureValid();
-      }
+    List<DefaultRecordBatch> validBatches = listValidBatches(data, startOffset);
+    int decidedCount =
+        transactions == null
+            ? validBatches.size()
+            : transactions.addFetch(validBatches, startOffset, data.lastStableOffset());
+    for (int index = 0; index < validBatches.size(); index++) {
+      DefaultRecordBatch batch = validBatches.get(index);
       if (batch.baseOffset() >= endOffset) {
         nextOffset = Math.max(nextOffset, endOffset);
+        break;
+      }
+      if (index == decidedCount) {
         break;
       }
       while (!aborted.isEmpty() && aborted.element().firstOffset() <= batch.lastOffset()) {
         abortingProducers.add(aborted.remove().producerId());
       }
-      if (!batch.isControlBatch()
-          && !(batch.isTransactional() && abortingProducers.contains(batch.producerId()))) {
+      boolean isAborted =
+          batch.isTransactional()
+              && (abortingProducers.contains(batch.producerId())
+                  || (transactions != null && transactions.isAborted(batch)));
+      if (!batch.isControlBatch() && !isAborted) {
         if (batch.nextOffset() > startOffset) {
           batches.add(buffer.slice(position, batch.sizeInBytes()));
         }
-      } else if (batch.isControlBatch()
-          && batch.iterator().hasNext()
-          && ControlRecordType.parse(batch.iterator().next().key()) == ControlRecordType.ABORT) {
+      } else if (TransactionOutcome.parseMarker(batch) == TransactionOutcome.ABORTED) {
         abortingProducers.remove(batch.producerId());
       }
-      lastBatch = defaultBatch;
+      lastBatch = batch;
       position += batch.sizeInBytes();
       nextOffset = Math.max(nextOffset, batch.nextOffset());
     }
@@ -93,6 +95,30 @@ record FetchedBatches(
         records.sizeInBytes(),
         batches,
         lastBatch == null ? null : BatchSignature.ofBatch(lastBatch));
+  }
+
+  /** Returns the batches before a corrupt one, and throws if none passes {@code startOffset}. */
+  static List<DefaultRecordBatch> listValidBatches(
+      FetchResponseData.PartitionData data, long startOffset) {
+    var batches = new ArrayList<DefaultRecordBatch>();
+    for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
+      if (!(batch instanceof DefaultRecordBatch defaultBatch)) {
+        throw new IllegalStateException(
+            "the batch at offset="
+                + batch.baseOffset()
+                + " has magic="
+                + batch.magic()
+                + ", and only 2 is supported");
+      }
+      if (!batch.isValid()) {
+        if (!batches.isEmpty() && batches.getLast().nextOffset() > startOffset) {
+          break; // The next fetch starts at the corrupt batch, and reports its offset.
+        }
+        batch.ensureValid();
+      }
+      batches.add(defaultBatch);
+    }
+    return batches;
   }
 
   /** Returns the batch of the record at {@code offset}. */

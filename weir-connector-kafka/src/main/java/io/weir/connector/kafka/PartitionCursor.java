@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -21,6 +22,7 @@ final class PartitionCursor {
 
   final int partition;
   final TombstoneExpiry tombstoneExpiry = new TombstoneExpiry();
+  private final TransactionIndex transactions = new TransactionIndex();
   long offset;
   volatile PartitionIdentity identity;
   Validation validation = Validation.PENDING;
@@ -47,6 +49,10 @@ final class PartitionCursor {
   /** For a bounded read, the last stable offset before the first fetch. */
   long endOffset = Long.MAX_VALUE;
 
+  /** True if the last fetch was a scan for transaction markers. */
+  boolean lastFetchWasScan;
+
+  private int leaderEpoch = -1;
   private boolean finished;
   private boolean validationRequested;
   private long lastGroupOffset = -1;
@@ -60,41 +66,64 @@ final class PartitionCursor {
     Optional.ofNullable(identity.endSample()).ifPresent(tombstoneExpiry::addSample);
   }
 
+  /** Replicas compact separately, so a new leader may have batches that the index lacks. */
+  void setLeaderEpoch(int epoch) {
+    if (epoch != leaderEpoch) {
+      leaderEpoch = epoch;
+      transactions.clearEntries();
+    }
+  }
+
+  /** Returns true if the next fetch reads ahead for transaction markers. */
+  boolean isScanning() {
+    return validation == Validation.DONE && !validationRequested && transactions.isScanning();
+  }
+
   /** A requested validation begins only here, since it changes the offset of the fetch. */
   void startFetch() {
     if (validationRequested) {
       validationRequested = false;
       validation = Validation.PENDING;
     }
+    if (validation == Validation.PENDING) {
+      transactions.clearEntries();
+    }
+    lastFetchWasScan = isScanning();
     fetching = true;
     requestNanos = System.nanoTime();
   }
 
   long getFetchOffset() {
+    if (lastFetchWasScan) {
+      return transactions.getScanOffset();
+    }
     return validation == Validation.PENDING ? Math.max(0, offset - 1) : offset;
   }
 
   /** With the topic id and the leader epoch, the broker refuses a position of another log. */
-  FetchRequest.PartitionData createRequest(int maxBytes, int currentLeaderEpoch) {
+  FetchRequest.PartitionData createRequest(int maxBytes) {
     return new FetchRequest.PartitionData(
         identity.topicId(),
         getFetchOffset(),
         FetchRequest.INVALID_LOG_START_OFFSET,
         maxBytes,
-        Optional.of(currentLeaderEpoch).filter(epoch -> epoch >= 0),
-        epochRemoved ? Optional.empty() : identity.getLeaderEpoch());
+        Optional.of(leaderEpoch).filter(epoch -> epoch >= 0),
+        epochRemoved || lastFetchWasScan ? Optional.empty() : identity.getLeaderEpoch());
   }
 
   /** Returns the batches of a fetch, and moves past them. */
   FetchedBatches acceptData(FetchResponseData.PartitionData data) {
-    FetchedBatches batches = FetchedBatches.selectCommitted(data, offset, endOffset);
+    FetchedBatches batches = FetchedBatches.selectCommitted(data, offset, endOffset, transactions);
     if (batches.lastBatch() != null) {
       identity = identity.addBatches(offset, findMaxTimestamp(data, batches), batches.lastBatch());
       epochRemoved = false;
     }
     offset = batches.nextOffset();
-    failure = null;
-    failureCount = 0;
+    // A fetch that only restarts a scan does not clear its error.
+    if (offset > batches.startOffset() || batches.finished() || !transactions.isScanning()) {
+      failure = null;
+      failureCount = 0;
+    }
     finished = batches.finished();
     updateLag(data.lastStableOffset());
     unfetchedCount = lag;
@@ -105,6 +134,17 @@ final class PartitionCursor {
       time = endTime;
     }
     return batches;
+  }
+
+  /** After any error, the validation of the position determines whether it is permanent. */
+  void acceptScan(String topic, FetchResponseData.PartitionData data) throws IOException {
+    if (data.errorCode() != Errors.NONE.code()) {
+      throw new IOException(
+          "cannot read the transaction markers of topic=%s partition=%d at offset=%d: %s"
+              .formatted(topic, partition, getFetchOffset(), Errors.forCode(data.errorCode())));
+    }
+    transactions.addScan(
+        FetchedBatches.listValidBatches(data, getFetchOffset()), data.highWatermark());
   }
 
   /** A fetch that has blocked the thread for {@code blockedNanos} waits at least as long. */

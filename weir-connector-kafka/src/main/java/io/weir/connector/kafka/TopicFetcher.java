@@ -316,12 +316,15 @@ final class TopicFetcher {
   }
 
   private void startFetch(
-      BrokerClient client,
-      TopicLayout layout,
-      Node leader,
-      List<PartitionCursor> selected,
-      int maxBytes)
+      BrokerClient client, TopicLayout layout, Node leader, List<PartitionCursor> due, int maxBytes)
       throws IOException {
+    due.forEach(cursor -> cursor.setLeaderEpoch(layout.leaderEpochs().get(cursor.partition)));
+    List<PartitionCursor> selected = order.selectRequest(leader, due);
+    // A marker may lie beyond the last stable offset.
+    IsolationLevel isolation =
+        selected.getFirst().isScanning()
+            ? IsolationLevel.READ_UNCOMMITTED
+            : IsolationLevel.READ_COMMITTED;
     if (bounded) {
       resolveEndOffsets(client, layout, selected);
     }
@@ -334,16 +337,17 @@ final class TopicFetcher {
       cursor.startFetch();
       partitions.put(
           new TopicPartition(topic, cursor.partition),
-          cursor.createRequest(
-              order.getPartitionBytes(cursor, maxBytes),
-              layout.leaderEpochs().get(cursor.partition)));
+          cursor.createRequest(order.getPartitionBytes(cursor, maxBytes)));
     }
     fetchingNodes.add(leader);
     int waitMillis = selected.size() == cursors.size() ? MAX_IDLE_WAIT_MILLIS : MAX_WAIT_MILLIS;
+    if (selected.size() < due.size()) {
+      waitMillis = 0;
+    }
     client.startFallibleRequest(
         leader,
         FetchRequest.Builder.forConsumer(FETCH_VERSION, waitMillis, 1, partitions)
-            .isolationLevel(IsolationLevel.READ_COMMITTED)
+            .isolationLevel(isolation)
             .setMaxBytes(maxBytes),
         outcome -> {
           fetchingNodes.remove(leader);
@@ -445,6 +449,10 @@ final class TopicFetcher {
       throws IOException {
     FetchedBatches fetched;
     try {
+      if (cursor.lastFetchWasScan) {
+        cursor.acceptScan(topic, data);
+        return;
+      }
       if (!checkPosition(client, layout, cursor, data)) {
         return;
       }
@@ -459,7 +467,7 @@ final class TopicFetcher {
               .formatted(
                   topic,
                   cursor.partition,
-                  cursor.offset,
+                  Math.max(cursor.offset, cursor.getFetchOffset()),
                   layout.leaders().get(cursor.partition),
                   exception.getMessage()),
           exception);

@@ -3,38 +3,165 @@ package io.weir.connector.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The source reads from a broker whose responses omit the aborted transactions. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class AbortedInputTest {
   @AutoClose private final FakeBroker broker = new FakeBroker(1);
   private final List<MemoryRecords> log = new ArrayList<>();
+  private volatile int batchesPerFetch = 1;
+  private volatile long lastStableOffset = Long.MAX_VALUE;
+
+  /** Runs before each read_uncommitted fetch, and returns its error. */
+  private volatile Supplier<Errors> scanHandler = () -> Errors.NONE;
 
   AbortedInputTest() throws IOException {
-    broker.batches = offset -> log.get((int) offset);
+    broker.handlers.put(ApiKeys.FETCH, request -> fetchRecords((FetchRequest) request));
   }
 
   @Test
-  @ExpectedFailure("aborted-input-published")
   void skipsAnAbortedTransactionWhoseMarkerIsInALaterFetch() throws Exception {
     appendRecord(1);
     long committedOffset = appendRecord(2);
     appendMarker(1, ControlRecordType.ABORT);
     appendMarker(2, ControlRecordType.COMMIT);
     assertThat(readOffsets(0, log.size())).containsExactly(committedOffset);
+  }
+
+  @Test
+  void readsMarkersBeyondTheLastStableOffset() throws Exception {
+    appendRecord(1);
+    long committedOffset = appendRecord(2);
+    lastStableOffset = appendRecord(3);
+    appendMarker(1, ControlRecordType.ABORT);
+    appendMarker(2, ControlRecordType.COMMIT);
+    assertThat(readOffsets(0, lastStableOffset)).containsExactly(committedOffset);
+  }
+
+  @Test
+  void readsAStableRecordWithoutAMarker() throws Exception {
+    long committedOffset = appendRecord(1);
+    appendRecord(2);
+    appendMarker(2, ControlRecordType.ABORT);
+    assertThat(readOffsets(0, log.size())).containsExactly(committedOffset);
+  }
+
+  @Test
+  void continuesAfterAFailedScanAndACompaction() throws Exception {
+    appendRecord(1);
+    appendRecord(2);
+    appendMarker(1, ControlRecordType.ABORT);
+    long committedOffset = appendRecord(1);
+    appendMarker(1, ControlRecordType.COMMIT);
+    appendMarker(2, ControlRecordType.ABORT);
+    var failed = new AtomicBoolean();
+    scanHandler =
+        () -> {
+          if (!failed.getAndSet(true)) {
+            return Errors.NOT_LEADER_OR_FOLLOWER;
+          }
+          log.set(0, null);
+          log.set(2, null);
+          return Errors.NONE;
+        };
+    assertThat(readOffsets(0, log.size())).containsExactly(committedOffset);
+  }
+
+  @Test
+  void readsATransactionThatSpansMoreAbortsThanTheIndexHolds() throws Exception {
+    batchesPerFetch = 1000;
+    var expected = new ArrayList<Long>();
+    for (int index = 0; index < 2 * TransactionIndex.MAX_TRANSACTION_COUNT; index++) {
+      expected.add(appendRecord(1));
+      log.add(null);
+      appendRecord(2);
+      appendMarker(2, ControlRecordType.ABORT);
+    }
+    appendMarker(1, ControlRecordType.COMMIT);
+    assertThat(readOffsets(0, log.size())).isEqualTo(expected);
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, 20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void readsExactlyTheCommittedRecordsOfInterleavedProducers(long seed) throws Exception {
+    var random = new Random(seed);
+    batchesPerFetch = 1 + random.nextInt(30);
+    int producerCount = 1 + random.nextInt(6);
+    var openRecords = new HashMap<Integer, List<Long>>();
+    var expected = new TreeSet<Long>();
+    while (log.size() < 300 || !openRecords.isEmpty()) {
+      int producerId = random.nextInt(producerCount);
+      if (random.nextInt(10) == 0) {
+        log.add(null);
+      }
+      List<Long> offsets = openRecords.computeIfAbsent(producerId, _ -> new ArrayList<>());
+      if (log.size() < 300 && random.nextInt(4) > 0) {
+        offsets.add(appendRecord(producerId));
+      } else {
+        boolean commits = random.nextBoolean();
+        appendMarker(producerId, commits ? ControlRecordType.COMMIT : ControlRecordType.ABORT);
+        expected.addAll(commits ? offsets : List.of());
+        openRecords.remove(producerId);
+      }
+    }
+    long startOffset = random.nextInt(50);
+    assertThat(readOffsets(startOffset, log.size()))
+        .containsExactlyElementsOf(expected.tailSet(startOffset));
+  }
+
+  /** A null in {@link #log} is an offset that compaction has removed. */
+  private FetchResponseData fetchRecords(FetchRequest request) {
+    boolean isScan = request.isolationLevel() == IsolationLevel.READ_UNCOMMITTED;
+    Errors error = isScan ? scanHandler.get() : Errors.NONE;
+    long stableOffset = Math.min(lastStableOffset, log.size());
+    ByteBuffer buffer = ByteBuffer.allocate(128 * batchesPerFetch);
+    log.stream()
+        .limit(isScan ? log.size() : stableOffset)
+        .skip(request.data().topics().getFirst().partitions().getFirst().fetchOffset())
+        .filter(Objects::nonNull)
+        .limit(batchesPerFetch)
+        .forEach(batch -> buffer.put(batch.buffer()));
+    FetchResponseData response = broker.fetchRecords(request);
+    response
+        .responses()
+        .getFirst()
+        .partitions()
+        .getFirst()
+        .setErrorCode(error.code())
+        .setLastStableOffset(stableOffset)
+        .setRecords(MemoryRecords.readableRecords(buffer.flip()));
+    return response;
   }
 
   private long appendRecord(long producerId) {

@@ -72,7 +72,7 @@ final class TombstoneExpiry {
       PartitionCursor cursor,
       FetchResponseData.PartitionData data)
       throws IOException {
-    String gap = describeExpiredGap(client, topic, cursor, data);
+    String gap = describeFetchedGap(client, topic, cursor, data);
     if (gap != null) {
       throw new UncheckedIOException(
           new InvalidPositionException(cursor.partition, Reason.TOMBSTONES_REMOVED, gap));
@@ -84,8 +84,28 @@ final class TombstoneExpiry {
     }
   }
 
-  /** Returns null unless {@code data} has a gap that may have held an expired tombstone. */
+  /**
+   * Returns null unless the repair of an invalid position may pass an expired tombstone. It may
+   * discard the samples of all partitions, so the gap need not be in {@code data}.
+   */
   @Nullable String describeExpiredGap(
+      BrokerClient client,
+      String topic,
+      PartitionCursor cursor,
+      FetchResponseData.PartitionData data)
+      throws IOException {
+    if (describeFetchedGap(client, topic, cursor, data) instanceof String gap) {
+      return gap;
+    }
+    EndSample sample = getFirstSample();
+    return sample == null
+        ? null
+        : describeExpiry(
+            client, topic, sample, "compaction may have removed unread records of topic=" + topic);
+  }
+
+  /** Returns null unless {@code data} has a gap that may have held an expired tombstone. */
+  private @Nullable String describeFetchedGap(
       BrokerClient client,
       String topic,
       PartitionCursor cursor,
@@ -102,7 +122,11 @@ final class TombstoneExpiry {
       if (sample != null) {
         // No later gap is older.
         return describeExpiry(
-            client, topic, cursor.partition, Math.max(nextOffset, sample.offset()), sample);
+            client,
+            topic,
+            sample,
+            "compaction has removed unread records at or after offset=%d of topic=%s partition=%d"
+                .formatted(Math.max(nextOffset, sample.offset()), topic, cursor.partition));
       }
       nextOffset = Math.max(nextOffset, batch.nextOffset());
     }
@@ -132,19 +156,13 @@ final class TombstoneExpiry {
   }
 
   private @Nullable String describeExpiry(
-      BrokerClient client, String topic, int partition, long offset, EndSample sample)
-      throws IOException {
+      BrokerClient client, String topic, EndSample sample, String gap) throws IOException {
     // The cleaner may have run under either setting.
     long minRetentionMillis = Math.min(sample.retentionMillis(), fetchRetention(client, topic));
     return System.currentTimeMillis() - sample.timeMillis() <= minRetentionMillis
         ? null
-        : "compaction has removed unread records at or after offset=%d of topic=%s partition=%d. They may date from %s, more than delete.retention.ms=%d ago, so a tombstone among them may have expired"
-            .formatted(
-                offset,
-                topic,
-                partition,
-                Instant.ofEpochMilli(sample.timeMillis()),
-                minRetentionMillis);
+        : "%s. They may date from %s, more than delete.retention.ms=%d ago, so a tombstone among them may have expired"
+            .formatted(gap, Instant.ofEpochMilli(sample.timeMillis()), minRetentionMillis);
   }
 
   private long fetchRetention(BrokerClient client, String topic) throws IOException {

@@ -74,6 +74,41 @@ final class TombstoneExpiryTest {
   }
 
   @Test
+  void reportsTheExpiryWithAnInvalidPositionWhoseFetchHasNoGap() {
+    advanceTime(2 * RETENTION_MILLIS);
+    broker.batches = offset -> createBatch(offset, 1);
+
+    assertThatThrownBy(() -> readValues(source, 1))
+        .hasMessageContainingAll("truncated and written again", "write the tombstones");
+  }
+
+  @Test
+  void reportsOnlyTheInvalidPositionAfterAShorterStop() {
+    advanceTime(RETENTION_MILLIS / 2);
+    broker.batches = offset -> createBatch(offset, 1);
+
+    assertThatThrownBy(() -> readValues(source, 1))
+        .hasMessageEndingWith("truncated and written again");
+  }
+
+  @Test
+  void refusesAGapAfterTheRetentionWasLowered() {
+    advanceTime(RETENTION_MILLIS / 2);
+    setRetention(1);
+
+    assertThatThrownBy(() -> readValues(source, 2)).hasMessageContaining("delete.retention.ms=1 ");
+  }
+
+  @Test
+  @ExpectedFailure("tombstone-check-bypassed")
+  void refusesAGapAfterTheRetentionWasLoweredAndRaised() {
+    refusesAGapAfterTheRetentionWasLowered();
+    setRetention(RETENTION_MILLIS);
+
+    assertThatThrownBy(() -> readValues(source, 2)).isInstanceOf(InvalidPositionException.class);
+  }
+
+  @Test
   void refusesAGapInsideABatch() {
     advanceTime(2 * RETENTION_MILLIS);
     var builder =

@@ -12,6 +12,7 @@ import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
+import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -196,6 +197,37 @@ final class IdlePartitionTest {
   }
 
   @Test
+  void confirmsNoMisdatedLastRecordAfterAnUpdateAddsTheTimeout() {
+    idleTimeout = Duration.ZERO;
+    startSequentialJob(1);
+    appendHours(1, -216, -192, -48);
+    appendHours(2, -192, -168, -24);
+    idleTimeout = Duration.ofSeconds(2);
+    restartJob(0);
+    appendHours(3, -168, -144);
+    assertThat(closedStarts).hasSize(4 * 24 - 1);
+  }
+
+  @Test
+  @ExpectedFailure("misdated-rows-span-rotation")
+  void confirmsNoMisdatedLastRecordByAMisdatedFirstRecord() {
+    startSequentialJob(1);
+    appendHours(1, -216, -192, -48);
+    appendHours(2, -47, -46);
+    appendHours(2, -192, -168);
+    assertThat(closedStarts).hasSize(3 * 24 - 1);
+  }
+
+  @Test
+  @ExpectedFailure("last-file-hides-later-start")
+  void confirmsAJumpByAnyLaterPartition() {
+    startSequentialJob(1);
+    LongStream.of(-100, -50, -150).forEach(hour -> partitions.add(List.of(hour * HOUR)));
+    runFor(30_000);
+    assertThat(closedStarts).contains(-217 * HOUR);
+  }
+
+  @Test
   void confirmsAJumpToThePresentAfterALongStop() {
     startSequentialJob(1);
     partitions.get(0).add(queue.getMillis());
@@ -250,6 +282,11 @@ final class IdlePartitionTest {
     assertThat(closedStarts).contains(time / 1000 * 1000);
   }
 
+  private EventTime<Long> createEventTime() {
+    EventTime<Long> eventTime = EventTime.withBoundedDisorder(time -> time, Duration.ZERO);
+    return idleTimeout.isZero() ? eventTime : eventTime.withIdleTimeout(idleTimeout);
+  }
+
   private void startSequentialJob(int parallelism) {
     sequential = true;
     startJob(2, parallelism);
@@ -298,11 +335,7 @@ final class IdlePartitionTest {
                   @Override
                   public void buildGraph(Graph graph, Parameters parameters) {
                     graph
-                        .readFrom(
-                            "input",
-                            new Log(),
-                            EventTime.<Long>withBoundedDisorder(time -> time, Duration.ZERO)
-                                .withIdleTimeout(idleTimeout))
+                        .readFrom("input", new Log(), createEventTime())
                         .windowAll(Windows.tumbling(Duration.ofSeconds(1)))
                         .aggregate(Aggregation.count())
                         .<String>process(

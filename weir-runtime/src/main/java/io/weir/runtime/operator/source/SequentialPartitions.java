@@ -51,6 +51,9 @@ final class SequentialPartitions {
   private long ownTime = Times.UNKNOWN;
   private MaxTimes sharedTimes = MaxTimes.NONE;
 
+  /** True until the first observation after a checkpoint without {@link #JUMP_SECTION}. */
+  private boolean lacksJumpState;
+
   SequentialPartitions(OperatorContext context, long latenessMillis) {
     this.context = context;
     maxLagMillis = Times.addMillis(latenessMillis, EventTime.DEFAULT_MAX_JUMP.toMillis());
@@ -58,7 +61,9 @@ final class SequentialPartitions {
         .flatMap(section -> section.value().partitions().stream())
         .filter(context::ownsPartition)
         .forEach(livePartitions::add);
+    lacksJumpState = !context.restored().getSnapshots().isEmpty();
     for (var section : context.restored().readSections(JUMP_SECTION, JumpState.class)) {
+      lacksJumpState = false;
       startedPartitions.addAll(section.value().startedPartitions());
       jumpByPartition.putAll(section.value().jumpByPartition());
     }
@@ -100,7 +105,8 @@ final class SequentialPartitions {
                 && time <= Times.addMillis(nowMillis, maxLagMillis);
         jumpByPartition.putIfAbsent(partition.index, new ObservedJump(time, current));
       }
-      if (partition.jumps.hasAcceptedTime()) {
+      if (partition.jumps.hasAcceptedTime()
+          || (lacksJumpState && partition.logTime != Times.UNKNOWN)) {
         startedPartitions.add(partition.index);
       }
       FirstJump firstJump = firstJumpByPartition.get(partition.index);
@@ -110,6 +116,7 @@ final class SequentialPartitions {
         firstJumpByPartition.remove(partition.index);
       }
     }
+    lacksJumpState = false;
   }
 
   /**

@@ -199,13 +199,19 @@ final class IdlePartitionTest {
   @Test
   void confirmsNoMisdatedLastRecordAfterAnUpdateAddsTheTimeout() {
     idleTimeout = Duration.ZERO;
-    startSequentialJob(1);
-    appendHours(1, -216, -192, -48);
-    appendHours(2, -192, -168, -24);
+    sequential = true;
+    startJob(2, 1);
+    for (int day = 0; day < 2; day++) {
+      for (long minute = 0; minute < 1440; minute++) {
+        partitions.get(day).add((day - 10) * HOUR * 24 + minute * 60_000);
+      }
+      partitions.get(day).add((day - 2) * HOUR * 24);
+    }
+    runFor(8_000);
     idleTimeout = Duration.ofSeconds(2);
     restartJob(0);
-    appendHours(3, -168, -144);
-    assertThat(closedStarts).hasSize(4 * 24 - 1);
+    appendHours(2, -192, -168);
+    assertThat(closedStarts).hasSize(2 * 1440 + 24 - 1);
   }
 
   @Test

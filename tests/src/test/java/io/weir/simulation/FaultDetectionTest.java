@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.leader.Leader;
+import io.weir.coordinator.leader.RefusalException;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
@@ -242,7 +243,6 @@ final class FaultDetectionTest {
   }
 
   @Test
-  @ExpectedFailure("worker-without-broker")
   void plansOnAnotherWorkerIfTheFirstLacksTheBroker() {
     var cluster = new ScriptedCluster(3);
     cluster.workers.getFirst().reachesConnectors = false;
@@ -251,6 +251,50 @@ final class FaultDetectionTest {
             leader -> leader.submitJob(ScriptedCluster.createSpec("job", Map.of())));
     cluster.advanceClock(60_000);
     assertThat(submission).isCompleted();
+  }
+
+  @Test
+  void refusesAJobWithItsPlanErrorIfAllWorkersLackTheBroker() {
+    var cluster = new ScriptedCluster(5);
+    cluster.workers.forEach(worker -> worker.reachesConnectors = false);
+    assertThatThrownBy(() -> cluster.submitJob("job"))
+        .hasCauseInstanceOf(RefusalException.class)
+        .hasMessageContaining("injected outage of the broker");
+    assertThat(countConnectionChecks(cluster)).isEqualTo(3);
+  }
+
+  @Test
+  void keepsTheRefusalOfAWorkerThatReachesTheBroker() {
+    var cluster = new ScriptedCluster(3);
+    cluster.workers.getFirst().planError = "injected missing directory";
+    assertThatThrownBy(() -> cluster.submitJob("job")).hasMessageContaining("missing directory");
+    assertThat(countConnectionChecks(cluster)).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedFailure("worker-without-broker")
+  void leavesAWorkerUntilItReachesTheBroker() {
+    var cluster = new ScriptedCluster(3);
+    cluster.submitJob("job");
+    setBrokerReachable(cluster.workers.getFirst(), false);
+    cluster.advanceClock(20_000);
+    assertThat(listMemberIds(cluster)).containsExactly("worker-1", "worker-2");
+    cluster.advanceClock(600_000);
+    assertThat(cluster.getJob("job").record().deployment().attempt()).isEqualTo(2);
+
+    setBrokerReachable(cluster.workers.getFirst(), true);
+    cluster.advanceClock(60_000);
+    assertThat(listMemberIds(cluster)).contains("worker-0");
+    assertThat(cluster.getJob("job").record().deployment().attempt()).isEqualTo(3);
+  }
+
+  private static void setBrokerReachable(ScriptedWorker worker, boolean reachable) {
+    worker.reachesConnectors = reachable;
+    worker.stallCause = reachable ? null : "injected outage of the broker";
+  }
+
+  private static int countConnectionChecks(ScriptedCluster cluster) {
+    return cluster.workers.stream().mapToInt(worker -> worker.connectionCheckCount).sum();
   }
 
   @Test

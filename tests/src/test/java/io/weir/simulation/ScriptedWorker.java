@@ -42,6 +42,8 @@ final class ScriptedWorker implements JobHost {
   long heapBytes = 1L << 30;
   boolean reachesStore = true;
   boolean reachesConnectors = true;
+  int connectionCheckCount;
+  String planError;
   boolean halted;
   String stallCause;
 
@@ -125,6 +127,9 @@ final class ScriptedWorker implements JobHost {
     if (!reachesStore) {
       return new CompletableFuture<>();
     }
+    if (planError != null) {
+      return CompletableFuture.failedFuture(new IOException(planError));
+    }
     if (!reachesConnectors) {
       return CompletableFuture.failedFuture(new IOException("injected outage of the broker"));
     }
@@ -159,6 +164,14 @@ final class ScriptedWorker implements JobHost {
   @Override
   public CompletableFuture<?> checkRestore(Deployment next) {
     return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<?> checkConnections(JobSpec job) {
+    connectionCheckCount++;
+    return reachesConnectors
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.failedFuture(new IOException("injected refusal of a connection"));
   }
 
   @Override

@@ -56,6 +56,9 @@ public interface Sink<T> {
    */
   int fetchPartitionCount() throws IOException;
 
+  /** Checks the destination's servers, like {@link Source#checkConnection}. */
+  default void checkConnection() throws IOException {}
+
   /**
    * Returns false if the destination may consider keys with different hashes equal. Then all
    * records go to shard 0, so that they keep their order. Called at submission and at each update.

@@ -42,6 +42,13 @@ public interface Source<T> {
   int fetchPartitionCount() throws IOException;
 
   /**
+   * Throws if this worker cannot connect to a server that the source needs. Tasks that are stalled
+   * leave a worker on which it keeps failing while it succeeds on another. It must change nothing,
+   * and may block for less than 60 s.
+   */
+  default void checkConnection() throws IOException {}
+
+  /**
    * Returns the {@link SourceReader#getPartitionName} of every partition, or an empty list if their
    * numbers cannot change. Called at the submission of a bounded source; may block.
    */

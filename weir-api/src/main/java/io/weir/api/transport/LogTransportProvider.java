@@ -15,6 +15,9 @@ public interface LogTransportProvider {
    */
   void prepareEdge(LogEdge edge) throws IOException;
 
+  /** Checks the log's servers, like {@code Source.checkConnection}. */
+  default void checkConnection(Map<String, String> jobParameters) throws IOException {}
+
   /** Opens one worker's access to the edge's log, without blocking. */
   EdgeLog openLog(LogEdge edge);
 

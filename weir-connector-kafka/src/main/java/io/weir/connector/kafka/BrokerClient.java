@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,7 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.ListPartitionReassignmentsRequest;
 import org.apache.kafka.common.requests.ListPartitionReassignmentsResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
@@ -73,6 +75,17 @@ final class BrokerClient implements AutoCloseable {
   static int fetchPartitionCount(KafkaSettings settings, String topic) throws IOException {
     try (var client = new BrokerClient(settings)) {
       return client.fetchLeaders(topic).size();
+    }
+  }
+
+  /** Connects to every unfenced broker, since each can be a leader or a coordinator. */
+  static void checkConnections(KafkaSettings settings) throws IOException {
+    try (var client = new BrokerClient(settings)) {
+      MetadataResponse metadata =
+          client.sendToAnyBroker(new MetadataRequest.Builder(List.of(), false));
+      var requests = new HashMap<Node, AbstractRequest.Builder<?>>();
+      metadata.brokers().forEach(broker -> requests.put(broker, new ApiVersionsRequest.Builder()));
+      var _ = client.sendRequests(requests);
     }
   }
 

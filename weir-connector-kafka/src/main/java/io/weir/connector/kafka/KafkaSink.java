@@ -110,6 +110,11 @@ public final class KafkaSink<T> implements ClaimableSink<T> {
   }
 
   @Override
+  public void checkConnection() throws IOException {
+    BrokerClient.checkConnections(settings);
+  }
+
+  @Override
   public int fetchPartitionCount() throws IOException {
     return BrokerClient.fetchPartitionCount(settings, topic);
   }

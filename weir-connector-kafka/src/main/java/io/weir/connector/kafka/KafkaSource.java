@@ -103,6 +103,11 @@ public final class KafkaSource<T> implements Source<T> {
   }
 
   @Override
+  public void checkConnection() throws IOException {
+    BrokerClient.checkConnections(settings);
+  }
+
+  @Override
   public int fetchPartitionCount() throws IOException {
     return BrokerClient.fetchPartitionCount(settings, topic);
   }

@@ -32,6 +32,11 @@ public final class KafkaTransport implements LogTransportProvider {
   }
 
   @Override
+  public void checkConnection(Map<String, String> jobParameters) throws IOException {
+    BrokerClient.checkConnections(KafkaSettings.fromTransportParameters(jobParameters));
+  }
+
+  @Override
   public EdgeLog openLog(LogEdge edge) {
     return new KafkaEdgeLog(
         KafkaSettings.fromTransportParameters(edge.parameters()), getTopicName(edge));

@@ -3,6 +3,7 @@ package io.weir.connector.kafka;
 import static io.weir.connector.kafka.FakeBroker.TOPIC;
 import static io.weir.connector.kafka.TestKafka.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -65,6 +66,18 @@ final class SourceStallTest {
       assertThat(count.get()).isEqualTo(1);
       assertThat(reader.reader.getStallCause()).isEmpty();
     }
+  }
+
+  @Test
+  void failsTheConnectionCheckWhileOneBrokerIsUnreachable() throws Exception {
+    var unreachable = new FakeBroker(2);
+    unreachable.close();
+    broker.setMetadata(0, broker, unreachable);
+    var source = TestReader.createSource(FakeBroker.createSettings(Map.of(), broker), TOPIC);
+    assertThatThrownBy(source::checkConnection).hasMessageContaining(unreachable.node.toString());
+
+    broker.setMetadata(0, broker);
+    source.checkConnection();
   }
 
   @Test

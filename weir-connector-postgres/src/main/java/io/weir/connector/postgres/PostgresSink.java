@@ -155,6 +155,15 @@ public final class PostgresSink<T extends Record> implements ClaimableSink<T> {
 
   /** Refuses a table that lacks a column of a suitable type, the unique index or a privilege. */
   @Override
+  public void checkConnection() throws IOException {
+    try {
+      database.openSession().close();
+    } catch (SQLException exception) {
+      throw new IOException(Database.describeError(mapping.table(), exception), exception);
+    }
+  }
+
+  @Override
   public int fetchPartitionCount() throws IOException {
     try (Session session = database.openSession()) {
       TableCheck.checkTable(session, mapping);

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class JobPlanning {
   private static final long PLAN_TIMEOUT_SECONDS = 60;
   private static final long RESTORE_CHECK_TIMEOUT_SECONDS = 180;
+  private static final long CONNECTION_CHECK_TIMEOUT_SECONDS = 60;
   private static final long WARM_UP_TIMEOUT_SECONDS = 10;
 
   private static final long SLOW_PLAN_MILLIS = 2000;
@@ -43,6 +45,15 @@ final class JobPlanning {
   /** The worker of a request has become unavailable. */
   private static final class WorkerLostException extends Exception {
     private static final long serialVersionUID = 1;
+  }
+
+  /** The worker of a request has answered with an error. */
+  private static final class WorkerErrorException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    WorkerErrorException(String message) {
+      super(message);
+    }
   }
 
   private final LeaderContext context;
@@ -73,6 +84,7 @@ final class JobPlanning {
       return CompletableFuture.completedFuture(plan);
     }
     return callAnyWorker(
+            origin.job(),
             requestId -> new ControlMessage.DescribeRequest(requestId, origin.job(), plan),
             PLAN_TIMEOUT_SECONDS,
             MAX_WORKER_COUNT)
@@ -83,6 +95,7 @@ final class JobPlanning {
     long totalHeapBytes =
         context.listAvailableWorkers().stream().mapToLong(context.workers::getHeapBytes).sum();
     return callAnyWorker(
+            spec,
             requestId ->
                 new ControlMessage.PlanRequest(requestId, spec, countThreads(), previousPlan),
             PLAN_TIMEOUT_SECONDS,
@@ -139,9 +152,22 @@ final class JobPlanning {
             Placer.placeTasks(region.plan(), workers.subList(0, 1), null),
             base);
     return callAnyWorker(
+        region.spec(),
         requestId -> new ControlMessage.RestoreCheckRequest(requestId, deployment),
         RESTORE_CHECK_TIMEOUT_SECONDS,
         MAX_WORKER_COUNT);
+  }
+
+  /**
+   * The result is true if {@code worker} has connected to all servers of the region {@code spec}.
+   */
+  CompletableFuture<Boolean> checkConnections(NodeAddress worker, JobSpec spec) {
+    return callWorker(
+            worker,
+            requestId -> new ControlMessage.ConnectionCheckRequest(requestId, spec),
+            CONNECTION_CHECK_TIMEOUT_SECONDS,
+            true)
+        .handle((_, failure) -> failure == null);
   }
 
   void handleResponse(ControlMessage.PlanResponse response) {
@@ -149,7 +175,7 @@ final class JobPlanning {
     if (request != null) {
       var _ =
           response.job() == null
-              ? request.result().completeExceptionally(new RefusalException(response.error()))
+              ? request.result().completeExceptionally(new WorkerErrorException(response.error()))
               : request.result().complete(response.job());
     }
   }
@@ -171,11 +197,9 @@ final class JobPlanning {
         continue;
       }
       if (context.workers.hasEnded(request.worker())) {
-        handleResponse(
-            new ControlMessage.PlanResponse(
-                requestId,
-                null,
-                "the process of " + request.worker().id() + " ended while it planned the job"));
+        refuseRequest(
+            requestId,
+            "the process of " + request.worker().id() + " ended while it planned the job");
       } else {
         List<NodeAddress> available = context.listAvailableWorkers();
         if (!available.isEmpty() && !available.contains(request.worker())) {
@@ -229,18 +253,84 @@ final class JobPlanning {
         .handle((_, failure) -> failure == null);
   }
 
+  private void refuseRequest(long requestId, String message) {
+    Request request = requests.remove(requestId);
+    if (request != null) {
+      request.result().completeExceptionally(new RefusalException(message));
+    }
+  }
+
   private CompletableFuture<PlannedJob> callAnyWorker(
-      LongFunction<ControlMessage> createRequest, long timeoutSeconds, int remainingCount) {
+      JobSpec spec,
+      LongFunction<ControlMessage> createRequest,
+      long timeoutSeconds,
+      int remainingCount) {
     List<NodeAddress> workers = context.listAvailableWorkers();
     if (workers.isEmpty()) {
       return CompletableFuture.failedFuture(new RefusalException("no worker is available"));
     }
-    return callWorker(workers.getFirst(), createRequest, timeoutSeconds, remainingCount > 1)
+    return callWithFailover(
+        workers.getFirst(), spec, createRequest, timeoutSeconds, remainingCount);
+  }
+
+  private CompletableFuture<PlannedJob> callWithFailover(
+      NodeAddress worker,
+      JobSpec spec,
+      LongFunction<ControlMessage> createRequest,
+      long timeoutSeconds,
+      int remainingCount) {
+    return callWorker(worker, createRequest, timeoutSeconds, remainingCount > 1)
         .exceptionallyCompose(
-            failure ->
-                failure instanceof WorkerLostException
-                    ? callAnyWorker(createRequest, timeoutSeconds, remainingCount - 1)
-                    : CompletableFuture.failedFuture(failure));
+            failure -> {
+              if (failure instanceof WorkerLostException) {
+                return callAnyWorker(spec, createRequest, timeoutSeconds, remainingCount - 1);
+              }
+              if (!(failure instanceof WorkerErrorException)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              return findConnectedWorker(worker, spec, remainingCount - 1)
+                  .thenCompose(
+                      other ->
+                          callWithFailover(
+                              other.orElseThrow(
+                                  () -> new RefusalException(String.valueOf(failure.getMessage()))),
+                              spec,
+                              createRequest,
+                              timeoutSeconds,
+                              remainingCount - 1));
+            });
+  }
+
+  /**
+   * The result is empty unless {@code failed} lacks a server of {@code spec}, and one of the last
+   * {@code maxCount} workers, which are the likeliest to be on another host, has them all.
+   */
+  private CompletableFuture<Optional<NodeAddress>> findConnectedWorker(
+      NodeAddress failed, JobSpec spec, int maxCount) {
+    List<NodeAddress> others =
+        context.listAvailableWorkers().reversed().stream()
+            .filter(worker -> !worker.equals(failed))
+            .limit(maxCount)
+            .toList();
+    if (others.isEmpty()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return checkConnections(failed, spec)
+        .thenCompose(connected -> findFirstConnected(connected ? List.of() : others, spec));
+  }
+
+  private CompletableFuture<Optional<NodeAddress>> findFirstConnected(
+      List<NodeAddress> workers, JobSpec spec) {
+    var result = new CompletableFuture<Optional<NodeAddress>>();
+    CompletableFuture<?>[] checks =
+        workers.stream()
+            .map(
+                worker ->
+                    checkConnections(worker, spec)
+                        .thenApply(connected -> connected && result.complete(Optional.of(worker))))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.allOf(checks).thenRun(() -> result.complete(Optional.empty()));
+    return result;
   }
 
   private CompletableFuture<PlannedJob> callWorker(
@@ -252,15 +342,13 @@ final class JobPlanning {
     var result = new CompletableFuture<PlannedJob>();
     requests.put(requestId, new Request(worker, movable, context.workers.getMillis(), result));
     context.sendMessage(worker, createRequest.apply(requestId).encodeMessage());
-    var timeout =
-        new ControlMessage.PlanResponse(
-            requestId, null, "timeout while " + worker.id() + " planned the job");
+    String timeout = "timeout while " + worker.id() + " planned the job";
     context
         .services
         .scheduler()
         .scheduleAction(
             TimeUnit.SECONDS.toNanos(timeoutSeconds),
-            () -> context.execute(() -> handleResponse(timeout)));
+            () -> context.execute(() -> refuseRequest(requestId, timeout)));
     return result;
   }
 }

@@ -56,6 +56,9 @@ public sealed interface ControlMessage {
   /** Answered with a {@link PlanResponse}. */
   record RestoreCheckRequest(long requestId, Deployment deployment) implements ControlMessage {}
 
+  /** Answered with a {@link PlanResponse}, whose plan is empty. */
+  record ConnectionCheckRequest(long requestId, JobSpec job) implements ControlMessage {}
+
   /** Answered with {@link StoreReached} once a write to the store has succeeded. */
   record ProbeStore() implements ControlMessage {}
 

@@ -271,6 +271,16 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
                   .checkRestore(deployment)
                   .thenApply(
                       _ -> new PlannedJob(deployment.job().id(), deployment.plan(), List.of())));
+      case ControlMessage.ConnectionCheckRequest(long requestId, JobSpec job) ->
+          sendPlan(
+              sender,
+              requestId,
+              jobHost
+                  .checkConnections(job)
+                  .thenApply(
+                      _ ->
+                          new PlannedJob(
+                              job.id(), new JobPlan(List.of(), List.of(), 0), List.of())));
       case ControlMessage.ProbeStore _ -> probeStore(sender);
       case ControlMessage.CrashRecorded _ -> {}
       case ControlMessage.Heartbeat _,

@@ -30,6 +30,9 @@ public interface JobHost {
    */
   CompletableFuture<?> checkRestore(Deployment deployment);
 
+  /** Fails unless this worker can connect to the servers of the region {@code job}. */
+  CompletableFuture<?> checkConnections(JobSpec job);
+
   /** Loads the classes that the tasks of {@code deployment} need, without running any. */
   CompletableFuture<?> warmUpJob(Deployment deployment);
 

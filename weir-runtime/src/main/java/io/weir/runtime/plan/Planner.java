@@ -92,10 +92,7 @@ public final class Planner {
     }
     operators.replaceAll(boundedPartitions::addDigest);
     stateRules.checkNothingDropped(List.of(vertices), jobOperators);
-    var transports =
-        new TransportChoice(
-            job.transportOverrides(),
-            regions.stream().flatMap(region -> region.getEdges().stream()).toList());
+    var transports = TransportChoice.createForJob(job, regions);
     var edges = new ArrayList<JobPlan.Edge>();
     for (PhysicalGraph.Edge edge : graph.getEdges()) {
       String transport = transports.chooseTransport(edge);

@@ -2,6 +2,7 @@ package io.weir.runtime.plan;
 
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
+import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.net.Network;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +44,12 @@ final class TransportChoice {
       }
       rules.add(new Rule(pattern, override.substring(separator + 1)));
     }
+  }
+
+  static TransportChoice createForJob(JobSpec job, List<PhysicalGraph> regions) {
+    return new TransportChoice(
+        job.transportOverrides(),
+        regions.stream().flatMap(region -> region.getEdges().stream()).toList());
   }
 
   String chooseTransport(PhysicalGraph.Edge edge) {

@@ -24,6 +24,7 @@ import io.weir.protocol.net.PeerListener;
 import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.checkpoint.CheckpointRoot;
+import io.weir.runtime.plan.ConnectionCheck;
 import io.weir.runtime.plan.OperatorDescriptions;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.Planner;
@@ -194,6 +195,26 @@ public final class WorkerRuntime implements JobHost {
   @Override
   public CompletableFuture<?> checkRestore(Deployment deployment) {
     return new SavepointSinks(services.withScope(deployment.job()), deployment).checkShards();
+  }
+
+  @Override
+  public CompletableFuture<?> checkConnections(JobSpec job) {
+    var result = new CompletableFuture<Void>();
+    WorkerServices scoped = services.withScope(job);
+    scoped
+        .scheduler()
+        .executeBlocking(
+            () -> {
+              try {
+                ConnectionCheck.checkRegion(scoped.buildGraph(job), job, services.logTransports());
+                result.complete(null);
+              } catch (OutOfMemoryError error) {
+                throw error;
+              } catch (Throwable failure) {
+                result.completeExceptionally(failure);
+              }
+            });
+    return result;
   }
 
   @Override

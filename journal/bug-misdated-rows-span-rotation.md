@@ -1,7 +1,17 @@
 # A file that is idle at a misdated first row has its correct rows rejected
 
-- **Found by** an independent review of [an earlier fix](bug-refuted-jump-confirms-last-row.md) (a model).
-- **Symptom.** One file's last row and the next file's first row were dated 31 days too late, but in the past. After the idle timeout, the latter's 1,439 correct rows were rejected as late. One such row suffices if it is a file's only row at the submission.
-- **Cause.** An idle file's first row confirms the jumps of earlier files, and a first time before the submission counts as plausible.
-- **Open.** Until its next row, this input equals a directory with one row per file, whose windows [must close](bug-misdated-last-row.md). Telling them apart by the earlier files' row counts has not been tried.
-- **Test.** The expected failure `IdlePartitionTest.confirmsNoMisdatedLastRecordByAMisdatedFirstRecord`.
+**Found by** an independent review of [an earlier fix](bug-refuted-jump-confirms-last-row.md) (a model).
+
+**Symptom.** One file's last row and the next file's first row were dated 31 days too late, but in the past. After the idle timeout, the latter's 1,439 correct rows were rejected as late. One such row sufficed if it was a file's only row at the submission.
+
+| cause | fix | test in `IdlePartitionTest` |
+| --- | --- | --- |
+| An idle file's first row confirmed the jumps of all earlier files. | It confirms only those of files without an accepted row, as in a directory with one row per file. | `confirmsNoMisdatedLastRecordByAMisdatedFirstRecord` |
+| The idle timeout took any first time before the submission for plausible. | The file follows the source's log time, and its row is judged against that. While the source has none, another file's first row must reach that time. | `confirmsNoMisdatedFirstRecordAtTheSubmission`, `confirmsNoMisdatedFirstRecordOfTheOnlyPartition` |
+
+**Cost.** If a file ends just after an unusual pause, its last rows wait until a later file has an accepted time. A file's only row at the submission closes no window if it is old and far ahead of all other files.
+
+**Open: two files are idle with only misdated rows.** The later one confirms the earlier one's lower time. Until their next rows, this input equals a directory with one row per file, whose windows [must close](bug-misdated-last-row.md).
+The row counts of the files before them do not tell the two apart: [such files](bug-last-file-hides-later-start.md) can follow a full one too. The expected failure is `confirmsNoMisdatedFirstRecordByAnother`.
+
+**Open: the source feeds a temporal join.** It holds a file's only row at the submission, which may be the file's only version, and [confirms it after 1 s of silence](bug-trusted-early-jump.md). Waiting for a successor would stop a join on correct input.

@@ -43,6 +43,7 @@ final class IdlePartitionTest {
   private SimulatedCluster cluster;
   private boolean sequential;
   private boolean busy;
+  private long clockOffsetMillis;
   private Duration idleTimeout = Duration.ofSeconds(2);
 
   @ParameterizedTest
@@ -214,20 +215,72 @@ final class IdlePartitionTest {
     assertThat(closedStarts).hasSize(2 * 1440 + 24 - 1);
   }
 
-  @Test
-  @ExpectedFailure("misdated-rows-span-rotation")
-  void confirmsNoMisdatedLastRecordByAMisdatedFirstRecord() {
-    startSequentialJob(1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void confirmsNoMisdatedLastRecordByAMisdatedFirstRecord(int parallelism) {
+    startSequentialJob(parallelism);
     appendHours(1, -216, -192, -48);
     appendHours(2, -47, -46);
     appendHours(2, -192, -168);
     assertThat(closedStarts).hasSize(3 * 24 - 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void confirmsNoMisdatedFirstRecordAtTheSubmission(int parallelism, boolean restarts) {
+    startBacklogJob(2, parallelism);
+    partitions.get(1).add(192 * HOUR);
+    appendHours(0, 24, 48);
+    if (restarts) {
+      restartJob(0);
+    }
+    appendHours(1, 48, 72);
+    assertThat(closedStarts).hasSize(2 * 24 - 1);
+  }
+
   @Test
-  @ExpectedFailure("last-file-hides-later-start")
-  void confirmsAJumpByAnyLaterPartition() {
+  void confirmsNoMisdatedFirstRecordOfTheOnlyPartition() {
+    startBacklogJob(1, 1);
+    appendHours(0, 192, 193);
+    appendHours(0, 24, 48);
+    assertThat(closedStarts).hasSize(24 - 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, -1", "2, 1", "2, -1"})
+  void confirmsCloseFirstRecordsByEachOther(int parallelism, int stepMinutes) {
+    startBacklogJob(4, parallelism);
+    for (int index = 0; index < 4; index++) {
+      partitions.get(index).add(48 * HOUR + 60_000L * index * stepMinutes);
+    }
+    runFor(8_000);
+    assertThat(closedStarts).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void confirmsALastRecordByTwoLaterPartitions(int parallelism) {
+    startSequentialJob(parallelism);
+    appendHours(1, -216, -192, -100);
+    appendHours(2, -75, -74);
+    appendHours(3, -50, -49);
+    assertThat(closedStarts).contains(-100 * HOUR);
+  }
+
+  @Test
+  @ExpectedFailure("misdated-rows-span-rotation")
+  void confirmsNoMisdatedFirstRecordByAnother() {
     startSequentialJob(1);
+    appendHours(1, -100, -99);
+    appendHours(2, -50, -49);
+    appendHours(2, -216, -192);
+    assertThat(closedStarts).hasSize(2 * 24 - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void confirmsAJumpByAnyLaterPartition(int parallelism) {
+    startSequentialJob(parallelism);
     LongStream.of(-100, -50, -150).forEach(hour -> partitions.add(List.of(hour * HOUR)));
     runFor(30_000);
     assertThat(closedStarts).contains(-217 * HOUR);
@@ -299,6 +352,13 @@ final class IdlePartitionTest {
     appendHours(0, -240, -216);
   }
 
+  /** Submits the job at hour 240, since a first time that is not after hour 0 is trusted. */
+  private void startBacklogJob(int partitionCount, int parallelism) {
+    sequential = true;
+    clockOffsetMillis = 240 * HOUR;
+    startJob(partitionCount, parallelism);
+  }
+
   /** Appends a record per hour and then {@code lastHours}, and waits for the idle timeout. */
   private void appendHours(int partition, long startHour, long endHour, long... lastHours) {
     if (partition == partitions.size()) {
@@ -351,6 +411,7 @@ final class IdlePartitionTest {
                         .writeTo("sink", sink);
                   }
                 });
+    cluster.nodes.values().forEach(node -> node.clockOffsetMillis = clockOffsetMillis);
     runFor(600);
     var submission =
         cluster.callLeader(leader -> leader.submitJob(RescueScenario.createSpec(parallelism)));

@@ -1,8 +1,12 @@
 package io.weir.runtime.operator.source;
 
 import io.weir.runtime.record.Times;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * For each group of connected sources, the log time beyond which a task pauses for another's
@@ -13,20 +17,32 @@ import java.util.TreeMap;
 public record BacklogLimits(
     Map<Integer, Long> limitByGroup, Map<String, MaxTimes> maxTimeBySource) {
   /** The lowest time of an idle partition whose records are all undecided jumps. */
-  public record FirstJump(int partition, long time) {
-    static final FirstJump NONE = new FirstJump(-1, Times.UNKNOWN);
+  public record FirstJump(int partition, long time) {}
 
-    FirstJump mergeWith(FirstJump other) {
-      return partition > other.partition ? this : other;
+  /**
+   * The highest log time of some partitions.
+   *
+   * @param firstJumps those that exceed the first jumps of all later partitions, the last one first
+   */
+  public record MaxTimes(long logTime, List<FirstJump> firstJumps) {
+    static final MaxTimes NONE = new MaxTimes(Times.UNKNOWN, List.of());
+
+    /** Returns the value of {@link #firstJumps} for {@code jumps}. */
+    static List<FirstJump> selectFirstJumps(Stream<FirstJump> jumps) {
+      var order = Comparator.comparingInt(FirstJump::partition).thenComparingLong(FirstJump::time);
+      var selected = new ArrayList<FirstJump>();
+      for (FirstJump jump : jumps.sorted(order.reversed()).toList()) {
+        if (selected.isEmpty() || jump.time() > selected.getLast().time()) {
+          selected.add(jump);
+        }
+      }
+      return selected;
     }
-  }
-
-  /** The highest log time of some partitions, and the first jump of the last that has one. */
-  public record MaxTimes(long logTime, FirstJump firstJump) {
-    static final MaxTimes NONE = new MaxTimes(Times.UNKNOWN, FirstJump.NONE);
 
     MaxTimes mergeWith(MaxTimes other) {
-      return new MaxTimes(Math.max(logTime, other.logTime), firstJump.mergeWith(other.firstJump));
+      return new MaxTimes(
+          Math.max(logTime, other.logTime),
+          selectFirstJumps(Stream.concat(firstJumps.stream(), other.firstJumps.stream())));
     }
   }
 

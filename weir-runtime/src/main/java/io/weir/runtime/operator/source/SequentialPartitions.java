@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The time that an idle partition follows if later partitions continue earlier ones, as daily files
@@ -47,7 +48,11 @@ final class SequentialPartitions {
   private final Set<Integer> startedPartitions = new HashSet<>();
 
   private final Map<Integer, ObservedJump> jumpByPartition = new TreeMap<>();
-  private final NavigableMap<Integer, FirstJump> firstJumpByPartition = new TreeMap<>();
+  private final Map<Integer, FirstJump> firstJumpByPartition = new TreeMap<>();
+
+  /** The {@link MaxTimes#firstJumps} of all tasks, as of the last {@link #observeJumps}. */
+  private final NavigableMap<Integer, Long> maxFirstTimeByPartition = new TreeMap<>();
+
   private long ownTime = Times.UNKNOWN;
   private MaxTimes sharedTimes = MaxTimes.NONE;
 
@@ -117,12 +122,18 @@ final class SequentialPartitions {
       }
     }
     lacksJumpState = false;
+    // A checkpoint can return a jump of this task that has since been refuted.
+    Stream<FirstJump> sharedJumps =
+        sharedTimes.firstJumps().stream().filter(jump -> !context.ownsPartition(jump.partition()));
+    maxFirstTimeByPartition.clear();
+    MaxTimes.selectFirstJumps(Stream.concat(firstJumpByPartition.values().stream(), sharedJumps))
+        .forEach(jump -> maxFirstTimeByPartition.put(jump.partition(), jump.time()));
   }
 
   /**
    * Confirms the jumps of an idle {@code partition} up to {@code clockTime}. The clock is no
    * evidence for an old timestamp, so an implausible jump waits until the source's log time reaches
-   * it, or a later partition starts after it.
+   * it. Only if {@code partition} has no accepted time does a later one's first jump confirm it.
    */
   void confirmJumps(SourcePartition partition, long clockTime) {
     ObservedJump jump = jumpByPartition.get(partition.index);
@@ -130,22 +141,30 @@ final class SequentialPartitions {
       return;
     }
     long minJumpTime = partition.jumps.getMinJumpTime();
-    if (minJumpTime <= clockTime && !startedPartitions.contains(partition.index)) {
+    boolean started = startedPartitions.contains(partition.index);
+    if (minJumpTime <= clockTime && !started) {
       firstJumpByPartition.putIfAbsent(
           partition.index, new FirstJump(partition.index, minJumpTime));
     }
-    FirstJump successor = getOwnTimes().firstJump();
-    FirstJump shared = sharedTimes.firstJump();
-    // A checkpoint can return a jump of this task that has since been refuted.
-    if (shared.partition() > successor.partition() && !context.ownsPartition(shared.partition())) {
-      successor = shared;
-    }
-    if (jump.current()
-        || (partition.index < successor.partition() && jump.time() < successor.time())) {
+    if (jump.current() || (!started && hasSuccessor(partition, jump.time()))) {
       partition.jumps.confirmRunThrough(clockTime);
-    } else {
+    } else if (partition.logTime != Times.UNKNOWN) {
+      // Without a log time, any time before the job's submission would be plausible.
       partition.jumps.confirmPlausibleJumps(clockTime);
     }
+  }
+
+  /**
+   * Returns true if a later partition starts after {@code time}. While the source has no log time,
+   * any other partition counts that does not start before it.
+   */
+  private boolean hasSuccessor(SourcePartition partition, long time) {
+    if (Math.max(ownTime, sharedTimes.logTime()) == Times.UNKNOWN) {
+      return maxFirstTimeByPartition.entrySet().stream()
+          .anyMatch(entry -> entry.getKey() != partition.index && entry.getValue() >= time);
+    }
+    Map.Entry<Integer, Long> successor = maxFirstTimeByPartition.higherEntry(partition.index);
+    return successor != null && successor.getValue() > time;
   }
 
   /** Returns the time for an idle {@code partition}, which is at most {@code clockTime}. */
@@ -157,11 +176,7 @@ final class SequentialPartitions {
 
   /** Returns the highest times of this task's partitions. */
   MaxTimes getOwnTimes() {
-    return new MaxTimes(
-        ownTime,
-        firstJumpByPartition.isEmpty()
-            ? FirstJump.NONE
-            : firstJumpByPartition.lastEntry().getValue());
+    return new MaxTimes(ownTime, MaxTimes.selectFirstJumps(firstJumpByPartition.values().stream()));
   }
 
   /** Takes the highest result of {@link #getOwnTimes} among all tasks. */
@@ -173,7 +188,7 @@ final class SequentialPartitions {
   boolean needsSnapshot() {
     return context.vertex().parallelism() > 1
         && (Times.subtractMillis(ownTime, MIN_REPORTED_LEAD_MILLIS) > sharedTimes.logTime()
-            || !sharedTimes.mergeWith(getOwnTimes()).firstJump().equals(sharedTimes.firstJump()));
+            || !sharedTimes.mergeWith(getOwnTimes()).firstJumps().equals(sharedTimes.firstJumps()));
   }
 
   void writeSnapshot(SnapshotWriter snapshot) {

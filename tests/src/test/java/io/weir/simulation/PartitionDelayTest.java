@@ -3,11 +3,14 @@ package io.weir.simulation;
 import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.Aggregation;
 import io.weir.api.DataStream;
+import io.weir.api.Windows;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
 import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -37,6 +40,40 @@ final class PartitionDelayTest {
   @ExpectedFailure("waiting-join-record-delays-other-partitions")
   void countsJoinedRecordsWhileAnotherPartitionWaits() {
     assertPublishesOtherPartition(true);
+  }
+
+  @Test
+  void publishesWindowsWhileAnotherBranchOfAUnionWaits() {
+    var scenario =
+        new UpdateScenario(
+            1,
+            directory,
+            (_, builder) -> {
+              DataStream<Item> readings = builder.getReadings();
+              DataStream<Item> windows =
+                  readings
+                      .windowAll(Windows.tumbling(Duration.ofMillis(100)))
+                      .aggregate(Aggregation.max(Item::id))
+                      .<Item>process(
+                          "windows",
+                          Item.class,
+                          (window, id, context) ->
+                              context.emit(new Item(id.intValue(), -1, window.start())));
+              builder.writeRows(
+                  readings.union(builder.joinReadings(false)).union(windows), "sink", Item.class);
+            });
+    scenario.submitJob(Map.of());
+    scenario.appendVersion();
+    for (int index = 0; index < 6; index++) {
+      scenario.appendReading(index % 2);
+    }
+    scenario.advanceClock(30_000);
+    assertThat(scenario.readColumn("sink", "id")).containsExactly(0, 1, 2, 3);
+    assertThat(scenario.readColumn("sink", "partition")).containsOnly(-1);
+
+    scenario.releaseAllReadings();
+    scenario.advanceClock(30_000);
+    assertThat(scenario.readRows("sink")).hasSize(4 + 2 * 6);
   }
 
   private void assertReadsAddedPartition(Map<String, String> parameters) {

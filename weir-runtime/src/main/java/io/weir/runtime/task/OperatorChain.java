@@ -171,7 +171,11 @@ final class OperatorChain {
                   sink != null && !needsOffsetOrder));
     }
     var rules =
-        new OrderedOperator.Rules(resets, !WaitCycles.canBlockAwaitedVersions(setup.graph(), head));
+        new OrderedOperator.Rules(
+            resets,
+            !WaitCycles.canBlockAwaitedVersions(setup.graph(), head),
+            !head.inputs().isEmpty()
+                && setup.graph().getInputProperties(head, 0).statefulDepth() > 0);
     if (setup.graph().needsStampOrder(head)) {
       return OrderedOperator.orderByStamp(
           context,

@@ -3,6 +3,7 @@ package io.weir.runtime.operator.order;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.protocol.job.Deployment;
 import io.weir.runtime.operator.ChunkHeaders;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
@@ -44,9 +45,10 @@ public final class OrderedOperator implements Operator {
    * What the buffer's position in the graph implies.
    *
    * @param pausesInput false if only the disk may limit the buffer
+   * @param followsStatefulFunction true if the input can have the results of a stateful function
    */
-  public record Rules(TimeResets resets, boolean pausesInput) {
-    public static final Rules DEFAULT = new Rules(TimeResets.NONE, true);
+  public record Rules(TimeResets resets, boolean pausesInput, boolean followsStatefulFunction) {
+    public static final Rules DEFAULT = new Rules(TimeResets.NONE, true, true);
   }
 
   private final OperatorContext context;
@@ -55,6 +57,7 @@ public final class OrderedOperator implements Operator {
   private final IntToLongFunction inputFrontier;
   private final @Nullable Supplier<Stamp> inputStamp;
   private final boolean awaitsOffsets;
+  private final boolean followsStatefulFunction;
   private final boolean forwardsBareRecords;
   private final MergeBuffer stamped;
   private final ReorderBuffer buffer = new ReorderBuffer();
@@ -66,6 +69,9 @@ public final class OrderedOperator implements Operator {
   private long bytesAfterRelease;
   private long stampedBytesAtSnapshot;
   private boolean preparedSnapshot;
+
+  /** Without stamps, only a stateful function that an update has removed can have left any. */
+  private boolean mayHoldTimerResults;
 
   /**
    * Orders by offset. {@code inputFrontier} returns the lowest offset that an origin can still
@@ -84,6 +90,7 @@ public final class OrderedOperator implements Operator {
       boolean forwardsBareRecords,
       Rules rules) {
     this.maxSpilledBytes = rules.pausesInput() ? MAX_SPILLED_BYTES : Long.MAX_VALUE;
+    this.followsStatefulFunction = rules.followsStatefulFunction();
     this.inputStamp = inputStamp;
     this.forwardsBareRecords = forwardsBareRecords;
     this.stamped = new MergeBuffer(context.storage(), context.memoryLimit());
@@ -114,6 +121,7 @@ public final class OrderedOperator implements Operator {
     }
     if (inputStamp == null) {
       removeRestoredStamps();
+      mayHoldTimerResults = hasDerivedRecord();
     }
   }
 
@@ -329,10 +337,41 @@ public final class OrderedOperator implements Operator {
         stamped.releaseRecords(inputStamp.get(), output);
       }
     }
+    releaseAggregationResults(output);
     released.wrapRange(output.getArray(), 0, output.getPosition());
     spillIfFull();
     bytesAfterRelease = buffer.getHeldRecords().getPosition();
     updateDelegateTime();
+  }
+
+  /** Lets the results of windows and interval joins overtake records that wait for an offset. */
+  private void releaseAggregationResults(ByteWriter output) {
+    mayHoldTimerResults = mayHoldTimerResults && hasDerivedRecord();
+    // A LogTimeSorter breaks ties by the order of its input.
+    if (buffer.hasDerivedRecord()
+        && !spilled.hasDerivedRecord()
+        && !(delegate instanceof LogTimeSorter)) {
+      buffer.releaseDerivedRecords(this::isAggregationStamp, output);
+    }
+  }
+
+  private boolean hasDerivedRecord() {
+    return buffer.hasDerivedRecord() || spilled.hasDerivedRecord();
+  }
+
+  /**
+   * Returns true if a record without an origin that has {@code stamp} is the result of a window or
+   * an interval join. Unlike a timer's result, it need not follow any record that has an offset.
+   * Before an update, a function in log time order may have given such stamps to its results.
+   */
+  private boolean isAggregationStamp(Stamp stamp) {
+    if (inputStamp == null) {
+      return !followsStatefulFunction && !mayHoldTimerResults;
+    }
+    Deployment.Base base = context.deployment().base();
+    return !stamp.isNone()
+        && !stamp.isChild()
+        && (base == null || stamp.getRound() > base.checkpointId());
   }
 
   private void spillIfFull() {

@@ -4,6 +4,7 @@ import io.weir.api.io.ByteWriter;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Records;
+import io.weir.runtime.record.Stamp;
 import io.weir.runtime.record.Times;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
@@ -22,10 +24,17 @@ import org.agrona.collections.LongHashSet;
 final class ReorderBuffer {
   private ByteWriter held = new ByteWriter();
   private long minLogTime = Times.END;
+  private boolean hasDerivedRecord;
 
   void addRecord(byte[] array, int start) {
     Records.copyRecord(array, start, held);
     minLogTime = Math.min(minLogTime, Records.getLogTime(array, start));
+    hasDerivedRecord |= Records.getOrigin(array, start) == Origins.NONE;
+  }
+
+  /** Returns true if some record has no origin. */
+  boolean hasDerivedRecord() {
+    return hasDerivedRecord;
   }
 
   ByteWriter getHeldRecords() {
@@ -41,6 +50,7 @@ final class ReorderBuffer {
     byte[] records = held.toByteArray();
     held = new ByteWriter();
     minLogTime = Times.END;
+    hasDerivedRecord = false;
     return records;
   }
 
@@ -72,6 +82,26 @@ final class ReorderBuffer {
       }
     }
     return awaitedOrigins;
+  }
+
+  /**
+   * Appends the records without an origin whose stamp satisfies {@code isReleasable} to {@code
+   * output}. None overtakes another record of its key that has no origin.
+   */
+  void releaseDerivedRecords(Predicate<Stamp> isReleasable, ByteWriter output) {
+    byte[] array = takeRecords();
+    var blockedKeys = new LongHashSet();
+    for (int start = 0; start < array.length; start += Records.getLength(array, start)) {
+      if (Records.getOrigin(array, start) != Origins.NONE) {
+        addRecord(array, start);
+      } else if (isReleasable.test(Records.getStamp(array, start))
+          && !blockedKeys.contains(Records.computeKeyHash(array, start))) {
+        Records.copyRecord(array, start, output);
+      } else {
+        blockedKeys.add(Records.computeKeyHash(array, start));
+        addRecord(array, start);
+      }
+    }
   }
 
   /** Returns the key hashes of the records that {@code frontier} has passed. */

@@ -52,6 +52,11 @@ final class SpilledRecords {
     return chunks.isEmpty();
   }
 
+  /** Returns true if some record has no origin. */
+  boolean hasDerivedRecord() {
+    return chunks.stream().anyMatch(Chunk::hasDerivedRecord);
+  }
+
   long getByteCount() {
     return byteCount;
   }

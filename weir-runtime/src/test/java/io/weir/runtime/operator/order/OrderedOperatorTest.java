@@ -15,6 +15,7 @@ import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.TestTasks;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.operator.order.TestRecords.Input;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.RecordCursor;
@@ -23,6 +24,7 @@ import io.weir.runtime.record.Stamp;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -41,12 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class OrderedOperatorTest {
   private final ByteWriter output = new ByteWriter();
   private final long[] frontier = new long[ORIGIN_COUNT];
-  private final OperatorContext context =
-      TestTasks.createContext(
-          new RestoredState(List.of(), false),
-          createStorage(),
-          TestTasks.createStub(Scheduler.class, Map.of()),
-          2 * CHUNK_BYTES);
+  private OperatorContext context = createContext(new RestoredState(List.of(), false));
   private OrderedOperator operator =
       new OrderedOperator(
           context,
@@ -115,14 +112,7 @@ final class OrderedOperatorTest {
   /** The first path's records wait for the offsets, and the second's take several chunks. */
   @Test
   void keepsOffsetOrderWhileStampedRecordsMoveInChunks() {
-    operator =
-        OrderedOperator.orderByStamp(
-            context,
-            new RecordingOperator(),
-            () -> new Stamp(2, 0),
-            origin -> frontier[origin],
-            false,
-            OrderedOperator.Rules.DEFAULT);
+    operator = createStampOperator();
     int recordCount = 12;
     for (int path = 0; path < 2; path++) {
       var frame = new ByteWriter();
@@ -144,12 +134,94 @@ final class OrderedOperatorTest {
     assertOffsetOrder(decodeRecords(output));
   }
 
+  /** The higher count exceeds the memory budget. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 200})
+  void releasesWindowResultsBehindWaitingRecords(int waitingCount) {
+    operator = createStampOperator();
+    var expected = new ArrayList<Input>();
+    for (int index = 0; index < waitingCount; index++) {
+      processRecord(new Input(0, index, (byte) 0, 0), new Stamp(1, 2L * index));
+      expected.add(new Input(Origins.NONE, 0, (byte) 0, index));
+      processRecord(expected.getLast(), new Stamp(1, 2L * index + 1));
+    }
+
+    assertThat(drainOperator()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 200})
+  void keepsTheOrderOfATimerResultAndLaterWindowResults(int windowCount) {
+    operator = createStampOperator();
+    var expected = new ArrayList<Input>();
+    for (int index = 0; index < 2 + windowCount; index++) {
+      expected.add(new Input(index == 0 ? 0 : Origins.NONE, 0, (byte) 0, index));
+      var stamp = new Stamp(1, index);
+      processRecord(expected.getLast(), index < 2 ? stamp.createFirstChild(1) : stamp);
+    }
+    assertThat(drainOperator()).isEmpty();
+
+    frontier[0] = 1;
+    assertThat(drainOperator()).isEqualTo(expected);
+  }
+
+  @Test
+  void keepsTheOrderOfARemovedFunctionsTimerResult() {
+    var expected = List.of(new Input(0, 0, (byte) 0, 0), new Input(Origins.NONE, 0, (byte) 0, 1));
+    expected.forEach(this::processRecord);
+    var snapshot = new SnapshotWriter(1, context.storage());
+    operator.writeSnapshot(snapshot);
+    context = createContext(new RestoredState(List.of(snapshot.finishSnapshot(0, 0, null)), false));
+    operator =
+        new OrderedOperator(
+            context,
+            new RecordingOperator(),
+            origin -> frontier[origin],
+            new OrderedOperator.Rules(TimeResets.NONE, true, false));
+    assertThat(drainOperator()).isEmpty();
+    frontier[0] = 1;
+    assertThat(drainOperator()).isEqualTo(expected);
+
+    var windowResult = new Input(Origins.NONE, 0, (byte) 0, 2);
+    processRecord(new Input(0, 1, (byte) 0, 0));
+    processRecord(windowResult);
+    assertThat(drainOperator()).hasSize(3).endsWith(windowResult);
+  }
+
+  private static OperatorContext createContext(RestoredState restored) {
+    return TestTasks.createContext(
+        restored,
+        createStorage(),
+        TestTasks.createStub(Scheduler.class, Map.of()),
+        2 * CHUNK_BYTES);
+  }
+
+  private OrderedOperator createStampOperator() {
+    return OrderedOperator.orderByStamp(
+        context,
+        new RecordingOperator(),
+        () -> new Stamp(2, 0),
+        origin -> frontier[origin],
+        false,
+        OrderedOperator.Rules.DEFAULT);
+  }
+
   private boolean isWaiting(Input input) {
     return input.offset() >= frontier[input.origin()];
   }
 
   private void processRecord(Input input) {
-    byte[] bytes = encodeRecord(input);
+    processBytes(encodeRecord(input));
+  }
+
+  private void processRecord(Input input, Stamp stamp) {
+    var record = new ByteWriter();
+    record.writeBytes(encodeRecord(input));
+    Records.finishStampedRecord(record, 0, stamp);
+    processBytes(record.toByteArray());
+  }
+
+  private void processBytes(byte[] bytes) {
     var cursor = new RecordCursor(context.record());
     cursor.wrapRange(bytes, 0, bytes.length);
     operator.processRecords(0, cursor);

@@ -14,4 +14,4 @@
 **Open: two files are idle with only misdated rows.** The later one confirms the earlier one's lower time. Until their next rows, this input equals a directory with one row per file, whose windows [must close](bug-misdated-last-row.md).
 The row counts of the files before them do not tell the two apart: [such files](bug-last-file-hides-later-start.md) can follow a full one too. The expected failure is `confirmsNoMisdatedFirstRecordByAnother`.
 
-**Open: the source feeds a temporal join.** It holds a file's only row at the submission, which may be the file's only version, and [confirms it after 1 s of silence](bug-trusted-early-jump.md). Waiting for a successor would stop a join on correct input.
+**Open: the source feeds a temporal join.** It holds a file's only row at the submission, which may be the file's only version, and [confirms it after 1 s of silence](bug-trusted-early-jump.md). Waiting for a successor would stop a join on correct input. The expected failure is `confirmsNoMisdatedFirstRecordBeforeAJoin`.

@@ -43,6 +43,7 @@ final class IdlePartitionTest {
   private SimulatedCluster cluster;
   private boolean sequential;
   private boolean busy;
+  private boolean feedsJoin;
   private long clockOffsetMillis;
   private Duration idleTimeout = Duration.ofSeconds(2);
 
@@ -277,6 +278,13 @@ final class IdlePartitionTest {
     assertThat(closedStarts).hasSize(2 * 24 - 1);
   }
 
+  @Test
+  @ExpectedFailure("misdated-rows-span-rotation")
+  void confirmsNoMisdatedFirstRecordBeforeAJoin() {
+    feedsJoin = true;
+    confirmsNoMisdatedFirstRecordAtTheSubmission(1, false);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void confirmsAJumpByAnyLaterPartition(int parallelism) {
@@ -400,8 +408,14 @@ final class IdlePartitionTest {
 
                   @Override
                   public void buildGraph(Graph graph, Parameters parameters) {
-                    graph
-                        .readFrom("input", new Log(), createEventTime())
+                    var times = graph.readFrom("input", new Log(), createEventTime());
+                    if (feedsJoin) {
+                      var keyed = times.keyBy(Long.class, time -> time);
+                      keyed
+                          .<Long, Long>joinTemporal("join", keyed, Long.class, (_, _, _) -> {})
+                          .discard();
+                    }
+                    times
                         .windowAll(Windows.tumbling(Duration.ofSeconds(1)))
                         .aggregate(Aggregation.count())
                         .<String>process(

@@ -9,7 +9,6 @@ import io.weir.coordinator.leader.RefusalException;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -272,13 +271,14 @@ final class FaultDetectionTest {
   }
 
   @Test
-  @ExpectedFailure("worker-without-broker")
   void leavesAWorkerUntilItReachesTheBroker() {
     var cluster = new ScriptedCluster(3);
     cluster.submitJob("job");
     setBrokerReachable(cluster.workers.getFirst(), false);
     cluster.advanceClock(20_000);
     assertThat(listMemberIds(cluster)).containsExactly("worker-1", "worker-2");
+    assertThat(cluster.getJob("job").record().toString()).contains("worker-0 cannot connect");
+    assertThat(cluster.queryLeader(Leader::listWorkers)).hasSize(3);
     cluster.advanceClock(600_000);
     assertThat(cluster.getJob("job").record().deployment().attempt()).isEqualTo(2);
 
@@ -286,6 +286,68 @@ final class FaultDetectionTest {
     cluster.advanceClock(60_000);
     assertThat(listMemberIds(cluster)).contains("worker-0");
     assertThat(cluster.getJob("job").record().deployment().attempt()).isEqualTo(3);
+  }
+
+  /** The last worker has no task that uses the broker, and the broker returns for it first. */
+  @Test
+  void keepsItsAttemptInABrokerOutageThatAllWorkersShare() {
+    var cluster = new ScriptedCluster(3);
+    cluster.submitJob("job");
+    for (int outageMillis : List.of(3000, 20_000, 300_000)) {
+      cluster.workers.forEach(worker -> setBrokerReachable(worker, false));
+      cluster.workers.getLast().stallCause = null;
+      cluster.advanceClock(outageMillis);
+      for (ScriptedWorker worker : cluster.workers.reversed()) {
+        setBrokerReachable(worker, true);
+        cluster.advanceClock(15_000);
+      }
+    }
+    assertThat(cluster.getJob("job").record().deployment().attempt()).isEqualTo(1);
+    int checkCount = countConnectionChecks(cluster);
+    cluster.advanceClock(60_000);
+    assertThat(countConnectionChecks(cluster)).isPositive().isEqualTo(checkCount);
+  }
+
+  @SeededTest(seedCount = 3)
+  void keepsItsAttemptWhileTheBrokerKeepsRestarting(long seed) {
+    var cluster = new ScriptedCluster(3);
+    cluster.submitJob("job");
+    cluster.workers.getFirst().stallCause = "injected outage of the broker";
+    var random = new Random(seed);
+    for (int index = 0; index < 200; index++) {
+      cluster.workers.forEach(worker -> worker.reachesConnectors = !worker.reachesConnectors);
+      cluster.advanceClock(1 + random.nextInt(3000));
+    }
+    assertThat(cluster.getJob("job").record().deployment().attempt()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsAStalledWorkerThatReachesTheBroker() {
+    var cluster = new ScriptedCluster(3);
+    cluster.submitJob("job");
+    cluster.workers.getFirst().stallCause = "injected corrupt batch";
+    cluster.advanceClock(300_000);
+    assertThat(cluster.getJob("job").record().deployment().attempt()).isEqualTo(1);
+    assertThat(countConnectionChecks(cluster)).isLessThan(50);
+  }
+
+  @Test
+  void usesWorkersWithoutTheBrokerOnlyIfNoOtherIsLeft() {
+    var cluster = new ScriptedCluster(3);
+    cluster.submitJob("job");
+    cluster.workers.subList(0, 2).forEach(worker -> setBrokerReachable(worker, false));
+    cluster.advanceClock(60_000);
+    assertThat(listMemberIds(cluster)).containsExactly("worker-2");
+    assertThat(cluster.getJob("job").record().deployment().attempt()).isEqualTo(2);
+
+    cluster.nodes.get("worker-2").killNode();
+    cluster.advanceClock(120_000);
+    assertThat(listMemberIds(cluster)).containsExactly("worker-0", "worker-1");
+    assertThat(cluster.getJob("job").record().deployment().attempt()).isEqualTo(3);
+
+    setBrokerReachable(cluster.workers.get(1), true);
+    cluster.advanceClock(60_000);
+    assertThat(listMemberIds(cluster)).containsExactly("worker-1");
   }
 
   private static void setBrokerReachable(ScriptedWorker worker, boolean reachable) {

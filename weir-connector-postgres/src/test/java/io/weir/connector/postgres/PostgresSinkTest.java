@@ -86,6 +86,13 @@ class PostgresSinkTest extends SinkContract {
   }
 
   @Test
+  void checksTheConnectionWithoutTheTable() throws Exception {
+    PostgresSink.ofAppend(server.getUrl(), "missing", Sample.class).checkConnection();
+    var refused = PostgresSink.ofAppend(server.getUrl() + "wrong", "missing", Sample.class);
+    assertThatThrownBy(refused::checkConnection).hasMessageContaining("authentication failed");
+  }
+
+  @Test
   void stopsAnOpenWriterWhoseProgressHasGoneBack() throws Exception {
     Sink<Sample> sink = createSink(1);
     SinkWriter writer = openWriter(sink, 1, 1, 0);

@@ -42,6 +42,7 @@ final class JobSupervisor {
   private final String jobId;
   private final RegionGroup group;
   final HaltController halts;
+  private final ConnectionProber prober;
   private final CommitProgress progress;
 
   /** See {@link RecordAdoption.Adopted}. */
@@ -73,6 +74,7 @@ final class JobSupervisor {
     this.context = context;
     this.jobId = record.getJobId();
     halts = new HaltController(context, record.deployment().job(), this::sendDirective);
+    prober = new ConnectionProber(context, planning);
     // An adoption raises the record's version.
     progress = new CommitProgress(context.workers.getMillis(), record.version() == 1);
     activateRecord(record, false);
@@ -358,10 +360,15 @@ final class JobSupervisor {
   private void reconcileAttempt() {
     boolean committed = readHistory().hasCommitted();
     progress.observeAttempt(committed, context.workers.getMillis());
+    prober.advanceRound(record.deployment());
     LossDetector.Loss loss =
         failure == null
             ? new LossDetector(context.workers, record.deployment())
-                .findLoss(migration.getAttemptMillis(), committed, progress)
+                .findLoss(
+                    migration.getAttemptMillis(),
+                    committed,
+                    progress,
+                    context.placer.listAvoided(record.deployment().job()))
             : null;
     if (loss != null) {
       if (!loss.networkFault()) {

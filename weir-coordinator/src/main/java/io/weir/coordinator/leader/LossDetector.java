@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from heartbeats and the peers' suspicions whether an attempt has lost a worker. */
@@ -92,11 +93,23 @@ final class LossDetector {
    * Returns why the attempt has lost a worker, or null. Silence towards the coordinator alone is no
    * reason at first, since the job may be healthy; a responsive peer must have lost the worker too,
    * or the job must have stopped committing.
+   *
+   * @param disconnected the result of {@link RegionPlacer#listAvoided}
    */
-  @Nullable Loss findLoss(long attemptMillis, boolean attemptCommitted, CommitProgress progress) {
+  @Nullable Loss findLoss(
+      long attemptMillis,
+      boolean attemptCommitted,
+      CommitProgress progress,
+      Set<NodeAddress> disconnected) {
     String fault = findDefiniteFault();
     if (fault != null) {
       return new Loss(fault, false);
+    }
+    for (NodeAddress member : members) {
+      if (disconnected.contains(member)) {
+        return new Loss(
+            member.id() + " cannot connect to a server of the job, and another worker can", true);
+      }
     }
     Suspicions suspicions = collectSuspicions(attemptMillis);
     if (attemptCommitted

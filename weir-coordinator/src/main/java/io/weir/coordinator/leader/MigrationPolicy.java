@@ -204,8 +204,10 @@ final class MigrationPolicy {
 
   private WorkerPool createPool(List<WorkerTable.Worker> candidates) {
     return RegionPlacer.createPool(
-        Placer.selectWorkers(
-            deployment.plan(), candidates.stream().map(worker -> worker.address).toList()),
+        context.placer.selectUsableWorkers(
+            deployment.job(),
+            deployment.plan(),
+            candidates.stream().map(worker -> worker.address).toList()),
         context.placer.listSmallSiblings(deployment.job()));
   }
 

@@ -47,6 +47,11 @@ final class RegionPlacer {
   /** By region id: how long its next attempt runs before it leaves a starved worker. */
   private final Map<String, Long> starvationDelayMillis = new HashMap<>();
 
+  /**
+   * By region id: the workers that {@link ConnectionProber} has found to lack one of its servers.
+   */
+  private final Map<String, Set<NodeAddress>> disconnectedWorkers = new HashMap<>();
+
   RegionPlacer(LeaderContext context) {
     this.context = context;
   }
@@ -98,6 +103,36 @@ final class RegionPlacer {
     requestedWorkerCounts.put(spec.id(), workerCount);
   }
 
+  void markDisconnected(JobSpec spec, NodeAddress worker) {
+    disconnectedWorkers.computeIfAbsent(spec.id(), _ -> new HashSet<>()).add(worker);
+  }
+
+  void markConnected(JobSpec spec, NodeAddress worker) {
+    Set<NodeAddress> workers = disconnectedWorkers.get(spec.id());
+    if (workers != null) {
+      workers.remove(worker);
+    }
+  }
+
+  Set<NodeAddress> listDisconnected(JobSpec spec) {
+    return Set.copyOf(disconnectedWorkers.getOrDefault(spec.id(), Set.of()));
+  }
+
+  /** Returns the disconnected workers, or none if no other worker is available. */
+  Set<NodeAddress> listAvoided(JobSpec spec) {
+    Set<NodeAddress> disconnected = listDisconnected(spec);
+    return disconnected.isEmpty() || disconnected.containsAll(context.listAvailableWorkers())
+        ? Set.of()
+        : disconnected;
+  }
+
+  /** Returns those of {@code workers} that can run the region {@code spec} together. */
+  List<NodeAddress> selectUsableWorkers(JobSpec spec, JobPlan plan, List<NodeAddress> workers) {
+    Set<NodeAddress> avoided = listAvoided(spec);
+    return Placer.selectWorkers(
+        plan, workers.stream().filter(worker -> !avoided.contains(worker)).toList());
+  }
+
   /** Returns the deployments of the job's small regions other than {@code spec}. */
   List<Deployment> listSmallSiblings(JobSpec spec) {
     return streamDeployments()
@@ -126,7 +161,8 @@ final class RegionPlacer {
       @Nullable Deployment previous,
       boolean rebalance) {
     JobPlan plan = target.plan();
-    List<NodeAddress> workers = Placer.selectWorkers(plan, context.listAvailableWorkers());
+    List<NodeAddress> workers =
+        selectUsableWorkers(target.spec(), plan, context.listAvailableWorkers());
     if (workers.isEmpty()) {
       return null;
     }

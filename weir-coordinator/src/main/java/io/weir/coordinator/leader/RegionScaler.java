@@ -87,7 +87,9 @@ final class RegionScaler {
       return members.size();
     }
     return Math.clamp(
-        Placer.selectWorkers(
+        placer
+            .selectUsableWorkers(
+                deployment.job(),
                 deployment.plan(),
                 workers.listAvailable().stream().map(worker -> worker.address).toList())
             .size(),

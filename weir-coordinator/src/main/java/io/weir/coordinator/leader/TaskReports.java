@@ -2,8 +2,11 @@ package io.weir.coordinator.leader;
 
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.net.NodeAddress;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,18 @@ record TaskReports(JobPlan plan, List<@Nullable AttemptReport> reports) {
   /** Describes a task that retries a call, or returns null. */
   @Nullable String findStall() {
     return describeFirstStall(streamTasks());
+  }
+
+  /** Returns those of the placement's {@code members} on which a task retries a call. */
+  Set<NodeAddress> listStalledWorkers(List<NodeAddress> members) {
+    var stalled = new HashSet<NodeAddress>();
+    for (int index = 0; index < members.size(); index++) {
+      AttemptReport report = reports.get(index);
+      if (report != null && report.tasks().stream().anyMatch(task -> task.stallCause() != null)) {
+        stalled.add(members.get(index));
+      }
+    }
+    return stalled;
   }
 
   /** Describes a sink that has output and fails to publish it, or returns null. */

@@ -7,4 +7,4 @@
 - **Rejected.** Repeating the whole check in the writer would stop a job of 0.2.0 that writes seconds. Comparing only in memory would forget the alteration at the restart that the failure causes. So the writer's id stores the count of such components, which may not rise (`WriterId`).
 - **Test.** `StoredValueTest.refusesRowsWhileACompositeFieldIsRenamed`, `stopsPublishingWhileAnAlteredColumnHasNoUnit` and `continuesAJobOfAnEarlierReleaseThatWritesSeconds`.
 - **Cost.** Each transaction also reads the columns' types, and each claim reads the progress twice.
-- **Not covered.** An interval that loses its unit before this release first claims the shard. A rename during a publication has [its own fix](bug-postgres-migration-drops-field.md).
+- **Not covered.** An interval of a job from 0.2.0 that [loses its unit before this release first claims the shard](bug-interval-altered-before-first-claim.md). A rename during a publication has [its own fix](bug-postgres-migration-drops-field.md).

@@ -64,10 +64,7 @@ final class TableWriter implements SinkWriter {
     catalog = TableCatalog.parseDescription(description);
     progress = new ProgressTable(session, catalog);
     int maxUnitlessCount =
-        progress
-            .readWriterId(context, shard)
-            .map(WriterId::getUnitlessCount)
-            .orElse(WriterId.MAX_UNITLESS_COUNT);
+        progress.readWriterId(context, shard).map(WriterId::getUnitlessCount).orElse(0);
     requiresUnits = maxUnitlessCount == 0;
     converter = new RowConverter(catalog, requiresUnits);
     writerId =

@@ -9,8 +9,7 @@ import java.util.UUID;
  * change of {@code weir_progress}, which the sink's role may not own.
  */
 final class WriterId {
-  static final int MAX_UNITLESS_COUNT = 0xFFF;
-
+  private static final int MAX_UNITLESS_COUNT = 0xFFF;
   private static final int VERSION = 8;
 
   private WriterId() {}

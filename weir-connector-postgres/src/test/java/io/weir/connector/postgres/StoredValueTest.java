@@ -7,6 +7,7 @@ import io.weir.api.connector.RecordDiverter.RefusedRecord;
 import io.weir.api.connector.RecordRefusedException;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkWriter;
+import io.weir.testing.ExpectedFailure;
 import java.sql.DriverManager;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -342,6 +343,8 @@ class StoredValueTest extends TableTest {
         """
         CREATE TYPE totals AS (outage interval); CREATE TYPE reading AS (meter text, time interval, energy float8);
         CREATE TYPE entry AS (latest reading); CREATE TABLE target (totals totals, history entry[])""");
+    openWriter(createAppendSink(Reading.class));
+    server.executeSql("UPDATE weir_progress SET writer_id = gen_random_uuid()");
     Sink<Durations> sink = createAppendSink(Durations.class);
     var durations =
         new Durations(Map.of("outage", 90L), List.of(Map.of("latest", new Reading("a", 1, 2))));
@@ -373,11 +376,42 @@ class StoredValueTest extends TableTest {
     assertThat(readRows()).containsExactly("(a,00:01:30,1)");
   }
 
-  @Test
-  void continuesAJobOfAnEarlierReleaseThatWritesSeconds() throws Exception {
-    server.executeSql("CREATE TABLE target (meter text, time interval, energy float8)");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE weir_progress",
+        "DELETE FROM weir_progress",
+        "UPDATE weir_progress SET writer_id = gen_random_uuid(), job_sequence = job_sequence - 1"
+      })
+  void refusesAColumnThatLostItsUnitBeforeTheJobsFirstClaim(String progressChange)
+      throws Exception {
+    server.executeSql("CREATE TABLE target (meter text, time bigint, energy float8)");
     Sink<Reading> sink = createAppendSink(Reading.class);
     openWriter(sink);
+    server.executeSql(progressChange);
+    server.executeSql("ALTER TABLE target ALTER time TYPE interval USING NULL");
+
+    assertThatThrownBy(() -> openWriter(sink)).hasMessageContaining("no unit");
+  }
+
+  @Test
+  @ExpectedFailure("interval-altered-before-first-claim")
+  void refusesAColumnThatLostItsUnitDuringTheReleaseUpgrade() throws Exception {
+    server.executeSql("CREATE TABLE target (meter text, time bigint, energy float8)");
+    Sink<Reading> sink = createAppendSink(Reading.class);
+    openWriter(sink);
+    server.executeSql("UPDATE weir_progress SET writer_id = gen_random_uuid()");
+    server.executeSql("ALTER TABLE target ALTER time TYPE interval USING NULL");
+
+    assertThatThrownBy(() -> openWriter(sink)).hasMessageContaining("no unit");
+  }
+
+  @Test
+  void continuesAJobOfAnEarlierReleaseThatWritesSeconds() throws Exception {
+    server.executeSql("CREATE TABLE target (meter text, time interval second, energy float8)");
+    Sink<Reading> sink = createAppendSink(Reading.class);
+    openWriter(sink);
+    server.executeSql("ALTER TABLE target ALTER time TYPE interval");
     server.executeSql("UPDATE weir_progress SET writer_id = gen_random_uuid()");
 
     publishRecords(sink, new Reading("a", 90, 1));

@@ -211,22 +211,28 @@ public final class ApiClient {
   private JsonNode callLeader(String path, byte @Nullable [] body, boolean idempotent)
       throws IOException {
     boolean query = body == null || (idempotent && body.length == 0);
-    for (long startNanos = System.nanoTime(); ; LockSupport.parkNanos(RETRY_DELAY_NANOS)) {
-      String url = waitForLeaderUrl();
-      try {
-        return parseResponse(
-            query
-                ? sendRequest(url, path, body, QUERY_TIMEOUT_MILLIS)
-                : sendChange(url, path, body));
-      } catch (IOException exception) {
-        if (!idempotent && !(exception instanceof ConnectException)) {
-          throw new IOException(
-              exception.getMessage() + ": the request may or may not have taken effect", exception);
-        }
-        if (System.nanoTime() - startNanos > ELECTION_TIMEOUT.toNanos()) {
-          throw exception;
+    boolean outcomeUnknown = false;
+    try {
+      for (long startNanos = System.nanoTime(); ; LockSupport.parkNanos(RETRY_DELAY_NANOS)) {
+        String url = waitForLeaderUrl();
+        try {
+          return parseResponse(
+              query
+                  ? sendRequest(url, path, body, QUERY_TIMEOUT_MILLIS)
+                  : sendChange(url, path, body));
+        } catch (IOException exception) {
+          outcomeUnknown |= body != null && !(exception instanceof ConnectException);
+          if ((outcomeUnknown && !idempotent)
+              || System.nanoTime() - startNanos > ELECTION_TIMEOUT.toNanos()) {
+            throw exception;
+          }
         }
       }
+    } catch (IOException exception) {
+      throw outcomeUnknown
+          ? new IOException(
+              exception.getMessage() + ": the request may or may not have taken effect", exception)
+          : exception;
     }
   }
 

@@ -201,6 +201,15 @@ class ApiServerTest {
   }
 
   @Test
+  void reportsAnUnknownOutcomeIfTheRetryOfAChangeFindsNoLeader() {
+    controls.getLast().stopListener = () -> controls.getLast().leader = false;
+    byte[] body = "{}".getBytes(StandardCharsets.UTF_8);
+    assertThatThrownBy(
+            () -> new ApiClient(urls, secret).postBody("/api/jobs/sample/stop", body, true))
+        .hasMessageContainingAll("no coordinator leads", "may or may not have taken effect");
+  }
+
+  @Test
   void reportsUnknownMethodsAndVerticesAsNotFound() throws Exception {
     var deletion =
         HttpRequest.newBuilder(URI.create(urls.getFirst() + "/api/jobs/sample"))

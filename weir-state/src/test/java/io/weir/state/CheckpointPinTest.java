@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -188,6 +189,24 @@ final class CheckpointPinTest {
     }
   }
 
+  @Test
+  void collectsWhatIsNewerThanASavepointWithAnUnreadableList() throws IOException {
+    try (var cluster = new DirectoryStore(directory)) {
+      finishSavepoint(pinFile(cluster, "first_1"));
+      assertThat(collectWithUnreadableList(cluster, "first_1/"))
+          .containsExactlyInAnyOrder(
+              FILE, CHECKPOINT, StoreLayout.getCheckpointObject(JOB_ID, 5, 0));
+    }
+  }
+
+  @Test
+  void keepsTheFilesOfAnEarlierReleasesUnreadableList() throws IOException {
+    try (var cluster = new DirectoryStore(directory)) {
+      pinFileInEarlierRelease(cluster, "first_1");
+      assertThat(collectWithUnreadableList(cluster, "first_1/")).contains(FILE, CHECKPOINT);
+    }
+  }
+
   /** A slow listing misses each checkpoint of a job that replaces them meanwhile. */
   @Test
   void keepsTheFilesOfARunningJobWhoseListingHasNoCheckpoint() throws IOException {
@@ -219,6 +238,33 @@ final class CheckpointPinTest {
     assertThatIOException()
         .isThrownBy(() -> finishSavepoint(savepoint))
         .withMessageContaining("lacks the savepoint at prefix=first/");
+  }
+
+  /** Returns the names of the job's remaining objects. */
+  private List<String> collectWithUnreadableList(ObjectStore cluster, String savepointPrefix)
+      throws IOException {
+    String listName = savepointPrefix + PinnedCheckpoints.OBJECT_NAME;
+    cluster.deleteObjects(List.of(PIN));
+    cluster.putObject(listName, ObjectContent.wrapBytes(new byte[8]));
+    try (var scheduler = new ThreadScheduler("test", 1)) {
+      JobStorage storage =
+          new StateBackend(cluster, directory.resolve("local"), 1 << 20, scheduler).openJob(JOB_ID);
+      storage.writeCheckpoint(4, 0, List.of());
+      storage.writeCheckpoint(5, 0, List.of());
+      assertThatIOException()
+          .isThrownBy(() -> storage.collectGarbage(5, 1))
+          .withMessageContaining(listName);
+    }
+    return listNames(cluster, StoreLayout.getJobPrefix(JOB_ID));
+  }
+
+  /** A reference of release 0.2.0 has no checkpoint id. */
+  private void pinFileInEarlierRelease(ObjectStore cluster, String name) throws IOException {
+    finishSavepoint(pinFile(cluster, name));
+    cluster.deleteObjects(listNames(cluster, "savepoint-references/"));
+    cluster.putObject(
+        "savepoint-references/" + StoreLayout.getJobPrefix(JOB_ID) + name + "%2F." + new UUID(0, 0),
+        ObjectContent.wrapBytes(new byte[0]));
   }
 
   private ObjectStore pinFile(ObjectStore cluster, String name) throws IOException {

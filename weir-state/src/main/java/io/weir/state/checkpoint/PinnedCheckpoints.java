@@ -125,14 +125,17 @@ public record PinnedCheckpoints(List<PinnedCheckpoint> checkpoints) {
   }
 
   /** The name is unique, so a delayed collection cannot delete that of a later savepoint. */
-  public static void putReference(ObjectStore store, String jobPrefix, String savepointPrefix)
+  public static void putReference(
+      ObjectStore store, String jobPrefix, String savepointPrefix, long checkpointId)
       throws IOException {
     store.putObject(
         REFERENCE_PREFIX
             + jobPrefix
             + URLEncoder.encode(savepointPrefix, UTF_8)
             + "."
-            + UUID.randomUUID(),
+            + UUID.randomUUID()
+            + "_"
+            + checkpointId,
         ObjectContent.wrapBytes(new byte[0]));
   }
 
@@ -148,15 +151,17 @@ public record PinnedCheckpoints(List<PinnedCheckpoint> checkpoints) {
     DamagedCheckpointException damage = null;
     for (ObjectInfo reference : store.listObjects(REFERENCE_PREFIX + jobPrefix, "")) {
       String savepointPrefix = parseSavepointPrefix(reference.name());
-      for (PinnedCheckpoint checkpoint : readFrom(store, savepointPrefix).checkpoints()) {
-        if (StoreLayout.getJobPrefix(checkpoint.jobId()).equals(jobPrefix)) {
-          try {
+      try {
+        // A savepoint has at most one checkpoint under a job prefix.
+        for (PinnedCheckpoint checkpoint :
+            readReferencedList(store, reference.name()).checkpoints()) {
+          if (StoreLayout.getJobPrefix(checkpoint.jobId()).equals(jobPrefix)) {
             checkpoint.visitNames(store, savepointPrefix, visitor);
-          } catch (DamagedCheckpointException exception) {
-            damage =
-                damage == null || exception.checkpointId > damage.checkpointId ? exception : damage;
           }
         }
+      } catch (DamagedCheckpointException exception) {
+        damage =
+            damage == null || exception.checkpointId > damage.checkpointId ? exception : damage;
       }
     }
     if (damage != null) {
@@ -200,6 +205,23 @@ public record PinnedCheckpoints(List<PinnedCheckpoint> checkpoints) {
         }
         store.deleteObjects(List.of(name));
       }
+    }
+  }
+
+  private static PinnedCheckpoints readReferencedList(ObjectStore store, String reference)
+      throws IOException {
+    try {
+      return readFrom(store, parseSavepointPrefix(reference));
+    } catch (IOException exception) {
+      int separatorIndex = reference.indexOf('_', reference.lastIndexOf('.'));
+      if (separatorIndex < 0) {
+        // A reference of release 0.2.0 has no checkpoint id.
+        throw exception;
+      }
+      throw new DamagedCheckpointException(
+          Long.parseLong(reference.substring(separatorIndex + 1)),
+          String.valueOf(exception.getMessage()),
+          exception);
     }
   }
 

@@ -158,7 +158,8 @@ public final class PinningStore implements ScanningStore {
     for (PinnedCheckpoint checkpoint : checkpoints) {
       String jobPrefix = StoreLayout.getJobPrefix(checkpoint.jobId());
       String formattedId = StoreLayout.formatId(checkpoint.checkpointId());
-      PinnedCheckpoints.putReference(cluster, jobPrefix, savepointPrefix);
+      PinnedCheckpoints.putReference(
+          cluster, jobPrefix, savepointPrefix, checkpoint.checkpointId());
       if (cluster
           .listObjects(StoreLayout.getPinPrefix(checkpoint.jobId()) + formattedId, "")
           .isEmpty()) {

@@ -202,6 +202,17 @@ final class HeldVersionsTest {
   }
 
   @Test
+  void deletesAKeyAtTheLogTimeAfterTheLongestHeldRun() {
+    assertDeletionAfterMisdatedVersion(998);
+  }
+
+  @Test
+  @ExpectedFailure("undecided-jump-delays-tombstones")
+  void deletesAKeyAtTheLogTimeAfterAReleasedRun() {
+    assertDeletionAfterMisdatedVersion(999);
+  }
+
+  @Test
   @ExpectedFailure("trusted-early-jump")
   void acceptsTheSuccessorOfAMisdatedRecordThatEndedTheLog() {
     try (var driver = createDriver(EVENT_TIME)) {
@@ -220,6 +231,17 @@ final class HeldVersionsTest {
     pipeVersion(driver, "key", 0, "initial");
     pipeVersion(driver, "other", 0, "");
     return driver;
+  }
+
+  private static void assertDeletionAfterMisdatedVersion(int tombstoneCount) {
+    try (var driver = createDriver(EVENT_TIME)) {
+      pipeVersion(driver, "misdated", 240 * HOUR, "");
+      for (int index = 0; index < tombstoneCount; index++) {
+        driver.pipeTombstone("versions", 0, START, "key".getBytes(UTF_8));
+      }
+      pipeVersion(driver, "other", 1000, "");
+      assertThat(lookUpVersions(driver, MINUTE)).containsExactly("=none");
+    }
   }
 
   private static void assertOrderOfLargeBatch(long misdatedMillis) {

@@ -6,6 +6,7 @@ import io.weir.api.DataStream;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
 import io.weir.api.connector.DestinationIdentity;
+import io.weir.api.state.ValueSpec;
 import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.state.JobRecord;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -27,6 +29,7 @@ final class RescueScenario {
   static final String SINGLE_SINK_PARAMETER = "single-sink";
 
   private static final int DURATION_MILLIS = 30_000;
+  private static final ValueSpec<byte[]> PAYLOAD = new ValueSpec<>("payload", byte[].class);
 
   record Item(long id) {
     String formatLine() {
@@ -40,6 +43,10 @@ final class RescueScenario {
   final ExpectedOutput unreliableOutput;
   boolean sinkAvailable = true;
   boolean operatorThrows;
+
+  /** The size of the incompressible state value that each record writes, if positive. */
+  int stateValueBytes;
+
   private SimulatedSource<Item> source;
 
   RescueScenario(long seed, Path directory) {
@@ -182,8 +189,14 @@ final class RescueScenario {
                     if (operatorThrows) {
                       throw new IllegalStateException("injected defect");
                     }
+                    if (stateValueBytes > 0) {
+                      var payload = new byte[stateValueBytes];
+                      new Random(item.id()).nextBytes(payload);
+                      context.getState(PAYLOAD).set(payload);
+                    }
                     context.emit(item.formatLine());
-                  });
+                  },
+                  PAYLOAD);
       lines.writeTo("healthy", healthySink);
       if (!parameters.asMap().containsKey(SINGLE_SINK_PARAMETER)) {
         lines.writeTo("unreliable", unreliableSink);

@@ -379,6 +379,22 @@ final class SinkProgressSimulationTest {
     assertExactOutput();
   }
 
+  @Test
+  @ExpectedFailure("published-savepoint-refused-elsewhere")
+  void restoresASavepointWhoseOutputAnotherClusterHasPublished() throws IOException {
+    startJob(0, true);
+    startOutage(job.sink, true);
+    MemoryStore savepoint = stopWithSavepoint();
+    job.sink.available = true;
+    callLeader(leader -> leader.cancelJob("job", false));
+    // Another cluster's store has none of these records.
+    cluster.store.deleteObjects(
+        cluster.store.listObjects("restores/", "").stream().map(ObjectInfo::name).toList());
+
+    assertThatCode(() -> restoreJob("job", savepoint)).doesNotThrowAnyException();
+    assertExactOutput();
+  }
+
   @SeededTest(seedCount = 6)
   void restoresTheSavepointOfAJobThatHasOnlyPublishedInheritedOutput(long seed) {
     startJob(seed, seed % 3 != 0);

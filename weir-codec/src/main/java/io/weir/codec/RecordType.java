@@ -2,6 +2,7 @@ package io.weir.codec;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
@@ -18,6 +19,12 @@ public record RecordType(Class<?> type, List<RecordComponent> components) {
       throw new IllegalArgumentException("type=" + type.getName() + " is not a record");
     }
     return new RecordType(type, List.of(type.getRecordComponents()));
+  }
+
+  /** Returns true if {@code type} has {@link Nullable} and can hold null, unlike a primitive. */
+  public static boolean isNullable(AnnotatedType type) {
+    return type.isAnnotationPresent(Nullable.class)
+        && !(type.getType() instanceof Class<?> raw && raw.isPrimitive());
   }
 
   public MethodHandle findAccessor(RecordComponent component) {

@@ -2,6 +2,7 @@ package io.weir.codec.json;
 
 import io.weir.api.io.MalformedRecordException;
 import io.weir.codec.Handles;
+import io.weir.codec.RecordType;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -41,7 +42,7 @@ record FieldDecoder(
         name,
         Literal.encodeText(JsonWriters.quoteText(name) + ":"),
         component.getType(),
-        type.isAnnotationPresent(Nullable.class),
+        RecordType.isNullable(type),
         bounds,
         createNullableReader(type, bounds, naming));
   }
@@ -64,7 +65,7 @@ record FieldDecoder(
   private static ValueReader createNullableReader(
       AnnotatedType type, Bounds bounds, JsonNaming naming) {
     ValueReader valueReader = createReader(type, bounds, naming);
-    return type.isAnnotationPresent(Nullable.class)
+    return RecordType.isNullable(type)
         ? reader -> reader.consumeNull() ? null : valueReader.readValue(reader)
         : valueReader;
   }

@@ -99,7 +99,7 @@ record CsvColumn(
     return new CsvColumn(
         naming.convertComponent(component),
         type,
-        component.getAnnotatedType().isAnnotationPresent(Nullable.class),
+        RecordType.isNullable(component.getAnnotatedType()),
         type.isEnum()
             ? Arrays.stream(type.getEnumConstants())
                 .map(naming::convertConstant)

@@ -26,6 +26,9 @@ class SavedFilesTest {
 
   record Order(String shopName, long time, double amount, State state, @Nullable Boolean gift) {}
 
+  @SuppressWarnings("NullablePrimitive")
+  record Reading(@Nullable double energy, @Nullable long time, @Nullable boolean valid) {}
+
   private static final Order ORDER = new Order("Åre", 1704164640000L, 1234.5, State.NOT_PAID, null);
   private static final String HEADER = "shop_name,time,amount,state\n";
   private static final CsvFormat<Order> CSV = FileFormat.ofCsv(Order.class);
@@ -109,6 +112,28 @@ class SavedFilesTest {
             FileFormat.ofJsonLines(Order.class, JsonNaming.SNAKE_CASE));
     assertThat(output.listValues()).containsExactly(ORDER, ORDER);
     assertThat(output.errors).singleElement().asString().contains("line=3");
+  }
+
+  @Test
+  void rejectsAnAbsentValueOfANullablePrimitive() throws IOException {
+    Path file = directory.resolve("readings");
+    Files.writeString(file, "energy,time,valid\n,2,true\n1,,true\n1,2,\n1,2,true\n");
+    RecordingOutput<Reading> csv = TestFiles.readFiles(file, FileFormat.ofCsv(Reading.class));
+    assertThat(csv.listValues()).containsExactly(new Reading(1, 2, true));
+    assertThat(csv.errors).hasSize(3).allMatch(error -> error.contains("is empty"));
+
+    Files.writeString(
+        file,
+        """
+        {"energy":null,"time":2,"valid":true}
+        {"energy":1,"valid":true}
+        {"energy":1,"time":2}
+        {"energy":1,"time":2,"valid":true}
+        """);
+    RecordingOutput<Reading> json =
+        TestFiles.readFiles(file, FileFormat.ofJsonLines(Reading.class, JsonNaming.SNAKE_CASE));
+    assertThat(json.listValues()).containsExactly(new Reading(1, 2, true));
+    assertThat(json.errors).hasSize(3);
   }
 
   private RecordingOutput<Order> readText(String text, FileFormat<Order> format)

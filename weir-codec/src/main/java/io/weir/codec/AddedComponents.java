@@ -1,10 +1,9 @@
 package io.weir.codec;
 
-import io.weir.api.io.ByteWriter;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the record components that a type has and a stored schema lacks, at any depth. */
 public final class AddedComponents {
@@ -29,11 +28,33 @@ public final class AddedComponents {
       return !valueDigest.isEmpty();
     }
 
-    /** Returns true if {@code later} is known to give this component another value. */
-    public boolean conflictsWith(Default later) {
-      return path.equals(later.path)
-          && (!later.isDeclared()
-              || (schema.equals(later.schema) && !valueDigest.equals(later.valueDigest)));
+    /**
+     * Returns true if {@code type} gives this component another value, or declares none, in the
+     * records of one of {@code storedSchemas}.
+     */
+    public boolean conflictsWith(List<String> storedSchemas, Class<?> type) {
+      List<String> digests =
+          storedSchemas.stream()
+              .flatMap(storedSchema -> listComponents(storedSchema, type).stream())
+              .filter(component -> component.path().equals(path))
+              .map(component -> component.digestValue(Shape.parseSchema(schema)))
+              .toList();
+      // The components of a map's keys and values can share a path.
+      return !digests.isEmpty() && !digests.contains(valueDigest);
+    }
+  }
+
+  private record Component(String path, Shape shape, @Nullable Field defaultField) {
+    String digestValue(Shape stored) {
+      if (defaultField == null) {
+        return "";
+      }
+      try {
+        defaultField.setAccessible(true);
+        return ValueDigests.digestValue(defaultField.get(null), shape, stored);
+      } catch (ReflectiveOperationException exception) {
+        throw new IllegalArgumentException("cannot access field=" + defaultField, exception);
+      }
     }
   }
 
@@ -48,13 +69,22 @@ public final class AddedComponents {
   }
 
   public static List<Default> listAdded(String storedSchema, Class<?> type) {
-    var defaults = new ArrayList<Default>();
+    return listComponents(storedSchema, type).stream()
+        .map(
+            added ->
+                new Default(
+                    added.path(), added.shape().toSchema(), added.digestValue(added.shape())))
+        .toList();
+  }
+
+  private static List<Component> listComponents(String storedSchema, Class<?> type) {
+    var defaults = new ArrayList<Component>();
     collectDefaults(Shape.parseSchema(storedSchema), Shape.describeType(type), "", defaults);
     return defaults;
   }
 
   private static void collectDefaults(
-      Shape stored, Shape target, String path, List<Default> defaults) {
+      Shape stored, Shape target, String path, List<Component> defaults) {
     if (!stored.kind().equals(target.kind())) {
       return;
     }
@@ -67,25 +97,8 @@ public final class AddedComponents {
         collectDefaults(storedChild, child, childPath, defaults);
       } else if (target.kind().equals("record")) {
         Field field = RecordType.of(target.getType()).findDefaultField(name);
-        defaults.add(
-            new Default(
-                childPath, child.toSchema(), field == null ? "" : digestValue(field, child)));
+        defaults.add(new Component(childPath, child, field));
       }
     }
-  }
-
-  /** The bytes of a set or map depend on its iteration order, which differs between processes. */
-  private static String digestValue(Field field, Shape shape) {
-    var bytes = new ByteWriter();
-    try {
-      field.setAccessible(true);
-      Object value = field.get(null);
-      if (value != null && !shape.containsSetOrMap()) {
-        var _ = CodecBuilder.compileWriter(shape).apply(value, bytes);
-      }
-    } catch (IllegalAccessException exception) {
-      throw new IllegalArgumentException("cannot access field=" + field, exception);
-    }
-    return UUID.nameUUIDFromBytes(bytes.toByteArray()).toString();
   }
 }

@@ -96,7 +96,7 @@ public final class RetentionRules {
                         previous, vertex.id(), Retention.DEFAULTS_PREFIX + declaration.name())
                         .stream())
             .map(AddedComponents.Default::parseText)
-            .filter(stored -> defaults.stream().anyMatch(stored::conflictsWith))
+            .filter(stored -> stored.conflictsWith(schema.valueSchemas(), declaration.type()))
             .map(AddedComponents.Default::path)
             .distinct()
             .toList();

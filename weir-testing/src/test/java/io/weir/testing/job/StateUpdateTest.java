@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Updates that change the types or the settings of stored values. */
@@ -35,6 +36,62 @@ final class StateUpdateTest {
   record Weighted(long count, long weight) {
     @DefaultFor("weight")
     static final long DEFAULT_WEIGHT = 1;
+  }
+
+  enum Tariff {
+    BASIC
+  }
+
+  enum ExtendedTariff {
+    DYNAMIC,
+    BASIC
+  }
+
+  record Price(int cents, String unit) {}
+
+  record ExtendedPrice(String unit, long cents, boolean taxed) {}
+
+  record Contract(long count, Tariff tariff, int limit, Map<String, Price> prices) {
+    @DefaultFor("tariff")
+    static final Tariff TARIFF = Tariff.BASIC;
+
+    @DefaultFor("limit")
+    static final int LIMIT = -10;
+
+    @DefaultFor("prices")
+    static final Map<String, Price> PRICES =
+        new TreeMap<>(Map.of("day", new Price(30, "kWh"), "night", new Price(20, "kWh")));
+  }
+
+  record ChangedContract(long count, ExtendedTariff tariff, long limit, Map<String, Price> prices) {
+    @DefaultFor("tariff")
+    static final ExtendedTariff TARIFF = ExtendedTariff.DYNAMIC;
+
+    @DefaultFor("limit")
+    static final long LIMIT = 99;
+
+    @DefaultFor("prices")
+    static final Map<String, Price> PRICES =
+        Map.of("day", new Price(20, "kWh"), "night", new Price(30, "kWh"));
+  }
+
+  record WidenedContract(
+      long count, ExtendedTariff tariff, long limit, Map<String, ExtendedPrice> prices) {
+    @DefaultFor("tariff")
+    static final ExtendedTariff TARIFF = ExtendedTariff.BASIC;
+
+    @DefaultFor("limit")
+    static final long LIMIT = -10;
+
+    @DefaultFor("prices")
+    static final Map<String, ExtendedPrice> PRICES =
+        new TreeMap<>(
+                Map.of(
+                    "day",
+                    new ExtendedPrice("kWh", 30, true),
+                    "night",
+                    new ExtendedPrice("kWh", 20, true)))
+            .descendingMap();
   }
 
   record WithoutDefault(long count, long weight) {}
@@ -213,6 +270,26 @@ final class StateUpdateTest {
       assertThat(readValue(driver)).isEqualTo("value Weighted[count=7, weight=1]");
       driver.updateJob(unweighted, ALLOW_PARTIAL);
       driver.updateJob(unweighted, Map.of());
+    }
+  }
+
+  @Test
+  void comparesADefaultByValueWhateverItsType() {
+    try (var driver = new JobTestDriver(storeValue(Reduced.class, new Reduced(7)), Map.of())) {
+      driver.pipeInput("input", "write");
+      driver.updateJob(
+          storeValue(Contract.class, new Contract(0, Tariff.BASIC, 0, Map.of())), Map.of());
+      Job changed =
+          storeValue(
+              ChangedContract.class, new ChangedContract(0, ExtendedTariff.BASIC, 0, Map.of()));
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> driver.updateJob(changed, Map.of()))
+          .withMessageContainingAll("[tariff, limit, prices]", "@DefaultFor has changed");
+      driver.updateJob(
+          storeValue(
+              WidenedContract.class, new WidenedContract(0, ExtendedTariff.BASIC, 0, Map.of())),
+          Map.of());
+      assertThat(readValue(driver)).contains("count=7, tariff=BASIC, limit=-10");
     }
   }
 

@@ -1,7 +1,10 @@
 package io.weir.connector.file;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,12 @@ record CsvHeader(
   static final int MAX_ROW_COUNT = 100;
   private static final String BYTE_ORDER_MARK = CsvRows.encodeCell("\ufeff");
 
+  /** Names match without their punctuation, so a row can also match at a wrong delimiter. */
+  private static final Comparator<CsvHeader> MATCH_ORDER =
+      Comparator.comparingLong(CsvHeader::countMatches)
+          .thenComparingLong(header -> -header.countMatchesWithDelimiter())
+          .thenComparing(header -> header.countMatches() > 0 && header.cells.size() > 1);
+
   /** Finds the first row that names all required columns; what is above it is a title. */
   static CsvHeader findHeader(Block head, List<CsvColumn> columns) throws IOException {
     var splits = new ArrayList<List<CsvRows.Row>>();
@@ -37,12 +46,13 @@ record CsvHeader(
           CsvRows.Row row = splits.get(index).get(rowIndex);
           var header =
               matchColumns(DELIMITERS.get(index), row.end(), List.of(row.cells()), columns);
-          if (header.countMatches() > closest.countMatches()) {
+          if (MATCH_ORDER.compare(header, closest) > 0) {
             closest = header;
           }
         }
       }
       if (closest.countMatches() > 0 && closest.listMissingNames().isEmpty()) {
+        closest = closest.skipTitle(splits);
         closest.checkEncoding();
         if (closest.ambiguity != null) {
           throw new IOException(closest.ambiguity);
@@ -59,6 +69,30 @@ record CsvHeader(
                 closest.cells.isEmpty()
                     ? ""
                     : "; the closest row is " + CellParser.quoteCell(closest.cells.toString())));
+  }
+
+  /**
+   * Returns the next row that is not empty if it is a further header and this one has a single
+   * name, which is then a title. Otherwise returns this header.
+   */
+  private CsvHeader skipTitle(List<List<CsvRows.Row>> splits) {
+    if (cells.stream().filter(cell -> !cell.isBlank()).count() > 1) {
+      return this;
+    }
+    CsvHeader closest = this;
+    for (int index = 0; index < splits.size(); index++) {
+      char otherDelimiter = DELIMITERS.get(index);
+      CsvHeader next =
+          splits.get(index).stream()
+              .filter(row -> row.end() > end && (row.error() != null || row.countUsedCells() > 0))
+              .findFirst()
+              .map(row -> matchFurtherHeader(row, otherDelimiter))
+              .orElse(this);
+      if (MATCH_ORDER.compare(next, closest) > 0) {
+        closest = next;
+      }
+    }
+    return closest;
   }
 
   private static CsvHeader matchColumns(
@@ -121,8 +155,36 @@ record CsvHeader(
 
   /** Returns {@code row} as a header if it names all required columns, and at least two. */
   @Nullable CsvHeader matchFurtherHeader(CsvRows.Row row) {
-    CsvHeader other = matchColumns(delimiter, row.end(), List.of(row.cells()), columns);
+    return matchFurtherHeader(row, delimiter);
+  }
+
+  private @Nullable CsvHeader matchFurtherHeader(CsvRows.Row row, char rowDelimiter) {
+    CsvHeader other = matchColumns(rowDelimiter, row.end(), List.of(row.cells()), columns);
     return other.countMatches() > 1 && other.listMissingNames().isEmpty() ? other : null;
+  }
+
+  /**
+   * Returns true if {@code row} is a further header with another delimiter, and the lines after it
+   * could pass as records of one cell.
+   */
+  boolean isDelimiterChangedBy(CsvRows.Row row, Block block) throws IOException {
+    if (row.cells().length > 1
+        || columns.size() == 1
+        || IntStream.range(0, columns.size())
+            .anyMatch(index -> cellIndexes.get(index) > 0 && !columns.get(index).nullable())) {
+      return false;
+    }
+    byte[] bytes = Arrays.copyOfRange(block.array(), row.start(), row.end());
+    String text = new String(bytes, StandardCharsets.ISO_8859_1);
+    for (char other : DELIMITERS) {
+      if (other != delimiter
+          && text.indexOf(other) >= 0
+          && CsvRows.splitBlock(new Block(bytes, bytes.length, true), other, 1).getRows().stream()
+              .anyMatch(split -> matchFurtherHeader(split, other) != null)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns true if {@code other} puts a column into another cell. */
@@ -151,6 +213,14 @@ record CsvHeader(
 
   private long countMatches() {
     return cellIndexes.stream().filter(index -> index >= 0).count();
+  }
+
+  private long countMatchesWithDelimiter() {
+    return cellIndexes.stream()
+        .filter(index -> index >= 0)
+        .map(cells::get)
+        .filter(cell -> DELIMITERS.stream().anyMatch(other -> cell.indexOf(other) >= 0))
+        .count();
   }
 
   private List<String> listMissingNames() {

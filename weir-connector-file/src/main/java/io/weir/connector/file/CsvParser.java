@@ -57,13 +57,14 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
     CsvRows split = CsvRows.splitBlock(block, header.delimiter(), Integer.MAX_VALUE);
     for (CsvRows.Row row : split.getRows()) {
       CsvHeader further = findFurtherHeader(row);
-      if (further != null && header.isContradictedBy(further)) {
+      if ((further != null && header.isContradictedBy(further))
+          || header.isDelimiterChangedBy(row, block)) {
         if (row.start() > 0) {
           // The rows before it are emitted first.
           return row.start();
         }
         throw new IOException(
-            "a further header has its columns in other positions than the first: move it and its rows to a file of their own. If the row is a record, change a value that equals a column name");
+            "a further header has another delimiter or its columns in other positions than the first: move it and its rows to a file of their own. If the row is a record, change a value that equals a column name");
       }
       Decoder<T> decoder = selectDecoder(row, block, further != null);
       if (decoder != null) {

@@ -45,6 +45,8 @@ class AmbiguousCsvTest {
 
   record Change(String field, String value, @Nullable String note) {}
 
+  record Device(String meter, @Nullable String note) {}
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -197,6 +199,43 @@ class AmbiguousCsvTest {
 
     assertThat(output.listValues()).containsExactly(new Assignment("zähler", "north"));
     assertThat(output.errors).singleElement().asString().contains("header of a concatenated file");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "meter;\nM1;\n",
+        "\tmeter\n0\tM1\n",
+        "#;Meter\n1;M1\n",
+        "|meter|\n|M1|\n",
+        "meter,\t\tother\nM1,\t\t1\n",
+        "meter|\tother\nM1|\t1\n",
+        "Meter;;\n;;\nother;meter;note\n1;M1;\n",
+        "Meter\n\nnote;meter\n;M1\n"
+      })
+  void findsTheDelimiterOfAHeaderWithOneRequiredColumn(String text) throws IOException {
+    RecordingOutput<Device> output = readText(text, Device.class);
+
+    assertThat(output.listValues()).containsExactly(new Device("M1", null));
+    assertThat(output.errors).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "meter,note\nM1,a\nmeter;note\nM2;b\n",
+        "meter,note\nM1,a\n\"meter\";\"note\"\nM2;b\n",
+        "Meter\nM1\nmeter\tnote\nM2\tb\n"
+      })
+  void failsAtAFurtherHeaderWithAnotherDelimiter(String text) {
+    assertThatThrownBy(() -> readText(text, Device.class))
+        .hasMessageContainingAll("line=3", "a further header");
+  }
+
+  @Test
+  void readsAValueThatListsTheColumnNames() throws IOException {
+    assertThat(readText("meter,note\n\"meter;note\"\nM1,a;meter;note\n", Device.class).listValues())
+        .containsExactly(new Device("meter;note", null), new Device("M1", "a;meter;note"));
   }
 
   @Test

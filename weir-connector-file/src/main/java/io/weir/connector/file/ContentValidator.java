@@ -4,6 +4,7 @@ import io.weir.api.connector.InvalidPositionException;
 import io.weir.connector.file.ReadPrefix.Fingerprint;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.Objects;
@@ -13,12 +14,12 @@ import org.jspecify.annotations.Nullable;
  * Checks that a file still starts with the bytes that were read from it. It reads them all again
  * after a restore and after each change. When the same file has grown and its prefix is long, only
  * the tail is compared at once, and the rest within a {@link RecheckBudget}, so that following a
- * file takes linear time.
+ * file takes linear time. It also checks that the file has not lost unread bytes.
  */
 final class ContentValidator {
   private static final int STEP_BYTES = 256 * 1024;
 
-  private record Version(@Nullable Object fileKey, long sizeBytes, FileTime modifiedTime) {}
+  record Version(@Nullable Object fileKey, long sizeBytes, FileTime modifiedTime) {}
 
   /** A further pass over the bytes of {@code target}, which a change does not restart. */
   private record Recheck(ReadPrefix prefix, Fingerprint target) {}
@@ -28,6 +29,9 @@ final class ContentValidator {
 
   /** The bytes that were read, by this reader or before the restore. */
   private Fingerprint expected;
+
+  /** The last size that was seen, by this reader or before the restore. */
+  private long minSizeBytes;
 
   /** Shorter than {@link #expected} during a validation. */
   private ReadPrefix prefix = new ReadPrefix();
@@ -55,8 +59,40 @@ final class ContentValidator {
     this.expected = expected;
   }
 
-  Fingerprint getFingerprint() {
-    return expected;
+  /** Continues from a result of {@link #formatIdentity}, or from the file's start if it is "". */
+  static ContentValidator restoreIdentity(int partition, TextFile file, String identity) {
+    var validator =
+        new ContentValidator(
+            partition,
+            file,
+            identity.isEmpty() ? Fingerprint.EMPTY : Fingerprint.parseText(identity));
+    // Release 0.2.0 stored only the 3 fields of the fingerprint.
+    String[] fields = identity.split(" ", -1);
+    validator.minSizeBytes = fields.length > 3 ? Long.parseLong(fields[3]) : 0;
+    return validator;
+  }
+
+  String formatIdentity() {
+    return expected.formatText() + " " + minSizeBytes;
+  }
+
+  boolean hasSeenSize() {
+    return checkedVersion != null || minSizeBytes > 0;
+  }
+
+  /** Lets a writer remove or correct the incomplete record that follows the read bytes. */
+  void releaseUnreadBytes() {
+    minSizeBytes = expected.length();
+  }
+
+  /** Throws if the file was longer than {@code sizeBytes}. */
+  void checkEnd(long sizeBytes) throws InvalidPositionException {
+    checkSize(sizeBytes, expected.length());
+    if (sizeBytes < minSizeBytes) {
+      throw createFailure(
+          "was truncated from %d to sizeBytes=%d, which removed unread bytes: restore them, or use accept-log to continue without them"
+              .formatted(minSizeBytes, sizeBytes));
+    }
   }
 
   /** Compares the size and the tail if the file has changed, and returns its size. */
@@ -64,10 +100,13 @@ final class ContentValidator {
     return checkVersion().sizeBytes();
   }
 
+  static Version fetchVersion(Path path) throws IOException {
+    var attributes = Files.readAttributes(path, BasicFileAttributes.class);
+    return new Version(attributes.fileKey(), attributes.size(), attributes.lastModifiedTime());
+  }
+
   private Version checkVersion() throws IOException {
-    var attributes = Files.readAttributes(file.path, BasicFileAttributes.class);
-    var current =
-        new Version(attributes.fileKey(), attributes.size(), attributes.lastModifiedTime());
+    Version current = fetchVersion(file.path);
     if (!current.equals(checkedVersion)) {
       checkSize(current.sizeBytes(), expected.length());
       int tailLength = expected.getTailLength();
@@ -75,6 +114,8 @@ final class ContentValidator {
           != expected.tailChecksum()) {
         throw createMismatch();
       }
+      checkEnd(current.sizeBytes());
+      minSizeBytes = current.sizeBytes();
       checkedVersion = current;
     }
     return current;

@@ -36,14 +36,10 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   private boolean finished;
 
   FilePartition(
-      int partition,
-      TextFile file,
-      FileFormat<T> format,
-      long startOffset,
-      ReadPrefix.Fingerprint fingerprint) {
+      int partition, TextFile file, FileFormat<T> format, long startOffset, String logIdentity) {
     this.file = file;
     this.format = format;
-    validator = new ContentValidator(partition, file, fingerprint);
+    validator = ContentValidator.restoreIdentity(partition, file, logIdentity);
     blockReader = new BlockReader(file);
     record.partition = partition;
     nextBlockOffset = Math.max(0, startOffset);
@@ -93,11 +89,14 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   }
 
   /** Covers the emitted rows with the line break of the last, so that it cannot become longer. */
-  ReadPrefix.Fingerprint getFingerprint() {
+  String getLogIdentity() throws IOException {
+    if (!validator.hasSeenSize()) {
+      checkContent();
+    }
     if (hasRows()) {
       validator.extendTo(record.nextOffset + 1, record.array, blockOffset);
     }
-    return validator.getFingerprint();
+    return validator.formatIdentity();
   }
 
   /**
@@ -114,6 +113,9 @@ final class FilePartition<T extends Record> implements Decoder<T> {
       long checkedSizeBytes = sizeBytes;
       boolean progressed = parser == null ? finished : readBlock(parser);
       incompleteSizeBytes = progressed ? -1 : checkedSizeBytes;
+      if (!progressed && sizeBytes == checkedSizeBytes) {
+        validator.releaseUnreadBytes();
+      }
       return progressed;
     } catch (IOException exception) {
       throw addFileName(exception);
@@ -156,6 +158,9 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   private boolean readBlock(BlockParser<T> opened) throws IOException {
     blockOffset = nextBlockOffset;
     Block block = blockReader.readLines(blockOffset);
+    if (block.last()) {
+      validator.checkEnd(blockOffset + block.length());
+    }
     // The file can have been replaced since the last validation.
     if (!validateTo(blockOffset)) {
       return true;
@@ -186,6 +191,9 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     int textStart = file.findTextStart();
     Block head = file.readBlock(textStart, BLOCK_BYTES);
     if (head.length() == 0 && head.array().length < BLOCK_BYTES && nextBlockOffset <= textStart) {
+      if (head.last()) {
+        validator.checkEnd(textStart);
+      }
       finished = head.last();
       nextBlockOffset = textStart;
       return;

@@ -34,6 +34,7 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   private final Map<Integer, FilePartition<T>> partitionsByIndex = new HashMap<>();
   private final AtomicBoolean wakeUpScheduled = new AtomicBoolean();
   private final RecheckBudget recheckBudget = new RecheckBudget();
+  private final RotationDetector rotationDetector = new RotationDetector();
   private List<Path> files = List.of();
   private String nestedFile = "";
   private @Nullable FileTime checkedModifiedTime;
@@ -48,12 +49,12 @@ final class FileReader<T extends Record> implements SourceReader<T> {
 
   @Override
   public void addPartition(int partition, long startOffset) {
-    openPartition(partition, startOffset, ReadPrefix.Fingerprint.EMPTY);
+    openPartition(partition, startOffset, "");
   }
 
   @Override
   public void restorePartition(int partition, long startOffset, String logIdentity) {
-    openPartition(partition, startOffset, ReadPrefix.Fingerprint.parseText(logIdentity));
+    openPartition(partition, startOffset, logIdentity);
   }
 
   @Override
@@ -63,7 +64,7 @@ final class FileReader<T extends Record> implements SourceReader<T> {
       getPartition(partition).checkContent();
       checkFileOrder();
     }
-    return getPartition(partition).getFingerprint().formatText();
+    return getPartition(partition).getLogIdentity();
   }
 
   /** An incomplete last line counts as an uncommitted record. */
@@ -150,10 +151,9 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   @Override
   public void close() {}
 
-  private FilePartition<T> openPartition(
-      int index, long startOffset, ReadPrefix.Fingerprint fingerprint) {
+  private FilePartition<T> openPartition(int index, long startOffset, String logIdentity) {
     var file = new TextFile(getFile(index), source.following);
-    var partition = new FilePartition<>(index, file, source.format, startOffset, fingerprint);
+    var partition = new FilePartition<>(index, file, source.format, startOffset, logIdentity);
     partitions.add(partition);
     partitionsByIndex.put(index, partition);
     return partition;
@@ -209,6 +209,9 @@ final class FileReader<T extends Record> implements SourceReader<T> {
             "file=%s is no longer partition=%d: files must stay, and new names must sort last"
                 .formatted(files.get(index), index));
       }
+    }
+    if (source.following) {
+      rotationDetector.checkFiles(listed);
     }
     files = listed;
     nestedFile = source.following ? listing.describeNestedFile() : "";

@@ -71,8 +71,7 @@ public final class FileSource<T extends Record> implements Source<T> {
     }
     List<Path> files = listing.files();
     for (Path file : files) {
-      new FilePartition<>(0, new TextFile(file, following), format, 0, ReadPrefix.Fingerprint.EMPTY)
-          .checkHeader();
+      new FilePartition<>(0, new TextFile(file, following), format, 0, "").checkHeader();
     }
     return files.size();
   }

@@ -18,6 +18,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ChangedFileTest {
   /** About 600 kB, which takes several blocks and validation steps. */
@@ -78,6 +81,79 @@ final class ChangedFileTest {
     replaceFile(formatRows(20, 40));
 
     assertThatThrownBy(() -> reader.getLogIdentity(0)).isInstanceOf(InvalidPositionException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsEachAttemptAfterATruncationAboveTheReadOffset(boolean following) throws IOException {
+    Files.writeString(getFile(), formatRows(0, ROW_COUNT));
+    FileSource<Row> source =
+        following ? createSource() : FileSource.readOnce(directory, createSource().format);
+    SourceReader<Row> reader = source.createReader(TestFiles.CONTEXT, () -> {});
+    reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
+    String unreadIdentity = reader.getLogIdentity(0);
+    reader.pollRecords(output);
+    String identity = reader.getLogIdentity(0);
+    long offset = output.entries.getLast().nextOffset();
+    Files.writeString(getFile(), formatRows(0, ROW_COUNT - 1));
+
+    assertThatThrownBy(() -> readToEnd(reader))
+        .isInstanceOf(InvalidPositionException.class)
+        .hasMessageContaining("was truncated");
+    assertThatThrownBy(() -> readToEnd(restoreReader(offset, identity)))
+        .hasMessageContaining("was truncated");
+    assertThatThrownBy(() -> readToEnd(restoreReader(0, unreadIdentity)))
+        .hasMessageContaining("was truncated");
+
+    // An identity of release 0.2.0 has no size.
+    readToEnd(restoreReader(offset, identity.substring(0, identity.lastIndexOf(' '))));
+    assertRowCount(ROW_COUNT - 1);
+  }
+
+  @Test
+  void followsAFileWhoseIncompleteLineIsRemoved() throws IOException {
+    Files.writeString(getFile(), formatRows(0, 2) + "{" + " ".repeat(100));
+    SourceReader<Row> reader = openReader();
+    readToEnd(reader);
+    String identity = reader.getLogIdentity(0);
+    Files.writeString(getFile(), formatRows(0, 2));
+    readToEnd(reader);
+    Files.writeString(getFile(), formatRows(2, 3), APPEND);
+    readToEnd(restoreReader(18, identity));
+
+    assertRowCount(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10,false", "0,false", "10,true"})
+  void refusesARotatedFileOfAnotherTask(int listedRowCount, boolean copied) throws IOException {
+    Files.createFile(directory.resolve("earlier.jsonl"));
+    Files.writeString(getFile(), formatRows(0, listedRowCount));
+    SourceReader<Row> reader = openReader();
+    Files.writeString(getFile(), formatRows(listedRowCount, 20), APPEND);
+    if (copied) {
+      Files.copy(getFile(), directory.resolve("rows.jsonl.1"));
+    } else {
+      Files.move(getFile(), directory.resolve("rows.jsonl.1"));
+    }
+    Files.writeString(getFile(), "");
+
+    assertThatThrownBy(() -> reader.pollRecords(output))
+        .isInstanceOf(InvalidPositionException.class)
+        .hasMessageContainingAll("rows.jsonl was replaced", "rows.jsonl.1");
+  }
+
+  @Test
+  void acceptsANewFileWithTheContentOfAnExtendedOne() throws IOException {
+    Files.createFile(directory.resolve("earlier.jsonl"));
+    Files.writeString(getFile(), formatRows(0, 10));
+    SourceReader<Row> reader = openReader();
+    Files.copy(getFile(), directory.resolve("rows.jsonl.1"));
+    replaceFile(formatRows(0, 20));
+    var partitionCount = reader.fetchPartitionCount();
+    reader.pollRecords(output);
+
+    assertThat(partitionCount).isCompletedWithValue(3);
   }
 
   @Test

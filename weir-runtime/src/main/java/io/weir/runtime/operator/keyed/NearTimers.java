@@ -8,6 +8,7 @@ import io.weir.state.StateKey;
 import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NearTimers {
   private static final long MAX_HEAP_BYTES = 1024 * 1024;
+  private static final int MAX_TIME_COUNT = 512;
   private static final int CACHE_SIZE = 256;
   private static final byte[] NO_VALUE = new byte[0];
 
@@ -28,6 +30,10 @@ final class NearTimers {
 
   private final long maxHeapBytes;
   private final StateTable table;
+
+  /** Takes the timers whose namespace in {@code table} is being polled, and so is read-only. */
+  private final StateTable alternateTable;
+
   private final StateKey timerView = new StateKey();
   private final StateKey polledKey = new StateKey();
   private final ByteReader polledValue = new ByteReader();
@@ -36,18 +42,16 @@ final class NearTimers {
   private long firstHeapTime = StateTable.NO_NAMESPACE;
   private long firstStoredTime;
 
-  /** The latest namespace that has been polled, and so can no longer be written. */
-  private long polledTime;
-
-  NearTimers(KeyedStore store, long polledTime, long memoryBytes) {
+  NearTimers(KeyedStore store, long memoryBytes) {
     this.table = store.getTable("timers", KeyedStore.NO_LIST);
-    this.polledTime = polledTime;
+    this.alternateTable = store.getTable("timers-alternate", KeyedStore.NO_LIST);
     this.maxHeapBytes = Math.min(MAX_HEAP_BYTES, memoryBytes / 4);
-    this.firstStoredTime = table.findNamespace(Long.MIN_VALUE);
+    this.firstStoredTime = findFirstStoredTime();
   }
 
-  long getPolledTime() {
-    return polledTime;
+  /** Returns true if further timestamps would take too many namespaces. */
+  boolean isFull() {
+    return heapTimers.size() + table.getNamespaceCount() >= MAX_TIME_COUNT;
   }
 
   /** Returns the time of the earliest timer, or {@link StateTable#NO_NAMESPACE}. */
@@ -56,15 +60,16 @@ final class NearTimers {
   }
 
   void addTimer(StateKey timerKey, long timestamp) {
-    long namespace = selectNamespace(timestamp);
-    if (namespace >= firstStoredTime && table.getValue(namespace, timerKey, ignoredValue)) {
+    long time = limitTime(timestamp);
+    if (time >= firstStoredTime
+        && (containsTimer(table, time, timerKey)
+            || containsTimer(alternateTable, time, timerKey))) {
       return;
     }
-    long time = limitTime(timestamp);
     TimerSet timers = findSet(time);
     if (heapBytes >= maxHeapBytes) {
       if (timers == null || !timers.containsKey(timerKey)) {
-        storeTimer(timerKey, timestamp);
+        storeTimer(timerKey, time);
       }
       return;
     }
@@ -80,8 +85,10 @@ final class NearTimers {
   }
 
   void deleteTimer(StateKey timerKey, long timestamp) {
-    table.removeEntry(selectNamespace(timestamp), timerKey);
-    TimerSet timers = findSet(limitTime(timestamp));
+    long time = limitTime(timestamp);
+    removeTimer(table, time, timerKey);
+    removeTimer(alternateTable, time, timerKey);
+    TimerSet timers = findSet(time);
     if (timers != null) {
       timers.removeKey(timerKey);
       removeIfEmpty(timers);
@@ -97,19 +104,30 @@ final class NearTimers {
 
   /** Removes the earliest timer. Returns a view of it, or null at the end of a millisecond. */
   @Nullable StateKey pollTimer() {
-    // The heap goes first in a tie: once a namespace is polled, no timer can be stored in it.
+    // The heap goes first in a tie, so no key is called while a polled namespace has its timer.
     if (firstHeapTime <= firstStoredTime) {
       TimerSet timers = requireNonNull(findSet(firstHeapTime));
       StateKey timerKey = timers.pollKey(timerView);
       removeIfEmpty(timers);
       return timerKey;
     }
-    polledTime = Math.max(polledTime, firstStoredTime);
-    if (table.pollEntry(firstStoredTime, polledKey, polledValue)) {
+    boolean alternate =
+        alternateTable.isPolled(firstStoredTime)
+            || (!table.isPolled(firstStoredTime)
+                && table.findNamespace(firstStoredTime) != firstStoredTime);
+    if ((alternate ? alternateTable : table).pollEntry(firstStoredTime, polledKey, polledValue)) {
       return polledKey;
     }
-    firstStoredTime = table.findNamespace(firstStoredTime);
+    firstStoredTime = findFirstStoredTime();
     return null;
+  }
+
+  /** Removes the stored timers of {@code namespace}. {@code consumer} may add them again. */
+  void drainNamespace(long namespace, Consumer<StateKey> consumer) {
+    while (table.pollEntry(namespace, polledKey, polledValue)) {
+      consumer.accept(polledKey);
+    }
+    firstStoredTime = findFirstStoredTime();
   }
 
   /** Moves the timers from the heap into keyed state. */
@@ -125,10 +143,24 @@ final class NearTimers {
     firstHeapTime = StateTable.NO_NAMESPACE;
   }
 
-  private void storeTimer(StateKey timerKey, long timestamp) {
-    long namespace = selectNamespace(timestamp);
-    firstStoredTime = Math.min(firstStoredTime, namespace);
-    table.putValue(namespace, timerKey, NO_VALUE, 0, 0);
+  private void storeTimer(StateKey timerKey, long time) {
+    firstStoredTime = Math.min(firstStoredTime, time);
+    (table.isPolled(time) ? alternateTable : table).putValue(time, timerKey, NO_VALUE, 0, 0);
+  }
+
+  private boolean containsTimer(StateTable timers, long time, StateKey timerKey) {
+    return !timers.isPolled(time) && timers.getValue(time, timerKey, ignoredValue);
+  }
+
+  private static void removeTimer(StateTable timers, long time, StateKey timerKey) {
+    if (!timers.isPolled(time)) {
+      timers.removeEntry(time, timerKey);
+    }
+  }
+
+  private long findFirstStoredTime() {
+    return Math.min(
+        table.findNamespace(Long.MIN_VALUE), alternateTable.findNamespace(Long.MIN_VALUE));
   }
 
   private @Nullable TimerSet findSet(long time) {
@@ -148,10 +180,6 @@ final class NearTimers {
       heapBytes -= timers.getSizeBytes();
       firstHeapTime = heapTimers.isEmpty() ? StateTable.NO_NAMESPACE : heapTimers.firstKey();
     }
-  }
-
-  private long selectNamespace(long timestamp) {
-    return limitTime(Math.max(timestamp, polledTime + 1));
   }
 
   private static long limitTime(long timestamp) {

@@ -31,7 +31,10 @@ public final class TimerQueue {
     void handleTimer(StateKey key, long timestamp);
   }
 
-  /** The stored form. */
+  /**
+   * The stored form. Only format versions 1 and 2 have a {@code polledTime}. Its namespace and the
+   * next can hold earlier timers too.
+   */
   record State(long watermark, long wheelTime, long polledTime) {}
 
   private final TaskSignals signals;
@@ -50,13 +53,14 @@ public final class TimerQueue {
     restoredWatermark = findMinimum(sections, State::watermark);
     watermark = resets.limitWatermark(restoredWatermark);
     wheel = new TimerWheel(store, resets.limitWatermark(findMinimum(sections, State::wheelTime)));
-    nearTimers =
-        new NearTimers(
-            store,
-            Math.min(
-                findMinimum(sections, State::polledTime),
-                Times.subtractMillis(resets.limitWatermark(Times.END), 1)),
-            context.memoryBytes());
+    nearTimers = new NearTimers(store, context.memoryBytes());
+    for (RestoredState.Section<State> section : sections) {
+      long polledTime = section.value().polledTime();
+      if (polledTime != Times.UNKNOWN) {
+        nearTimers.drainNamespace(polledTime, this::registerTimerKey);
+        nearTimers.drainNamespace(polledTime + 1, this::registerTimerKey);
+      }
+    }
   }
 
   public long getWatermark() {
@@ -83,7 +87,7 @@ public final class TimerQueue {
   }
 
   public void registerTimer(StateKey key, long timestamp) {
-    addTimer(createTimerKey(key, timestamp), timestamp);
+    registerTimerKey(createTimerKey(key, timestamp));
   }
 
   public void deleteTimer(StateKey key, long timestamp) {
@@ -108,8 +112,15 @@ public final class TimerQueue {
   public void writeSnapshot(SnapshotWriter snapshot) {
     wheel.storePendingTimers();
     nearTimers.storeHeapTimers();
-    snapshot.putSection(
-        SECTION, State.class, new State(watermark, wheel.getTime(), nearTimers.getPolledTime()));
+    snapshot.putSection(SECTION, State.class, new State(watermark, wheel.getTime(), Times.UNKNOWN));
+  }
+
+  private void registerTimerKey(StateKey timerKey) {
+    long timestamp = getTimestamp(timerKey);
+    if (nearTimers.isFull()) {
+      wheel.rewindTime(timestamp);
+    }
+    addTimer(timerKey, timestamp);
   }
 
   private void moveTimer() {

@@ -34,7 +34,7 @@ final class TimerWheel {
   private int pendingLevel;
   private long pendingStart;
 
-  /** The start of the latest bucket that has been polled. */
+  /** The start of the latest bucket that has been polled, unless {@link #rewindTime} follows. */
   private long time;
 
   private int firstLevel;
@@ -49,6 +49,13 @@ final class TimerWheel {
 
   long getTime() {
     return time;
+  }
+
+  /** Lowers the wheel's time, so that a largest bucket takes the timers at {@code timestamp}. */
+  void rewindTime(long timestamp) {
+    if (timestamp < time && !tables[firstLevel].isPolled(getFirstStart())) {
+      time = Math.max(computeStart(timestamp, 0), Long.MIN_VALUE + 1) - 1;
+    }
   }
 
   /** Returns the start of the earliest bucket, or {@link StateTable#NO_NAMESPACE}. */

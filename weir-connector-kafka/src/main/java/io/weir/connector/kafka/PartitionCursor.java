@@ -86,7 +86,7 @@ final class PartitionCursor {
       validation = Validation.PENDING;
     }
     if (validation == Validation.PENDING) {
-      transactions.clearEntries();
+      transactions.requestValidation(offset);
     }
     lastFetchWasScan = isScanning();
     fetching = true;
@@ -121,8 +121,7 @@ final class PartitionCursor {
     offset = batches.nextOffset();
     // A fetch that only restarts a scan does not clear its error.
     if (offset > batches.startOffset() || batches.finished() || !transactions.isScanning()) {
-      failure = null;
-      failureCount = 0;
+      clearFailure();
     }
     finished = batches.finished();
     updateLag(data.lastStableOffset());
@@ -137,14 +136,29 @@ final class PartitionCursor {
   }
 
   /** After any error, the validation of the position determines whether it is permanent. */
-  void acceptScan(String topic, FetchResponseData.PartitionData data) throws IOException {
+  void acceptScan(
+      String topic, FetchResponseData.PartitionData data, TransactionIndex.HighWatermarkQuery query)
+      throws IOException {
+    long fetchOffset = getFetchOffset();
+    if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+      transactions.clearEntries();
+    }
     if (data.errorCode() != Errors.NONE.code()) {
       throw new IOException(
           "cannot read the transaction markers of topic=%s partition=%d at offset=%d: %s"
-              .formatted(topic, partition, getFetchOffset(), Errors.forCode(data.errorCode())));
+              .formatted(topic, partition, fetchOffset, Errors.forCode(data.errorCode())));
     }
+    long previousOffset = transactions.getNextOffset();
     transactions.addScan(
-        FetchedBatches.listValidBatches(data, getFetchOffset()), data.highWatermark());
+        FetchedBatches.listValidBatches(data, fetchOffset), data.highWatermark(), query);
+    if (transactions.getNextOffset() > previousOffset) {
+      clearFailure();
+    }
+  }
+
+  private void clearFailure() {
+    failure = null;
+    failureCount = 0;
   }
 
   /** A fetch that has blocked the thread for {@code blockedNanos} waits at least as long. */

@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -25,16 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class TombstoneExpiry {
   private static final int MAX_SAMPLE_COUNT = 32;
-  private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** Kafka's default, for a reader without the permission {@code DescribeConfigs}. */
-  private static final String DEFAULT_RETENTION_MILLIS = "86400000";
 
   /** In the order of their offsets. The offsets before the first sample predate the first read. */
   private final List<EndSample> samples = new ArrayList<>();
-
-  private long retentionMillis;
-  private long refreshNanos = System.nanoTime();
 
   synchronized void addSample(EndSample sample) {
     samples.removeIf(each -> each.offset() >= sample.offset());
@@ -68,11 +60,11 @@ final class TombstoneExpiry {
   /** Must precede {@link PartitionCursor#acceptData}. Fails like {@link PositionValidator}. */
   void checkResponse(
       BrokerClient client,
-      String topic,
+      TombstoneRetention retention,
       PartitionCursor cursor,
       FetchResponseData.PartitionData data)
       throws IOException {
-    String gap = describeFetchedGap(client, topic, cursor, data);
+    String gap = describeFetchedGap(client, retention, cursor, data);
     if (gap != null) {
       throw new UncheckedIOException(
           new InvalidPositionException(cursor.partition, Reason.TOMBSTONES_REMOVED, gap));
@@ -80,7 +72,7 @@ final class TombstoneExpiry {
     if (data.lastStableOffset() >= cursor.offset) {
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - cursor.requestNanos);
       long timeMillis = System.currentTimeMillis() - elapsedMillis;
-      addSample(new EndSample(data.lastStableOffset(), timeMillis, fetchRetention(client, topic)));
+      addSample(new EndSample(data.lastStableOffset(), timeMillis, retention.fetchMillis(client)));
     }
   }
 
@@ -90,24 +82,27 @@ final class TombstoneExpiry {
    */
   @Nullable String describeExpiredGap(
       BrokerClient client,
-      String topic,
+      TombstoneRetention retention,
       PartitionCursor cursor,
       FetchResponseData.PartitionData data)
       throws IOException {
-    if (describeFetchedGap(client, topic, cursor, data) instanceof String gap) {
+    if (describeFetchedGap(client, retention, cursor, data) instanceof String gap) {
       return gap;
     }
     EndSample sample = getFirstSample();
     return sample == null
         ? null
         : describeExpiry(
-            client, topic, sample, "compaction may have removed unread records of topic=" + topic);
+            client,
+            retention,
+            sample,
+            "compaction may have removed unread records of topic=" + retention.topic);
   }
 
   /** Returns null unless {@code data} has a gap that may have held an expired tombstone. */
   private @Nullable String describeFetchedGap(
       BrokerClient client,
-      String topic,
+      TombstoneRetention retention,
       PartitionCursor cursor,
       FetchResponseData.PartitionData data)
       throws IOException {
@@ -123,10 +118,11 @@ final class TombstoneExpiry {
         // No later gap is older.
         return describeExpiry(
             client,
-            topic,
+            retention,
             sample,
             "compaction has removed unread records at or after offset=%d of topic=%s partition=%d"
-                .formatted(Math.max(nextOffset, sample.offset()), topic, cursor.partition));
+                .formatted(
+                    Math.max(nextOffset, sample.offset()), retention.topic, cursor.partition));
       }
       nextOffset = Math.max(nextOffset, batch.nextOffset());
     }
@@ -156,23 +152,13 @@ final class TombstoneExpiry {
   }
 
   private @Nullable String describeExpiry(
-      BrokerClient client, String topic, EndSample sample, String gap) throws IOException {
+      BrokerClient client, TombstoneRetention retention, EndSample sample, String gap)
+      throws IOException {
     // The cleaner may have run under either setting.
-    long minRetentionMillis = Math.min(sample.retentionMillis(), fetchRetention(client, topic));
+    long minRetentionMillis = Math.min(sample.retentionMillis(), retention.fetchMillis(client));
     return System.currentTimeMillis() - sample.timeMillis() <= minRetentionMillis
         ? null
         : "%s. They may date from %s, more than delete.retention.ms=%d ago, so a tombstone among them may have expired"
             .formatted(gap, Instant.ofEpochMilli(sample.timeMillis()), minRetentionMillis);
-  }
-
-  private long fetchRetention(BrokerClient client, String topic) throws IOException {
-    if (System.nanoTime() - refreshNanos >= 0) {
-      retentionMillis =
-          Long.parseLong(
-              TopicDefinition.fetchConfiguration(client, topic)
-                  .getOrDefault(TopicConfig.DELETE_RETENTION_MS_CONFIG, DEFAULT_RETENTION_MILLIS));
-      refreshNanos = System.nanoTime() + REFRESH_INTERVAL_NANOS;
-    }
-    return retentionMillis;
   }
 }

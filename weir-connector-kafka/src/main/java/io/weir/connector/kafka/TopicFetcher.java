@@ -63,6 +63,7 @@ final class TopicFetcher {
   private final boolean readsTombstones;
   private final OffsetCommitter committer;
   private final PositionValidator validator;
+  private final TombstoneRetention retention;
 
   /** The size of one fetch from all brokers. The task reads one while the next arrives. */
   private final int fetchBytes;
@@ -100,6 +101,7 @@ final class TopicFetcher {
     this.readsTombstones = readsTombstones;
     this.committer = new OffsetCommitter(topic, group, context, this::admitCommit);
     this.validator = new PositionValidator(topic, group);
+    this.retention = new TombstoneRetention(topic);
     this.fetchBytes = Math.clamp(context.memoryBytes() / 3, MIN_FETCH_BYTES, MAX_FETCH_BYTES);
     this.maxDeferredBytes = context.memoryBytes();
     this.maxQueuedBytes = fetchBytes / 4 * 3L;
@@ -427,7 +429,7 @@ final class TopicFetcher {
       // The repair of the position also discards the evidence of an expired tombstone.
       if (readsTombstones
           && exception.getCause() instanceof InvalidPositionException invalid
-          && cursor.tombstoneExpiry.describeExpiredGap(client, topic, cursor, data)
+          && cursor.tombstoneExpiry.describeExpiredGap(client, retention, cursor, data)
               instanceof String gap) {
         throw new UncheckedIOException(
             new InvalidPositionException(
@@ -450,14 +452,22 @@ final class TopicFetcher {
     FetchedBatches fetched;
     try {
       if (cursor.lastFetchWasScan) {
-        cursor.acceptScan(topic, data);
+        cursor.acceptScan(
+            topic,
+            data,
+            () ->
+                fetchOffset(
+                    client,
+                    layout.leaders().get(cursor.partition),
+                    cursor,
+                    ListOffsetsRequest.LATEST_TIMESTAMP));
         return;
       }
       if (!checkPosition(client, layout, cursor, data)) {
         return;
       }
       if (readsTombstones) {
-        cursor.tombstoneExpiry.checkResponse(client, topic, cursor, data);
+        cursor.tombstoneExpiry.checkResponse(client, retention, cursor, data);
       }
       fetched = cursor.acceptData(data);
     } catch (CorruptRecordException exception) {

@@ -1,5 +1,8 @@
 package io.weir.connector.kafka;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +11,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outcomes of the transactions after one partition's fetch position, taken from their markers.
@@ -17,6 +21,11 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  */
 final class TransactionIndex {
   static final int MAX_TRANSACTION_COUNT = 4096;
+
+  /** Unlike a fetch, it fails while a new leader's high watermark lags. */
+  interface HighWatermarkQuery {
+    long fetchHighWatermark() throws IOException;
+  }
 
   private record AbortedRange(long producerId, long firstOffset, long markerOffset) {}
 
@@ -39,12 +48,28 @@ final class TransactionIndex {
 
   private long lastStableOffset;
 
+  /** A confirmed high watermark, which follows the markers of all stable batches, or -1. */
+  private long scanEndOffset = -1;
+
+  /** The batch before {@link #scanOffset}. */
+  private @Nullable BatchSignature lastBatch;
+
+  /** True until a scan has found {@link #lastBatch} again. No entry is used meanwhile. */
+  private boolean validationPending;
+
   void clearEntries() {
     abortedRanges.clear();
     openOffsets.clear();
     scanOffset = 0;
     overflowOffset = Long.MAX_VALUE;
     awaitedOffset = -1;
+    validationPending = false;
+  }
+
+  /** The log after {@code startOffset} may have been replaced, even in the same leader epoch. */
+  void requestValidation(long startOffset) {
+    validationPending = scanOffset > startOffset;
+    scanEndOffset = -1;
   }
 
   /**
@@ -58,9 +83,13 @@ final class TransactionIndex {
     if (Math.max(startOffset, firstOffset) >= Math.min(scanOffset, overflowOffset)) {
       clearEntries();
     }
+    if (validationPending) {
+      return 0;
+    }
     abortedRanges.removeIf(range -> range.markerOffset() < startOffset);
     scanOffset = Math.max(scanOffset, startOffset);
     lastStableOffset = stableOffset;
+    scanEndOffset = -1;
     awaitedOffset = -1;
     batches.forEach(this::addBatch);
     for (int index = 0; index < batches.size(); index++) {
@@ -78,9 +107,27 @@ final class TransactionIndex {
   }
 
   /** Adds the batches of a {@code read_uncommitted} fetch at {@link #getScanOffset}. */
-  void addScan(List<DefaultRecordBatch> batches, long highWatermark) {
+  void addScan(List<DefaultRecordBatch> batches, long highWatermark, HighWatermarkQuery query)
+      throws IOException {
+    if (validationPending) {
+      if (batches.isEmpty() && highWatermark >= scanOffset) {
+        return; // Other partitions have filled the response.
+      }
+      if (batches.isEmpty()
+          || !requireNonNull(lastBatch).isSameBatch(BatchSignature.ofBatch(batches.getFirst()))) {
+        clearEntries();
+        return;
+      }
+      validationPending = false;
+    }
     batches.forEach(this::addBatch);
-    if (scanOffset >= highWatermark) {
+    if (scanOffset < highWatermark || !isScanning()) {
+      return;
+    }
+    if (scanEndOffset < 0) {
+      scanEndOffset = query.fetchHighWatermark();
+    }
+    if (scanOffset >= scanEndOffset) {
       // Compaction has removed the marker of a stable batch, so only the broker's list remains.
       openOffsets.replaceAll((_, offset) -> Math.max(offset, lastStableOffset));
       awaitedOffset = -1;
@@ -88,11 +135,17 @@ final class TransactionIndex {
   }
 
   boolean isScanning() {
-    return awaitedOffset >= 0
-        && openOffsets.values().stream().anyMatch(offset -> offset <= awaitedOffset);
+    return validationPending
+        || (awaitedOffset >= 0
+            && openOffsets.values().stream().anyMatch(offset -> offset <= awaitedOffset));
   }
 
   long getScanOffset() {
+    return validationPending ? scanOffset - 1 : scanOffset;
+  }
+
+  /** Returns the offset after the last batch that was added. */
+  long getNextOffset() {
     return scanOffset;
   }
 
@@ -113,6 +166,7 @@ final class TransactionIndex {
       return;
     }
     scanOffset = batch.nextOffset();
+    lastBatch = BatchSignature.ofBatch(batch);
     if (batch.isControlBatch()) {
       Long firstOffset = openOffsets.remove(batch.producerId());
       if (firstOffset != null

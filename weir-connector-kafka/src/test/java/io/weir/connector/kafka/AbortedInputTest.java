@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.IsolationLevel;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The source reads from a broker whose responses omit the aborted transactions. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -38,6 +40,7 @@ final class AbortedInputTest {
   private final List<MemoryRecords> log = new ArrayList<>();
   private volatile int batchesPerFetch = 1;
   private volatile long lastStableOffset = Long.MAX_VALUE;
+  private volatile long timestamp;
 
   /** Runs before each read_uncommitted fetch, and returns its error. */
   private volatile Supplier<Errors> scanHandler = () -> Errors.NONE;
@@ -95,6 +98,75 @@ final class AbortedInputTest {
   }
 
   @Test
+  void continuesAScanAcrossRecurringErrors() throws Exception {
+    var expected = new ArrayList<Long>();
+    for (int index = 0; index < 10; index++) {
+      expected.add(appendRecord(1));
+      appendRecord(2);
+    }
+    appendMarker(2, ControlRecordType.ABORT);
+    appendMarker(1, ControlRecordType.COMMIT);
+    broker.handlers.put(
+        ApiKeys.FETCH,
+        request -> {
+          long fetchCount = broker.countRequests(ApiKeys.FETCH);
+          FetchResponseData response = fetchRecords((FetchRequest) request);
+          return fetchCount % 8 == 0 && fetchCount < 100
+              ? response.setErrorCode(Errors.NETWORK_EXCEPTION.code())
+              : response;
+        });
+
+    assertThat(readOffsets(0, log.size())).isEqualTo(expected);
+    // Each batch is scanned once, and each of at most 12 errors repeats one.
+    assertThat(broker.requests)
+        .filteredOn(
+            request ->
+                request instanceof FetchRequest fetch
+                    && fetch.isolationLevel() == IsolationLevel.READ_UNCOMMITTED)
+        .size()
+        .isLessThanOrEqualTo(log.size() + 12);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 6})
+  void discardsTheScanOfALogThatWasReplacedDuringAnError(int recordCount) throws Exception {
+    appendRecord(1);
+    appendRecord(2);
+    appendMarker(2, ControlRecordType.ABORT);
+    appendRecord(1);
+    appendMarker(1, ControlRecordType.COMMIT);
+    var scanCount = new AtomicInteger();
+    scanHandler =
+        () -> {
+          if (scanCount.incrementAndGet() != 4) {
+            return Errors.NONE;
+          }
+          log.clear();
+          timestamp = 1;
+          for (int index = 0; index < recordCount; index++) {
+            appendRecord(2);
+          }
+          appendMarker(2, ControlRecordType.COMMIT);
+          broker.setRecordCount(log.size());
+          return Errors.NOT_LEADER_OR_FOLLOWER;
+        };
+    assertThat(readOffsets(0, recordCount + 1)).hasSize(recordCount);
+  }
+
+  @Test
+  void waitsForAMarkerBeyondAStaleHighWatermark() throws Exception {
+    appendRecord(1);
+    appendMarker(1, ControlRecordType.ABORT);
+    broker.handlers.put(
+        ApiKeys.FETCH,
+        request -> {
+          broker.highWatermark = broker.countRequests(ApiKeys.FETCH) < 6 ? 1 : log.size();
+          return fetchRecords((FetchRequest) request);
+        });
+    assertThat(readOffsets(0, log.size())).isEmpty();
+  }
+
+  @Test
   void readsATransactionThatSpansMoreAbortsThanTheIndexHolds() throws Exception {
     batchesPerFetch = 1000;
     var expected = new ArrayList<Long>();
@@ -144,21 +216,18 @@ final class AbortedInputTest {
   private FetchResponseData fetchRecords(FetchRequest request) {
     boolean isScan = request.isolationLevel() == IsolationLevel.READ_UNCOMMITTED;
     Errors error = isScan ? scanHandler.get() : Errors.NONE;
-    long stableOffset = Math.min(lastStableOffset, log.size());
+    long stableOffset = Math.min(lastStableOffset, broker.highWatermark);
     ByteBuffer buffer = ByteBuffer.allocate(128 * batchesPerFetch);
     log.stream()
-        .limit(isScan ? log.size() : stableOffset)
+        .limit(isScan ? broker.highWatermark : stableOffset)
         .skip(request.data().topics().getFirst().partitions().getFirst().fetchOffset())
         .filter(Objects::nonNull)
         .limit(batchesPerFetch)
         .forEach(batch -> buffer.put(batch.buffer()));
     FetchResponseData response = broker.fetchRecords(request);
-    response
-        .responses()
-        .getFirst()
-        .partitions()
-        .getFirst()
-        .setErrorCode(error.code())
+    var partition = response.responses().getFirst().partitions().getFirst();
+    partition
+        .setErrorCode(error == Errors.NONE ? partition.errorCode() : error.code())
         .setLastStableOffset(stableOffset)
         .setRecords(MemoryRecords.readableRecords(buffer.flip()));
     return response;
@@ -166,7 +235,7 @@ final class AbortedInputTest {
 
   private long appendRecord(long producerId) {
     long offset = log.size();
-    var record = new SimpleRecord(0, "value".getBytes(UTF_8));
+    var record = new SimpleRecord(timestamp, "value".getBytes(UTF_8));
     log.add(
         MemoryRecords.withTransactionalRecords(
             offset, Compression.NONE, producerId, (short) 0, 0, 0, record));
@@ -176,7 +245,7 @@ final class AbortedInputTest {
   private void appendMarker(long producerId, ControlRecordType type) {
     log.add(
         MemoryRecords.withEndTransactionMarker(
-            log.size(), 0, 0, producerId, (short) 0, new EndTransactionMarker(type, 0)));
+            log.size(), timestamp, 0, producerId, (short) 0, new EndTransactionMarker(type, 0)));
   }
 
   private List<Long> readOffsets(long startOffset, long endOffset) throws Exception {

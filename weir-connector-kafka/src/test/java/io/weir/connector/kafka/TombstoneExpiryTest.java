@@ -17,6 +17,7 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfi
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -164,6 +165,33 @@ final class TombstoneExpiryTest {
     try (var reader = new TestReader(source, 0)) {
       assertThat(reader.readValues(3)).containsExactly("0", "1", "3");
     }
+  }
+
+  @Test
+  void sharesOneRetentionRequestAmongPartitions() throws Exception {
+    broker.partitionCount = 16;
+    broker.setRecordCount(1);
+    broker.handlers.put(
+        ApiKeys.FETCH,
+        request -> {
+          var fetch = (FetchRequest) request;
+          var response = broker.fetchRecords(fetch);
+          var topic = response.responses().getFirst();
+          var data = topic.partitions().getFirst().setRecords(createBatch(0, 0));
+          topic.setPartitions(
+              fetch.data().topics().getFirst().partitions().stream()
+                  .map(each -> data.duplicate().setPartitionIndex(each.partition()))
+                  .toList());
+          return response;
+        });
+    broker.requests.clear();
+    long startNanos = System.nanoTime();
+    try (var reader = new TestReader(source, new long[16])) {
+      reader.readValues(16);
+    }
+
+    assertThat(broker.countRequests(ApiKeys.DESCRIBE_CONFIGS))
+        .isLessThanOrEqualTo(1 + (System.nanoTime() - startNanos) / 5_000_000_000L);
   }
 
   /** Offset 2 had a tombstone for the key of offset 0 when the first read began. */

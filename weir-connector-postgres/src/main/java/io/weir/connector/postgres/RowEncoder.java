@@ -11,18 +11,21 @@ import io.weir.codec.json.Json;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.lang.reflect.Type;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** Encodes a record as a JSON object and a comma. */
+/** Encodes a record as a JSON object, its {@link StagedRow#typeTags} and a comma. */
 final class RowEncoder<T extends Record> implements SinkEncoder<T> {
   private final Encoder<T> encoder;
   private final List<Method> keyAccessors;
+  private final byte[] suffix;
 
   @SuppressWarnings("unchecked")
   RowEncoder(TableMapping mapping) {
     encoder = Json.createEncoder((Class<T>) mapping.type(), TableMapping.NAMING);
+    suffix = (StagedRow.createTypeTags(mapping) + ",").getBytes(StandardCharsets.UTF_8);
     keyAccessors =
         mapping.keyColumns().stream()
             .map(
@@ -36,7 +39,7 @@ final class RowEncoder<T extends Record> implements SinkEncoder<T> {
     int start = output.getPosition();
     encoder.encodeValue(value, output);
     checkCharacters(output.getArray(), start, output.getPosition());
-    output.writeByte(',');
+    output.writeBytes(suffix, 0, suffix.length);
     return computeKeyHash(value);
   }
 

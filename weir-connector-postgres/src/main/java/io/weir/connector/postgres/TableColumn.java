@@ -12,16 +12,20 @@ import java.util.Set;
  * @param componentType {@code Object} if only an earlier record type has the component
  */
 record TableColumn(Attribute attribute, Type componentType, boolean key) {
-  private static final Set<Type> LONG_TYPES = Set.of(long.class, Long.class);
-  private static final Set<Type> INT_TYPES = Set.of(int.class, Integer.class);
+  static final Set<Type> LONG_TYPES = Set.of(long.class, Long.class);
+  static final Set<Type> INT_TYPES = Set.of(int.class, Integer.class);
 
   /** Days and the rest are added separately, since an interval is multiplied as a float8. */
   private static final String TIME_CONVERSION =
       """
-      CASE WHEN json_typeof(%1$s) = 'number'
+      CASE WHEN json_typeof(%1$s) = 'number' %3$s
         THEN (timestamp 'epoch' + %1$s::text::bigint / 86400000 * interval '1 day'
           + mod(%1$s::text::bigint, 86400000) * interval '1 millisecond')::%2$s
         ELSE (%1$s #>> '{}')::%2$s END""";
+
+  /** An untagged number whose component is no longer an integer is YYYYMMDD if it matches. */
+  private static final String DATE_PATTERN =
+      "^[1-9][0-9]{3}(0[1-9]|1[0-2])(0[1-9]|[12][0-9]|3[01])$";
 
   static String quoteName(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';
@@ -45,7 +49,11 @@ record TableColumn(Attribute attribute, Type componentType, boolean key) {
    */
   String createConversion() {
     if (takesEpochMillis()) {
-      return TIME_CONVERSION.formatted(getQuotedName(), attribute.type());
+      String dateExclusion =
+          LONG_TYPES.contains(componentType)
+              ? ""
+              : "AND %s::text !~ '%s'".formatted(getQuotedName(), DATE_PATTERN);
+      return TIME_CONVERSION.formatted(getQuotedName(), attribute.type(), dateExclusion);
     }
     if (takesJsonTextList()) {
       return getQuotedName() + "::" + attribute.type();

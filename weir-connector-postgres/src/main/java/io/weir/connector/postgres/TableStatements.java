@@ -2,6 +2,7 @@ package io.weir.connector.postgres;
 
 import io.weir.connector.postgres.TableCatalog.Attribute;
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,16 +35,20 @@ record TableStatements(TableCatalog catalog, TableMapping mapping, List<TableCol
   /** Returns the statements for rows of the sink's record type. */
   static TableStatements createStatements(TableCatalog catalog, TableMapping mapping)
       throws SQLException {
-    return createStatements(catalog, mapping, mapping.getComponentsByColumn().keySet());
+    return createStatements(catalog, mapping, mapping.getComponentsByColumn().keySet(), Map.of());
   }
 
   /**
    * Returns the statements for rows with the fields {@code columnNames}.
    *
+   * @param stagedTypes by column name, types that take precedence over those in {@code mapping}
    * @throws SQLException if a column is missing; that refuses the rows of an earlier record type
    */
   static TableStatements createStatements(
-      TableCatalog catalog, TableMapping mapping, Collection<String> columnNames)
+      TableCatalog catalog,
+      TableMapping mapping,
+      Collection<String> columnNames,
+      Map<String, Type> stagedTypes)
       throws SQLException {
     var attributesByName = new TreeMap<String, Attribute>();
     catalog.attributes().forEach(attribute -> attributesByName.put(attribute.name(), attribute));
@@ -67,7 +72,8 @@ record TableStatements(TableCatalog catalog, TableMapping mapping, List<TableCol
       columns.add(
           new TableColumn(
               attribute,
-              component == null ? Object.class : component.getGenericType(),
+              stagedTypes.getOrDefault(
+                  name, component == null ? Object.class : component.getGenericType()),
               mapping.keyColumns().contains(name)));
     }
     return new TableStatements(catalog, mapping, columns);

@@ -339,7 +339,8 @@ final class TableWriter implements SinkWriter {
 
   /** All {@code rows} must have the same columns. */
   private TableStatements createStatements(List<StagedRow> rows) throws SQLException {
-    return TableStatements.createStatements(catalog, mapping, rows.getFirst().columnNames());
+    return TableStatements.createStatements(
+        catalog, mapping, rows.getFirst().columnNames(), rows.getFirst().getIntegerTypes());
   }
 
   private String createInsert(List<StagedRow> rows, String condition) throws SQLException {

@@ -10,8 +10,8 @@ Kafka's `TransactionIndex.collectAbortedTxns` ends at the first entry whose `las
 **Fix.** `TransactionIndex` takes each transaction's outcome from its producer's next marker. A batch is skipped if that or the broker's list says so, and a response is accepted only up to the first batch without a known marker.
 If that is less than half of it, the partition scans ahead and fetches the batches again. The scan is `read_uncommitted`, since another producer's open transaction can hold the last stable offset below the marker. Scans alternate with the leader's other fetches.
 
-The index keeps no records, and at most 4,096 open or aborted transactions. It starts again at the first one that did not fit, and after an error or a change of the leader, since replicas compact separately.
-If a scan reaches the high watermark without the marker of a stable batch, the broker's list decides.
+The index keeps no records, and at most 4,096 open or aborted transactions. It starts again at the first one that did not fit, and after a change of the leader, since replicas compact separately.
+If a scan reaches the confirmed high watermark without the marker of a stable batch, the broker's list decides.
 
 **Rejected.**
 
@@ -21,4 +21,4 @@ If a scan reaches the high watermark without the marker of a stable batch, the b
 
 **Test.** `AbortedInputTest`.
 
-**Cost.** The end of a fetch that splits a transaction is transferred again, and a transaction that exceeds a fetch about twice. An error repeats the current scan. A live read of overlapping transactions can take two more round trips. Throughput was not measured. Topics without transactions need no further request.
+**Cost.** The end of a fetch that splits a transaction is transferred again, and a transaction that exceeds a fetch about twice. A live read of overlapping transactions can take two more round trips. Throughput was not measured. Topics without transactions need no further request.

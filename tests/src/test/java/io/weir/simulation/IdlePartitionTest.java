@@ -294,6 +294,23 @@ final class IdlePartitionTest {
     assertThat(closedStarts).contains(-217 * HOUR);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void confirmsSingleRecordsOfAddedPartitionsAfterAnUpdateAddsTheTimeout(int parallelism) {
+    idleTimeout = Duration.ZERO;
+    sequential = true;
+    startJob(1, parallelism);
+    LongStream.range(0, 100).forEach(index -> partitions.getFirst().add(index - 240 * HOUR));
+    runFor(8_000);
+    for (int day = 1; day <= 5; day++) {
+      appendHours(day, 0, 0, (day - 10) * 24L);
+    }
+    idleTimeout = Duration.ofSeconds(2);
+    restartJob(0);
+    runFor(30_000);
+    assertThat(closedStarts).contains(-240 * HOUR, -216 * HOUR, -192 * HOUR, -168 * HOUR);
+  }
+
   @Test
   void confirmsAJumpToThePresentAfterALongStop() {
     startSequentialJob(1);

@@ -110,8 +110,7 @@ final class SequentialPartitions {
                 && time <= Times.addMillis(nowMillis, maxLagMillis);
         jumpByPartition.putIfAbsent(partition.index, new ObservedJump(time, current));
       }
-      if (partition.jumps.hasAcceptedTime()
-          || (lacksJumpState && partition.logTime != Times.UNKNOWN)) {
+      if (partition.jumps.hasAcceptedTime() || (lacksJumpState && hasOwnLogTime(partition))) {
         startedPartitions.add(partition.index);
       }
       FirstJump firstJump = firstJumpByPartition.get(partition.index);
@@ -128,6 +127,16 @@ final class SequentialPartitions {
     maxFirstTimeByPartition.clear();
     MaxTimes.selectFirstJumps(Stream.concat(firstJumpByPartition.values().stream(), sharedJumps))
         .forEach(jump -> maxFirstTimeByPartition.put(jump.partition(), jump.time()));
+  }
+
+  /**
+   * An added partition inherits a log time, which is no step of its history. The state of release
+   * 0.1.0 has no history, so records that have left no undecided jump count too.
+   */
+  private static boolean hasOwnLogTime(SourcePartition partition) {
+    return partition.logTime != Times.UNKNOWN
+        && (partition.jumps.getHistory().stepCount() > 0
+            || (partition.nextOffset > 0 && partition.jumps.getRun().isEmpty()));
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.weir.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.weir.api.Aggregation;
 import io.weir.api.DataStream;
@@ -44,6 +45,19 @@ final class DerivedVersionsTest {
     public void handleTimer(long timestamp, ProcessContext<String, Event> context) {
       context.getState(FIRST_TIME).clear();
       context.emit(new Event(context.getKey(), timestamp, "CLEAR"));
+    }
+  }
+
+  /** Emits "fired" from a timer that is {@code delayMillis} after each record. */
+  private record DelayFunction(long delayMillis) implements ProcessFunction<String, Event, Event> {
+    @Override
+    public void processRecord(Event event, ProcessContext<String, Event> context) {
+      context.registerTimer(event.time() + delayMillis);
+    }
+
+    @Override
+    public void handleTimer(long timestamp, ProcessContext<String, Event> context) {
+      context.emit(new Event(context.getKey(), timestamp, "fired"));
     }
   }
 
@@ -91,6 +105,72 @@ final class DerivedVersionsTest {
       pipeEvents(driver, "events", 0, 0, 3000);
       pipeEvents(driver, "lookups", 0, 999, 1000);
       assertThat(finishJob(driver)).containsExactly("none", "fired");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "restored", "reduced"})
+  void insertsAFunctionWithTimersBeforeTheVersionsOfARunningJoin(String path) {
+    Job extended =
+        createJoinJob(
+            events -> {
+              DataStream<Event> delayed =
+                  keyEvents(events).process("delay", Event.class, new DelayFunction(1000));
+              return path.equals("reduced")
+                  ? keyEvents(delayed).reduce("last", (_, next) -> next)
+                  : delayed;
+            });
+    try (var driver = new JobTestDriver(createJoinJob(events -> events), Map.of())) {
+      pipeEvents(driver, "events", 0, 0, 100_000);
+      driver.updateJob(extended, Map.of());
+      if (path.equals("restored")) {
+        driver.updateJob(extended, Map.of());
+      }
+      pipeEvents(driver, "events", 0, 97_000, 200_000);
+      pipeEvents(driver, "lookups", 0, 99_999, 100_001);
+      assertThat(finishJob(driver)).containsExactly("0", "fired");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 50})
+  void insertsAFunctionWithOverdueTimersBeforeARunningWindow(int latenessSeconds) {
+    try (var driver = new JobTestDriver(createWindowJob(5, events -> events), Map.of())) {
+      pipeEvents(driver, "events", 0, 70_000, 100_000);
+      driver.updateJob(
+          createWindowJob(
+              latenessSeconds,
+              events ->
+                  keyEvents(events).process("delay", Event.class, new DelayFunction(-30_000))),
+          Map.of());
+      pipeEvents(driver, "events", 0, 100_000);
+      assertThat(finishJob(driver)).containsExactly("70000 1", "95000 1", "100000 1");
+    }
+  }
+
+  @Test
+  void refusesAWindowBeforeTheVersionsOfARunningJoin() {
+    try (var driver = new JobTestDriver(createJoinJob(events -> events), Map.of())) {
+      pipeEvents(driver, "events", 0, 100_000);
+      Job extended = createJoinJob(events -> countEvents("count", events));
+      assertThatIllegalArgumentException()
+          .isThrownBy(
+              () -> driver.updateJob(extended, Map.of("weir.allow-partial-results", "true")))
+          .withMessageContaining("versions from its new input count");
+    }
+  }
+
+  @Test
+  void replacesAWindowBeforeTheVersionsOfARunningJoin() {
+    Job job = createJoinJob(events -> countEvents("count", events));
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      pipeEvents(driver, "events", 0, 100_000);
+      driver.updateJob(
+          createJoinJob(events -> countEvents("new-count", events)),
+          Map.of("weir.allow-dropped-state", "true"));
+      pipeEvents(driver, "events", 0, 97_000);
+      pipeEvents(driver, "lookups", 0, 99_000);
+      assertThat(finishJob(driver)).containsExactly("97000 1");
     }
   }
 
@@ -243,6 +323,29 @@ final class DerivedVersionsTest {
                     String.class,
                     (_, version, output) ->
                         output.emit(version == null ? "none" : version.name())));
+  }
+
+  private static Job createWindowJob(int latenessSeconds, UnaryOperator<DataStream<Event>> path) {
+    EventTime<Event> eventTime =
+        EventTime.withBoundedDisorder(Event::time, Duration.ofSeconds(latenessSeconds))
+            .withoutJumpConfirmation();
+    return (graph, _) ->
+        TimeJobs.writeLines(
+            "results",
+            countEvents("count", path.apply(graph.readFrom("events", TimeJobs.SOURCE, eventTime)))
+                .map(String.class, Event::name));
+  }
+
+  /** Names each result by its window's start and its record count. */
+  private static DataStream<Event> countEvents(String id, DataStream<Event> events) {
+    return keyEvents(events)
+        .window(Windows.tumbling(Duration.ofSeconds(1)))
+        .aggregate(Aggregation.count())
+        .process(
+            id,
+            Event.class,
+            (window, count, context) ->
+                context.emit(new Event("key", window.start(), window.start() + " " + count)));
   }
 
   private static DataStream<Event> splitEvents(DataStream<Event> events) {

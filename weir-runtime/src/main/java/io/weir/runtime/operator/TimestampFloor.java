@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an update that raises the lateness from reopening closed windows: a source or a process
- * function emits no timestamp behind the watermark that it announced before. A stored form.
+ * function emits no timestamp behind the watermark that it announced before. An inserted function
+ * starts at the watermark of its consumers. A stored form.
  *
- * @param minTimestamp that watermark, or {@link Times#UNKNOWN} if the lateness was never raised
+ * @param minTimestamp that watermark, or {@link Times#UNKNOWN} if no update has needed one
  * @param unknownLateness null unless that watermark may have been higher
  */
 public record TimestampFloor(
@@ -31,7 +32,9 @@ public record TimestampFloor(
             .orElseGet(
                 () ->
                     new TimestampFloor(
-                        findBaseLateness(context, latenessMillis), Times.UNKNOWN, null));
+                        findBaseLateness(context, latenessMillis),
+                        context.restored().getDownstreamWatermarks().minTimestamp(),
+                        null));
     long watermark =
         latenessMillis > stored.latenessMillis && feedsEventTimeOperator(context)
             ? Times.subtractMillis(Math.min(outputTime, Times.END - 1), stored.latenessMillis)

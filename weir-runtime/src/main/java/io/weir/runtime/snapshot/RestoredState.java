@@ -24,6 +24,7 @@ public final class RestoredState {
   private final Set<String> readNames = new HashSet<>();
 
   private Map<String, Long> unresetTimes = Map.of();
+  private DownstreamWatermarks downstreamWatermarks = DownstreamWatermarks.NONE;
 
   public RestoredState(List<TaskSnapshot> snapshots, boolean rescaled) {
     this.snapshots = snapshots;
@@ -49,6 +50,15 @@ public final class RestoredState {
 
   public void setUnresetTimes(Map<String, Long> unresetTimes) {
     this.unresetTimes = unresetTimes;
+  }
+
+  /** Returns {@link DownstreamWatermarks#NONE} unless the task runs a new process function. */
+  public DownstreamWatermarks getDownstreamWatermarks() {
+    return downstreamWatermarks;
+  }
+
+  public void setDownstreamWatermarks(DownstreamWatermarks downstreamWatermarks) {
+    this.downstreamWatermarks = downstreamWatermarks;
   }
 
   /** Returns the section {@code name} of each snapshot that has it. */

@@ -4,6 +4,7 @@ import io.weir.api.EventTime;
 import io.weir.api.Windows;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
+import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RepairException;
 import io.weir.runtime.operator.TimeResets;
@@ -11,6 +12,7 @@ import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.SourceGroups;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Times;
+import io.weir.runtime.snapshot.DownstreamWatermarks;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import java.time.Instant;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The highest watermark of each port of an operator that uses event time, across restores. A record
  * behind it would change results that the operator has emitted, so it fails the task.
  */
-final class StoredWatermarks {
+public final class StoredWatermarks {
   private static final String SECTION_PREFIX = "watermarks-";
 
   /** The stored form. {@code outputWatermark} is lower while windows or timers are firing. */
@@ -69,6 +71,21 @@ final class StoredWatermarks {
             consumer -> SourceGroups.listEventTimeUsers(setup.graph()).contains(consumer.name()))
         .map(consumer -> new StoredWatermarks(setup, consumer))
         .orElse(null);
+  }
+
+  /** Returns the highest watermark of {@code port} in the snapshots of {@code consumer}. */
+  public static DownstreamWatermarks readPort(
+      RestoredState state, OperatorDescription.Keyed consumer, int port) {
+    long watermark =
+        state.readSections(SECTION_PREFIX + consumer.id(), State.class).stream()
+            .map(RestoredState.Section::value)
+            .mapToLong(stored -> port == 0 ? stored.firstWatermark() : stored.secondWatermark())
+            // A port whose inputs have ended receives no further record.
+            .filter(time -> time != Times.END)
+            .reduce(Times.UNKNOWN, Math::max);
+    return consumer.kind() == OperatorDescription.Kind.TEMPORAL_JOIN && port == 1
+        ? new DownstreamWatermarks(Times.UNKNOWN, watermark)
+        : new DownstreamWatermarks(watermark, Times.UNKNOWN);
   }
 
   void advanceTime(int port, long logTime) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the event-time settings, inputs, destinations and ids of a graph's operators. */
@@ -22,12 +23,14 @@ public final class OperatorRules {
 
   private final JobPlan previous;
 
+  private final List<OperatorDescription> operators;
   private final List<String> newKeyedIds;
   private final boolean partialResultsAllowed;
 
   private OperatorRules(
       JobPlan previous, List<OperatorDescription> operators, Map<String, String> parameters) {
     this.previous = previous;
+    this.operators = operators;
     List<String> ids = operators.stream().map(OperatorDescription::id).toList();
     // Replacing such an operator needs --allow-dropped-state, which asks for an empty start.
     partialResultsAllowed =
@@ -128,6 +131,45 @@ public final class OperatorRules {
     if (old.usesEventTime() || keyed.usesEventTime()) {
       for (int port = 0; port < keyed.ports().size(); port++) {
         checkPort(keyed, old.ports().get(port), keyed.ports().get(port));
+      }
+    }
+    if (keyed.kind() == Kind.TEMPORAL_JOIN) {
+      for (OperatorDescription operator : operators) {
+        if (operator instanceof Keyed added
+            && combinesRecords(added)
+            && newKeyedIds.contains(added.id())
+            && keyed.ports().getLast().upstreamIds().contains(added.id())) {
+          checkVersionTime(old, added);
+        }
+      }
+    }
+  }
+
+  /**
+   * The results of a window or interval join follow its watermark. The stored time of {@code
+   * join}'s versions is that low only for the sources that have passed such an operator before.
+   */
+  private void checkVersionTime(Keyed join, Keyed added) {
+    List<String> combinedIds =
+        join.ports().getLast().upstreamIds().stream()
+            .flatMap(
+                id ->
+                    previous.findOperator(id) instanceof Keyed old && combinesRecords(old)
+                        ? old.ports().stream()
+                        : Stream.empty())
+            .flatMap(port -> port.upstreamIds().stream())
+            .toList();
+    for (Port port : added.ports()) {
+      for (String id : port.upstreamIds()) {
+        if (previous.findOperator(id) instanceof Source source
+            && source.latenessMillis() > 0
+            && !combinedIds.contains(id)) {
+          throw createRefusal(
+              join,
+              "versions from its new input %s may be behind the stored watermark by latenessMillis=%d of source %s"
+                  .formatted(added.id(), source.latenessMillis(), id),
+              "send them to a new join, and read them with a source that has a new id");
+        }
       }
     }
   }

@@ -11,7 +11,9 @@ import io.weir.protocol.job.Placement;
 import io.weir.runtime.operator.join.JoinRelocation;
 import io.weir.runtime.operator.source.UnresetTimes;
 import io.weir.runtime.plan.PhysicalGraph;
+import io.weir.runtime.snapshot.DownstreamWatermarks;
 import io.weir.runtime.snapshot.RestoredState;
+import io.weir.runtime.task.StoredWatermarks;
 import io.weir.runtime.upgrade.InferredDescriptions;
 import io.weir.state.TaskSnapshot;
 import io.weir.state.checkpoint.JobStorage;
@@ -78,6 +80,29 @@ final class BaseCheckpoint {
       }
       return unresetTimes;
     }
+  }
+
+  /** Returns the value of {@link RestoredState#getDownstreamWatermarks}. Blocks. */
+  DownstreamWatermarks readDownstreamWatermarks(String vertexId) {
+    Deployment.Base base = deployment.base();
+    DownstreamWatermarks watermarks = DownstreamWatermarks.NONE;
+    if (base == null
+        || base.plan().findVertex(vertexId) >= 0
+        || !(deployment.plan().findOperator(vertexId) instanceof OperatorDescription.Keyed added)
+        || added.kind() != OperatorDescription.Kind.PROCESS) {
+      return watermarks;
+    }
+    for (OperatorDescription operator : deployment.plan().operators()) {
+      if (operator instanceof OperatorDescription.Keyed consumer) {
+        for (int port = 0; port < consumer.ports().size(); port++) {
+          if (consumer.ports().get(port).upstreamIds().contains(vertexId)) {
+            var state = new RestoredState(readVertex(consumer.id()), false);
+            watermarks = watermarks.mergeWith(StoredWatermarks.readPort(state, consumer, port));
+          }
+        }
+      }
+    }
+    return watermarks;
   }
 
   /**

@@ -183,6 +183,7 @@ final class TaskSlot {
     graph.checkMatches(deployment.plan());
     RestoredState restored = restoreState(graph);
     restored.setUnresetTimes(context.base().readUnresetTimes(graph));
+    restored.setDownstreamWatermarks(context.base().readDownstreamWatermarks(getVertex().id()));
     double memoryShare = OperatorMemory.computeShare(deployment, id);
     var operatorContext =
         new OperatorContext(

@@ -46,7 +46,7 @@ public final class ProcessOperator extends TimerOperator {
         setup.context().restored().readSections(SECTION, State.class).stream()
             .mapToLong(section -> section.value().outputTime())
             .min()
-            .orElse(Times.UNKNOWN);
+            .orElse(setup.context().restored().getDownstreamWatermarks().getMinLogTime());
     long storedTime = outputTime;
     outputTime =
         Math.min(

@@ -8,6 +8,7 @@ import io.weir.runtime.plan.VersionOrder;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Times;
+import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.KeyedStore;
@@ -80,10 +81,15 @@ public final class VersionPositions {
   /** {@code lowered} is true if a reset has lowered {@code outputTime}. */
   void restoreState(KeyedSetup setup, long outputTime, boolean lowered) {
     lagMillis = VersionOrder.dependsOnTimers(setup.node()) ? setup.latenessMillis().getFirst() : 0;
+    RestoredState restored = setup.context().restored();
+    long startTime =
+        restored.getSnapshots().isEmpty()
+            ? Math.min(outputTime, restored.getDownstreamWatermarks().minVersionTime())
+            : outputTime;
     minTime =
-        setup.context().restored().readSections(SECTION, State.class).stream()
+        restored.readSections(SECTION, State.class).stream()
             .mapToLong(section -> section.value().time())
-            .reduce(outputTime, Math::min);
+            .reduce(startTime, Math::min);
     table = setup.store().getTable("version-positions", KeyedStore.NO_LIST);
     table.enableExpiry();
     if (lowered) {
@@ -101,7 +107,7 @@ public final class VersionPositions {
   private Position storePosition() {
     long logTime =
         current.origin == Origins.NONE && lagMillis > 0
-            ? Math.min(current.logTime, Math.max(current.timestamp, minTime))
+            ? Math.min(current.logTime, findTimerTime())
             : current.logTime;
     var own = new Position(logTime, current.origin, current.offset);
     StateTable positions = requireNonNull(table);
@@ -119,6 +125,11 @@ public final class VersionPositions {
     buffer.writeLong(current.offset);
     positions.putValue(0, key, buffer.getArray(), 0, buffer.getPosition());
     return own;
+  }
+
+  /** A timer before {@code minTime} follows the stored versions, also those at that log time. */
+  private long findTimerTime() {
+    return current.timestamp < minTime ? Times.addMillis(minTime, 1) : current.timestamp;
   }
 
   private Position getPosition() {

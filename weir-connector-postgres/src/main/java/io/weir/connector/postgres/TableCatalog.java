@@ -70,6 +70,12 @@ record TableCatalog(
             'type_id', atttypid::bigint, 'modifier', atttypmod,
             'output_function', (SELECT typoutput::text FROM pg_type WHERE oid = atttypid),
             'not_null', attnotnull,
+            'volatile_default', attidentity <> '' OR EXISTS (
+              SELECT FROM regexp_matches(coalesce(
+                  (SELECT adbin::text FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum),
+                  (SELECT typdefaultbin::text FROM pg_type WHERE oid = atttypid)),
+                ':funcid ([0-9]+) ', 'g') AS function_ids
+              WHERE (SELECT provolatile FROM pg_proc WHERE oid = function_ids[1]::oid) = 'v'),
             'deterministic',
             coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation), true))
           FROM pg_attribute WHERE attrelid = target.oid AND attnum > 0 AND NOT attisdropped
@@ -110,6 +116,7 @@ record TableCatalog(
    * One column of the table.
    *
    * @param outputFunction identifies the type, and for a domain its base type
+   * @param volatileDefault true if its default can differ for each row, as a sequence does
    * @param deterministic false if its collation considers different strings equal
    */
   record Attribute(
@@ -119,6 +126,7 @@ record TableCatalog(
       int modifier,
       String outputFunction,
       boolean notNull,
+      boolean volatileDefault,
       boolean deterministic) {}
 
   /**

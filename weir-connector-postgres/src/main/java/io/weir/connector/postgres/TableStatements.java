@@ -92,15 +92,19 @@ record TableStatements(TableCatalog catalog, TableMapping mapping, List<TableCol
    * It must run in a transaction.
    */
   String createConditionalInsert(String condition) {
-    boolean hasAllKeys =
-        columns.stream()
-            .map(column -> column.attribute().name())
-            .toList()
-            .containsAll(mapping.keyColumns());
+    List<String> names = columns.stream().map(column -> column.attribute().name()).toList();
+    boolean hasAllKeys = names.containsAll(mapping.keyColumns());
+    boolean usesVolatileDefault =
+        catalog.attributes().stream()
+            .anyMatch(
+                attribute -> attribute.volatileDefault() && !names.contains(attribute.name()));
     boolean observesEachRow =
         catalog.triggered()
             || (mapping.upsert()
-                && (catalog.constrained() || catalog.customIndex() || !hasAllKeys));
+                && (catalog.constrained()
+                    || catalog.customIndex()
+                    || !hasAllKeys
+                    || usesVolatileDefault));
     return observesEachRow ? createRowLoop(condition) : createBulkInsert(condition);
   }
 

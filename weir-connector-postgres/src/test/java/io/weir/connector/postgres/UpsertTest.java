@@ -116,6 +116,19 @@ class UpsertTest {
         .containsExactly("(,2,b)", "(,3,c)", "(1.0,4,d)");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "ALTER TABLE target ADD id serial",
+    "ALTER TABLE target ADD id integer GENERATED ALWAYS AS IDENTITY",
+    "CREATE SEQUENCE s; CREATE DOMAIN d AS bigint DEFAULT nextval('s'); ALTER TABLE target ADD id d"
+  })
+  void assignsSequenceValuesInRecordOrder(String alteration) throws Exception {
+    List<Row> rows = List.of(new Row("b", 1, "x"), new Row("a", 2, "y"), new Row("b", 3, "z"));
+
+    assertThat(writeRows(CREATE_SCHEMA.formatted("text UNIQUE", alteration), rows, 3))
+        .containsExactly("(a,2,y,2)", "(b,3,z,1)");
+  }
+
   /** Returns the refused records and then the table's rows. */
   private static List<String> writeRows(String schema, List<Row> rows, int batchSize)
       throws IOException, SQLException {

@@ -141,6 +141,37 @@ final class PositionRepairTest {
     assertThat(run.observedOffsets).containsEntry(next.id(), 11L + earlierCount);
   }
 
+  @SeededTest(seedCount = 4)
+  void keepsARepairPendingWhileOffsetsAreUnavailable(long seed) {
+    startJob(seed);
+    run.log.reachable = false;
+    run.log.appendItem(0);
+    run.log.rangeFailureCount = 2;
+
+    run.repairSource(SET_POSITION, 0, 11L).join();
+    run.log.reachable = true;
+    checkOutputAfterRestart();
+  }
+
+  @SeededTest(seedCount = 4)
+  void skipsARecordOfAPartitionThatNoCheckpointHas(long seed) {
+    startJobWithUndiscoveredPartition(seed);
+    run.appendExpected(2);
+
+    run.repairSource(SKIP_RECORD, 2, 0L).join();
+    run.log.reachable = true;
+    checkOutputAfterRestart();
+  }
+
+  @SeededTest(seedCount = 4)
+  void skipsTheBacklogOfAPartitionThatNoCheckpointHas(long seed) {
+    startJobWithUndiscoveredPartition(seed);
+
+    run.repairSource(SET_POSITION, null, Repair.LATEST_OFFSET).join();
+    run.log.reachable = true;
+    checkOutputAfterRestart();
+  }
+
   @SeededTest(seedCount = 2)
   void refusesRepairsThatDoNotFit(long seed) {
     startJob(seed);
@@ -151,6 +182,14 @@ final class PositionRepairTest {
     assertThatThrownBy(run.repairSource(SKIP_RECORD, 1, 9L)::join)
         .hasMessageContaining("already contains");
     checkOutputAfterRestart();
+  }
+
+  /** Partition 2 gets one item, which must not be published. */
+  private void startJobWithUndiscoveredPartition(long seed) {
+    startJob(seed);
+    run.log.reachable = false;
+    run.log.addPartition();
+    run.log.appendItem(2);
   }
 
   /** Starts a job whose source holds the next items. */

@@ -8,6 +8,7 @@ import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,9 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
 
   /** The requests of all readers for the partition count. */
   int requestCount;
+
+  /** The number of further calls of {@link #fetchOffsetRange} that fail. */
+  int rangeFailureCount;
 
   long clockOffsetMillis;
   int valueBytes = 1;
@@ -84,7 +88,11 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   }
 
   @Override
-  public Optional<OffsetRange> fetchOffsetRange(int partition) {
+  public Optional<OffsetRange> fetchOffsetRange(int partition) throws IOException {
+    if (rangeFailureCount > 0) {
+      rangeFailureCount--;
+      throw new IOException("injected outage");
+    }
     return Optional.of(
         new OffsetRange(getStartOffset(partition), partitions.get(partition).size()));
   }

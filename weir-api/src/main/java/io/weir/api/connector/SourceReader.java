@@ -7,7 +7,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads some partitions of a {@link Source}. Calls are serialized but may come from different
- * threads, and none may block. The reader retries transient errors itself.
+ * threads, and only {@link #checkFinishedLog} may block. The reader retries transient errors
+ * itself.
  */
 public interface SourceReader<T> extends AutoCloseable {
   /** The start offset of a partition that no checkpoint has a position for. */
@@ -34,6 +35,23 @@ public interface SourceReader<T> extends AutoCloseable {
    * with the position. Until the position moves, it describes the log that was restored.
    */
   default String getLogIdentity(int partition) throws IOException {
+    return "";
+  }
+
+  /** Returns what identifies the log of a partition that this reader has finished, or else "". */
+  default String getFinishedIdentity(int partition) {
+    return "";
+  }
+
+  /**
+   * Checks the log of a partition that had finished before the restore, and returns the identity to
+   * store for it. Called before the first poll.
+   *
+   * @param identity a result of this method or of {@link #getFinishedIdentity}; "" adopts the
+   *     present log
+   * @throws InvalidPositionException if the log is not the one that {@code identity} describes
+   */
+  default String checkFinishedLog(int partition, String identity) throws IOException {
     return "";
   }
 

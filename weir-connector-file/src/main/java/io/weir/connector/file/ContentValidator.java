@@ -76,6 +76,17 @@ final class ContentValidator {
     return expected.formatText() + " " + minSizeBytes;
   }
 
+  Fingerprint getFingerprint() {
+    return expected;
+  }
+
+  /**
+   * Returns the version in which all read bytes were validated, or null if a pass is incomplete.
+   */
+  @Nullable Version getValidatedVersion() {
+    return needsRecheck() || prefix.getLength() < expected.length() ? null : prefixVersion;
+  }
+
   boolean hasSeenSize() {
     return checkedVersion != null || minSizeBytes > 0;
   }
@@ -225,7 +236,7 @@ final class ContentValidator {
             .formatted(expected.length()));
   }
 
-  private InvalidPositionException createFailure(String detail) {
+  InvalidPositionException createFailure(String detail) {
     return new InvalidPositionException(
         partition, InvalidPositionException.Reason.LOG_CHANGED, "file=" + file.path + " " + detail);
   }

@@ -99,6 +99,10 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     return validator.formatIdentity();
   }
 
+  String getFinishedIdentity() {
+    return FinishedFile.describeFile(file, validator).formatText();
+  }
+
   /**
    * Reads the next block or validates earlier ones, and returns false if there is nothing to do.
    */

@@ -32,6 +32,7 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   private final Runnable wakeUp;
   private final ArrayDeque<FilePartition<T>> partitions = new ArrayDeque<>();
   private final Map<Integer, FilePartition<T>> partitionsByIndex = new HashMap<>();
+  private final Map<Integer, String> finishedIdentities = new HashMap<>();
   private final AtomicBoolean wakeUpScheduled = new AtomicBoolean();
   private final RecheckBudget recheckBudget = new RecheckBudget();
   private final RotationDetector rotationDetector = new RotationDetector();
@@ -65,6 +66,17 @@ final class FileReader<T extends Record> implements SourceReader<T> {
       checkFileOrder();
     }
     return getPartition(partition).getLogIdentity();
+  }
+
+  @Override
+  public String getFinishedIdentity(int partition) {
+    return finishedIdentities.getOrDefault(partition, "");
+  }
+
+  @Override
+  public String checkFinishedLog(int partition, String identity) throws IOException {
+    var file = new TextFile(getFile(partition), source.following);
+    return FinishedFile.checkFile(partition, file, identity).formatText();
   }
 
   /** An incomplete last line counts as an uncommitted record. */
@@ -109,6 +121,7 @@ final class FileReader<T extends Record> implements SourceReader<T> {
           partitions.add(partition);
         } else {
           partitionsByIndex.remove(partition.getIndex());
+          finishedIdentities.put(partition.getIndex(), partition.getFinishedIdentity());
         }
       }
       if (progressed) {

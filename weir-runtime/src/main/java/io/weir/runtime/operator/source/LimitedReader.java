@@ -48,6 +48,9 @@ final class LimitedReader implements SourceReader<Object> {
   /** The identities at the task's positions, or "" if the reader has passed one within a poll. */
   private final Map<Integer, String> logIdentities = new HashMap<>();
 
+  /** The identities of the partitions that a replaced reader has finished. */
+  private final Map<Integer, String> finishedIdentities = new HashMap<>();
+
   /** By overrun partition, the first discarded offset, if it lay at the decision limit. */
   private final Map<Integer, Long> waitingOffsets = new HashMap<>();
 
@@ -113,6 +116,11 @@ final class LimitedReader implements SourceReader<Object> {
     for (SourcePartition partition : unfinished) {
       logIdentities.put(partition.index, getLogIdentity(partition.index));
     }
+    for (SourcePartition partition : partitions) {
+      if (partition.finished) {
+        finishedIdentities.computeIfAbsent(partition.index, reader::getFinishedIdentity);
+      }
+    }
     overrunPartitions.clear();
     closedPartitions.clear();
     waitingOffsets.clear();
@@ -158,6 +166,16 @@ final class LimitedReader implements SourceReader<Object> {
     return overrunPartitions.contains(partition)
         ? logIdentities.getOrDefault(partition, "")
         : reader.getLogIdentity(partition);
+  }
+
+  @Override
+  public String getFinishedIdentity(int partition) {
+    return finishedIdentities.getOrDefault(partition, reader.getFinishedIdentity(partition));
+  }
+
+  @Override
+  public String checkFinishedLog(int partition, String identity) throws IOException {
+    return reader.checkFinishedLog(partition, identity);
   }
 
   @Override

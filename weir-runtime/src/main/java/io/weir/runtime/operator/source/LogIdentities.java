@@ -9,16 +9,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The stored {@link SourceReader#getLogIdentity} of each unfinished partition that has one. */
+/** The stored log identity of each partition that has one. */
 record LogIdentities(Map<Integer, String> identityByPartition) {
   private static final String SECTION = "log-identities";
 
   static void writeIdentities(
-      SourceReader<?> reader, List<SourcePartition> partitions, SnapshotWriter snapshot)
+      SourceReader<?> reader,
+      List<SourcePartition> partitions,
+      Map<Integer, String> finishedIdentities,
+      SnapshotWriter snapshot)
       throws IOException {
     var identities = new TreeMap<Integer, String>();
     for (SourcePartition partition : partitions) {
-      String identity = partition.finished ? "" : reader.getLogIdentity(partition.index);
+      String identity =
+          partition.finished
+              ? finishedIdentities.getOrDefault(
+                  partition.index, reader.getFinishedIdentity(partition.index))
+              : reader.getLogIdentity(partition.index);
       if (!identity.isEmpty()) {
         identities.put(partition.index, identity);
       }

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a reader's exception into the task's failure, with the commands that resolve it. */
 final class PositionErrors {
+  static final String NEW_SOURCE_ADVICE =
+      "To read a finished partition again, give the source a new id and update the job with --allow-dropped-state";
+
   private PositionErrors() {}
 
   static UncheckedIOException createFailure(OperatorContext context, IOException exception) {
@@ -19,6 +22,20 @@ final class PositionErrors {
                     context.vertex().id(), invalid.getMessage(), describeRepairs(context, invalid))
             : exception.getMessage(),
         exception);
+  }
+
+  /** Returns the failure for the changed log of a finished partition, which no repair can move. */
+  static UncheckedIOException createFinishedFailure(
+      OperatorContext context, InvalidPositionException invalid) {
+    return new UncheckedIOException(
+        "source=%s: %s. The job has finished partition=%d. To keep its former records, run `%s`. %s"
+            .formatted(
+                context.vertex().id(),
+                invalid.getMessage(),
+                invalid.getPartition(),
+                formatCommand(context, Repair.Action.ACCEPT_LOG, invalid.getPartition(), null),
+                NEW_SOURCE_ADVICE),
+        invalid);
   }
 
   private static String describeRepairs(OperatorContext context, InvalidPositionException invalid) {

@@ -12,6 +12,7 @@ import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.operator.source.SourcePartition.Position;
 import io.weir.runtime.record.OrderedOffsets;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -40,20 +41,28 @@ final class PositionRepairs {
   private final Source<?> source;
   private final List<Repair> repairs;
   private final HeldRecords heldRecords;
+  private final int partitionCount;
 
+  /** {@code knownCount} covers the partitions of the plan and of the restored checkpoint. */
   PositionRepairs(
-      OperatorContext context, Source<?> source, int partitionCount, HeldRecords heldRecords) {
+      OperatorContext context, Source<?> source, int knownCount, HeldRecords heldRecords) {
     this.heldRecords = heldRecords;
     this.context = context;
     this.source = source;
     repairs =
         context.listRepairs().stream().filter(repair -> ACTIONS.contains(repair.action())).toList();
+    partitionCount = fetchPartitionCount(knownCount);
     for (Repair repair : repairs) {
       Integer partition = repair.partition();
       if (partition != null && partition >= partitionCount && context.ownsPartition(partition)) {
         throw new RepairException(repair, "the source has no partition=" + partition);
       }
     }
+  }
+
+  /** Returns a count that includes the added partitions that a repair can change. */
+  int getPartitionCount() {
+    return partitionCount;
   }
 
   /** Returns true if a repair lets {@code partition} continue in another log. */
@@ -85,11 +94,38 @@ final class PositionRepairs {
     return start;
   }
 
+  private int fetchPartitionCount(int knownCount) {
+    boolean affectsAddedPartition =
+        repairs.stream()
+            .anyMatch(
+                repair ->
+                    repair.partition() == null
+                        ? repair.offset() != null && (repair.offset() >= 0 || skipsBacklog(repair))
+                        : repair.partition() >= knownCount
+                            && context.ownsPartition(repair.partition()));
+    if (source.isBounded() || !affectsAddedPartition) {
+      return knownCount;
+    }
+    try {
+      return Math.max(knownCount, source.fetchPartitionCount());
+    } catch (IOException exception) {
+      throw createFetchFailure("the partition count", exception);
+    }
+  }
+
   private PartitionStart applyRepair(Repair repair, PartitionStart start) {
     Position position = start.position();
     if (position.finished()) {
-      if (repair.partition() != null && repair.action() != Repair.Action.ACCEPT_LOG) {
-        throw new RepairException(repair, "partition=" + position.partition() + " has finished");
+      boolean requestsRecords =
+          repair.action() == Repair.Action.SET_POSITION
+              && !skipsBacklog(repair)
+              && !skipsRemovedRecords(repair);
+      if (requestsRecords
+          || (repair.partition() != null && repair.action() != Repair.Action.ACCEPT_LOG)) {
+        throw new RepairException(
+            repair,
+            "partition=%d has finished: name an unfinished one with --partition. %s"
+                .formatted(position.partition(), PositionErrors.NEW_SOURCE_ADVICE));
       }
       return start;
     }
@@ -107,6 +143,10 @@ final class PositionRepairs {
     return skipsRemovedRecords(repair) && offset == position.nextOffset()
         ? start
         : movePosition(repair, start, offset);
+  }
+
+  private static boolean skipsBacklog(Repair repair) {
+    return Objects.equals(repair.offset(), Repair.LATEST_OFFSET);
   }
 
   private static boolean skipsRemovedRecords(Repair repair) {
@@ -151,7 +191,7 @@ final class PositionRepairs {
 
   private long resolveOffset(Repair repair, Position position) {
     long requested = Objects.requireNonNullElse(repair.offset(), position.nextOffset());
-    OffsetRange range = fetchOffsetRange(repair, position.partition()).orElse(null);
+    OffsetRange range = fetchOffsetRange(position.partition()).orElse(null);
     if (requested == Repair.EARLIEST_OFFSET) {
       // The reader resolves it, after any further retention.
       return SourceReader.EARLIEST_OFFSET;
@@ -178,14 +218,20 @@ final class PositionRepairs {
     return requested;
   }
 
-  private Optional<OffsetRange> fetchOffsetRange(Repair repair, int partition) {
+  private Optional<OffsetRange> fetchOffsetRange(int partition) {
     try {
       return source.fetchOffsetRange(partition);
     } catch (IOException exception) {
-      throw new RepairException(
-          repair,
-          "cannot fetch the offsets of partition=" + partition + ": " + exception.getMessage());
+      throw createFetchFailure("the offsets of partition=" + partition, exception);
     }
+  }
+
+  /**
+   * Unlike a {@link RepairException}, the result leaves the repairs pending for the next attempt.
+   */
+  private static UncheckedIOException createFetchFailure(String subject, IOException cause) {
+    return new UncheckedIOException(
+        "cannot fetch " + subject + " for a pending repair: " + cause.getMessage(), cause);
   }
 
   /** The identity and the skipped offsets belong to the previous log, so it drops them. */

@@ -185,9 +185,6 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   @Override
   public void updatePartitionCount(int partitionCount) {
     positions.openNewPartitions(partitionCount, time);
-    if (shared != null) {
-      shared.registerPartitions();
-    }
   }
 
   /** Takes what the leader knows about the copies of this source in other regions. */

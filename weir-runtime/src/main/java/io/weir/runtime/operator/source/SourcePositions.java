@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.source;
 
+import io.weir.api.connector.InvalidPositionException;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceReader;
 import io.weir.runtime.operator.OperatorContext;
@@ -38,6 +39,9 @@ final class SourcePositions {
   private final NavigableMap<Long, List<SourcePartition.Position>> positionsByCheckpoint =
       new TreeMap<>();
 
+  /** The log identities of the partitions that had finished before the restore. */
+  private final Map<Integer, String> finishedIdentities = new HashMap<>();
+
   /** Each partition that this object opens is appended to {@code partitions}. */
   SourcePositions(
       OperatorContext context,
@@ -74,14 +78,14 @@ final class SourcePositions {
     Map<Integer, OffsetAdjustment> adjustments =
         OffsetAdjustment.readAdjustments(context.restored());
     var repairs = new PositionRepairs(context, source, partitionCount, heldRecords);
-    addPartitions(
-        partitionCount,
+    IntFunction<PartitionStart> startFunction =
         index ->
             repairs.applyRepairs(
                 new PartitionStart(
                     positions.getOrDefault(index, createFirstPosition(index, time)),
                     logIdentities.getOrDefault(index, ""),
-                    adjustments.getOrDefault(index, OffsetAdjustment.NONE))));
+                    adjustments.getOrDefault(index, OffsetAdjustment.NONE)));
+    addPartitions(partitionCount, startFunction);
     try {
       PartitionNames.checkNames(
           reader,
@@ -89,12 +93,27 @@ final class SourcePositions {
               .filter(partition -> !repairs.acceptsOtherLog(partition.index))
               .toList(),
           context);
+      for (SourcePartition partition : partitions) {
+        if (partition.finished) {
+          int index = partition.index;
+          String identity =
+              repairs.acceptsOtherLog(index) ? "" : logIdentities.getOrDefault(index, "");
+          finishedIdentities.put(index, reader.checkFinishedLog(index, identity));
+        }
+      }
     } catch (IOException exception) {
+      if (exception instanceof InvalidPositionException invalid
+          && partitions.stream()
+              .anyMatch(
+                  partition -> partition.finished && partition.index == invalid.getPartition())) {
+        throw PositionErrors.createFinishedFailure(context, invalid);
+      }
       throw PositionErrors.createFailure(context, exception);
     }
     if (shared != null) {
       shared.restoreStarts(positions.keySet());
     }
+    addDiscoveredPartitions(repairs.getPartitionCount(), startFunction);
     // No checkpoint covers a repaired position yet, and another task may still refuse the repair.
     if (context.listRepairs().isEmpty()) {
       acknowledgePositions(getPositions());
@@ -105,13 +124,21 @@ final class SourcePositions {
    * Opens the task's further partitions below {@code partitionCount} at the log time {@code time}.
    */
   void openNewPartitions(int partitionCount, long time) {
+    addDiscoveredPartitions(
+        partitionCount,
+        index -> new PartitionStart(createFirstPosition(index, time), "", OffsetAdjustment.NONE));
+  }
+
+  private void addDiscoveredPartitions(
+      int partitionCount, IntFunction<PartitionStart> startFunction) {
     if (partitionCount > Origins.MAX_PARTITION_COUNT) {
       throw new IllegalStateException(
           "partitionCount=" + partitionCount + " exceeds " + Origins.MAX_PARTITION_COUNT);
     }
-    addPartitions(
-        partitionCount,
-        index -> new PartitionStart(createFirstPosition(index, time), "", OffsetAdjustment.NONE));
+    addPartitions(partitionCount, startFunction);
+    if (shared != null) {
+      shared.registerPartitions();
+    }
   }
 
   void writeSnapshot(SnapshotWriter snapshot, long time) {
@@ -121,7 +148,7 @@ final class SourcePositions {
     FinishedPartitions.writeDigest(context, partitions, snapshot);
     PartitionNames.writeNames(reader, partitions, snapshot);
     try {
-      LogIdentities.writeIdentities(reader, partitions, snapshot);
+      LogIdentities.writeIdentities(reader, partitions, finishedIdentities, snapshot);
     } catch (IOException exception) {
       throw PositionErrors.createFailure(context, exception);
     }

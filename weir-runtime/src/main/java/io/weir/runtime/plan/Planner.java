@@ -16,6 +16,7 @@ import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.upgrade.BoundedPartitions;
+import io.weir.runtime.upgrade.JoinPathRules;
 import io.weir.runtime.upgrade.OperatorRules;
 import io.weir.runtime.upgrade.SinkRules;
 import io.weir.runtime.upgrade.StateRules;
@@ -108,6 +109,9 @@ public final class Planner {
     Duration interval = graph.getLogicalGraph().checkpointInterval();
     long intervalMillis = interval != null ? interval.toMillis() : DEFAULT_INTERVAL_MILLIS;
     var plan = new JobPlan(List.of(vertices), edges, intervalMillis, operators, planInputRules());
+    if (previousPlan != null) {
+      JoinPathRules.checkConsumers(previousPlan, plan, job.parameters());
+    }
     return identifyDestinations(
         RetentionCatalog.addEntries(graph, plan, previousPlan, job.parameters()));
   }

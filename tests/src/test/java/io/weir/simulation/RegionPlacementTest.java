@@ -56,6 +56,26 @@ final class RegionPlacementTest {
     assertThat(getDeployment(true).placement().workers()).hasSize(expectedWorkerCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 7", "true, 14"})
+  void keepsItsAttemptsDuringAOneWayPartitionOfTheCoordinators(
+      boolean cutsMostWorkers, int durationSeconds) {
+    startJob(4, 1, 60, 2);
+    advanceClock(30_000);
+    List<Deployment> expected = List.of(getDeployment(false), getDeployment(true));
+    List<NodeAddress> members = expected.getFirst().placement().workers();
+    for (String coordinatorId : SimulatedCluster.COORDINATOR_IDS) {
+      for (NodeAddress worker : cutsMostWorkers ? members : List.of(members.getLast())) {
+        nodes
+            .get(coordinatorId)
+            .cutUntilNanos
+            .put(worker.id(), queue.getNanos() + TimeUnit.SECONDS.toNanos(durationSeconds));
+      }
+    }
+    advanceClock(40_000);
+    assertThat(List.of(getDeployment(false), getDeployment(true))).isEqualTo(expected);
+  }
+
   @Test
   void movesRarelyIfTheRegionStarvesEachOfItsWorkers() {
     startJob(30, 1, 60, 2);

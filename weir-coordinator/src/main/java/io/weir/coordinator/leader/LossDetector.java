@@ -156,7 +156,9 @@ final class LossDetector {
         return new Loss(describeUnheard(member), true);
       }
     }
-    Worker unreachable = findUnreachableMember(ROOT_SILENCE_MILLIS);
+    boolean cutOff = 2L * workers.countReachable() < workers.countResponsive();
+    Worker unreachable =
+        findUnreachableMember(cutOff ? MAX_ROOT_SILENCE_MILLIS : ROOT_SILENCE_MILLIS);
     if (unreachable != null && !workers.listAvailable().isEmpty()) {
       workers.quarantineWorker(unreachable);
       return new Loss(describeUnreachable(unreachable), true);

@@ -194,10 +194,8 @@ final class MigrationPolicy {
       return false;
     }
     List<WorkerTable.Worker> available = workers.listAvailable();
-    // A member that only this replica cannot hear is no reason for a rollback.
-    return members.stream()
-            .map(workers::getWorker)
-            .allMatch(new HashSet<>(workers.listResponsive())::contains)
+    // A member that only this replica cannot hear or reach is no reason for a rollback.
+    return members.stream().noneMatch(workers::hasOnlyLinkFault)
         && !available.isEmpty()
         && !createPool(available).allowsPlacement(deployment.placement());
   }

@@ -390,6 +390,14 @@ public final class WorkerTable {
     }
   }
 
+  /** Returns true if the only evidence against a worker is this replica's link to it. */
+  boolean hasOnlyLinkFault(NodeAddress address) {
+    Worker worker = workers.get(address);
+    return worker == null
+        || !isResponsive(worker)
+        || (!isReachable(worker) && worker.starvationEndMillis < getMillis());
+  }
+
   private boolean isReachable(Worker worker) {
     return getUnreachableMillis(worker.address) < SILENCE_MILLIS;
   }

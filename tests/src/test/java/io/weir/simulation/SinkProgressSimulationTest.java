@@ -379,6 +379,91 @@ final class SinkProgressSimulationTest {
     assertExactOutput();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "TAKE_OVER_SINK, false",
+    "TAKE_OVER_SINK, true",
+    "RESET_SINK, false",
+    "RESET_SINK, true"
+  })
+  void displacesNoJobInTheCancellationOfAStoppedOne(Repair.Action action, boolean pending)
+      throws IOException {
+    inputScale = 4;
+    startJob(0, true);
+    startOutage(job.sink, false);
+    if (pending) {
+      callLeader(leader -> leader.stopJob("job"));
+    }
+    callLeader(leader -> leader.repairJob("job", new Repair(0, action, "sink", null, null, null)));
+    callLeader(leader -> leader.stopJob("job"));
+    runFor(2000);
+    job.sink.available = true;
+    var laterJob = new ConnectorContext("job", "later", Long.MAX_VALUE, 1, "sink", 0);
+    for (int shard = 0; shard < job.sink.getShardCount(); shard++) {
+      job.sink.openWriter(laterJob, shard).close();
+    }
+    long lineCount = job.sink.lineCount;
+    cluster.expectedErrors.add("has claimed the destination");
+
+    assertThatThrownBy(() -> callLeader(leader -> leader.cancelJob("job", false)))
+        .hasMessageContainingAll("and resume this job", "--allow-dropped-output");
+
+    assertThat(job.sink.lineCount).isEqualTo(lineCount);
+    updateJob(Map.of());
+    assertExactOutput();
+  }
+
+  @SeededTest(seedCount = 4)
+  void stopsAPermittedRepetitionAtLostOutput(long seed) {
+    MemoryStore savepoint = loseOutputBeforeSavepoint(seed, true);
+
+    restoreJob("job", savepoint);
+
+    assertStopped("has gone back", RESET_COMMAND);
+    repairSink(Repair.Action.RESET_SINK);
+    assertExactOutput();
+  }
+
+  @Test
+  @ExpectedFailure("repeated-output-accepts-gap")
+  void stopsAPermittedRepetitionWithoutThePredecessorsProgress() {
+    MemoryStore savepoint = loseOutputBeforeSavepoint(0, false);
+    long lineCount = job.sink.lineCount;
+
+    restoreJob("job", savepoint);
+    runFor(5000);
+
+    assertThat(job.sink.lineCount).isEqualTo(lineCount);
+  }
+
+  @Test
+  @ExpectedFailure("backup-drops-diverted-record")
+  void divertsARecordAgainAfterABackupIsRestored() throws IOException {
+    startJob(0, true);
+    job.sink.refusedLine = CopyJob.formatLine(400);
+    waitForError("divert-record");
+    // The sink would report the repetition of output that follows the backup.
+    updateJob(Map.of(NO_OUTPUT_PARAMETER, "true"));
+    waitForError("divert-record");
+    Runnable restoreBackup = cluster.store.createBackup();
+    repairSink(Repair.Action.DIVERT_RECORD);
+    runFor(5000);
+    cluster.acceptsLostCommits = true;
+    cluster.nodes.keySet().forEach(id -> cluster.restartNode(id, 100));
+    restoreBackup.run();
+    job.source.clearAcknowledgments();
+    runFor(5000);
+
+    repairSink(Repair.Action.RESET_SINK);
+    runFor(5000);
+    if (cluster.getLastRecord().isActive()) {
+      repairSink(Repair.Action.DIVERT_RECORD);
+      runFor(5000);
+    }
+
+    assertThat(readDivertedRecords()).contains(job.sink.refusedLine);
+  }
+
   @Test
   @ExpectedFailure("published-savepoint-refused-elsewhere")
   void restoresASavepointWhoseOutputAnotherClusterHasPublished() throws IOException {
@@ -782,6 +867,19 @@ final class SinkProgressSimulationTest {
     cancelJob("trial");
     restoreContents.run();
     parameters = Map.of();
+    return savepoint;
+  }
+
+  /** Also sets the parameter that permits repeated output. */
+  private MemoryStore loseOutputBeforeSavepoint(long seed, boolean claimable) {
+    startJob(seed, claimable);
+    Runnable restoreBackup = job.sink.createBackup();
+    runFor(1000);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    restoreBackup.run();
+    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
+    cluster.expectedErrors.add("has gone back");
     return savepoint;
   }
 

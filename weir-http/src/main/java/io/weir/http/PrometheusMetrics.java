@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,10 +63,18 @@ final class PrometheusMetrics {
   }
 
   void addJobs(List<JobSnapshot> jobs) {
+    Map<String, Long> jobCountByName =
+        jobs.stream()
+            .collect(Collectors.groupingBy(job -> job.status().name(), Collectors.counting()));
     for (JobSnapshot job : jobs) {
       JobStatus status = job.status();
       // Prometheus reserves the label job for the scrape configuration.
-      Labels labels = Labels.of("job_name", status.name());
+      Labels nameLabels = Labels.of("job_name", status.name());
+      // A restored backup can activate a job beside its successor of the same name.
+      Labels labels =
+          requireNonNull(jobCountByName.get(status.name())) > 1
+              ? nameLabels.add("job_id", status.id())
+              : nameLabels;
       addSample(
           "job_state",
           "1, with the state as a label.",

@@ -8,6 +8,7 @@ import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -101,6 +102,24 @@ final class GroupOffsetsTest {
     TestKafka.waitUntil("the other region's commit", () -> commitOffset(2, 1, 60) == 60);
 
     assertThat(commitOffset(2, 2, 10)).isEqualTo(60);
+  }
+
+  /** Job 2 has ended, and a restored backup has activated job 1, which keeps committing. */
+  @Test
+  @ExpectedFailure("revived-job-keeps-group-offset")
+  void commitsTheOffsetsOfAJobThatOutlivesItsSuccessor() throws IOException {
+    TestKafka.waitUntil("the first commit", () -> commitOffset(2, 1, 50) == 50);
+    var context = new ConnectorContext(topic, "id", 1, 9, "source", 1 << 20);
+    var committer = new OffsetCommitter(topic, "weir-" + topic, context, (_, _, _) -> true);
+    try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
+      for (long offset = 51; offset <= 60; offset++) {
+        committer.acknowledgeOffsets(Map.of(0, offset));
+        committer.commitLatest(client);
+        client.awaitResponses();
+      }
+    }
+
+    assertThat(fetchOffset(topic)).isEqualTo(60);
   }
 
   @Test

@@ -46,9 +46,12 @@ record ProgressCheck(
           "the destination's progress is absent, and the job has published up to sequence="
               + toRecordedSequence(minSequence)
               + ": the progress was deleted, or the destination replaced. Restore it"
-              + (ownership.predecessors().isEmpty()
+              + (ownership.listContinuedPredecessors().isEmpty()
                   ? ""
                   : ", or for a new destination submit the savepoint with --allow-repeated-output"));
+    }
+    if (ownership.listContinuedPredecessors().isEmpty()) {
+      checkSavepointOutput(current, history);
     }
     return minSequence;
   }
@@ -103,16 +106,6 @@ record ProgressCheck(
     return shard.formatCommand(Repair.Action.RESET_SINK);
   }
 
-  /** Returns this check without the predecessors whose progress the shard does not continue. */
-  ProgressCheck retainContinuedPredecessors() {
-    return new ProgressCheck(
-        shard,
-        ownership.withPermission(ownership.permission()),
-        minSequence,
-        maxSequence,
-        confirmedSequence);
-  }
-
   /** Returns this check, which also accepts the job's progress up to {@code attempt}. */
   ProgressCheck acceptAttempt(int attempt) {
     return new ProgressCheck(
@@ -122,7 +115,8 @@ record ProgressCheck(
             attempt,
             shard.sinkId(),
             shard.index(),
-            shard.keyed()),
+            shard.keyed(),
+            shard.stopped()),
         ownership,
         minSequence,
         maxSequence,
@@ -140,7 +134,8 @@ record ProgressCheck(
   private @Nullable SinkProgress findFormerProgress(@Nullable SinkProgress owner, History history)
       throws IOException {
     boolean repairing = ownership.permission() == Permission.TAKE_OVER || isReset();
-    if (owner != null && !repairing) {
+    // The owner may continue a stopped job's savepoint, which can be newer than the repair.
+    if (owner != null && (!repairing || shard.stopped())) {
       checkDisplacement(owner);
     }
     var jobSequences = new ArrayList<Long>();
@@ -148,7 +143,10 @@ record ProgressCheck(
       jobSequences.add(shard.jobSequence());
     }
     if (owner == null || ownership.permission() != Permission.NONE) {
-      ownership.predecessors().reversed().forEach(job -> jobSequences.add(job.jobSequence()));
+      ownership
+          .listContinuedPredecessors()
+          .reversed()
+          .forEach(job -> jobSequences.add(job.jobSequence()));
     }
     for (long jobSequence : jobSequences) {
       SinkProgress progress = history.findProgress(jobSequence);
@@ -166,8 +164,8 @@ record ProgressCheck(
             .formatted(ownership.progressName(), owner.jobSequence());
     boolean repeating = ownership.permission() == Permission.REPEAT_OUTPUT;
     if (!repeating
-        && !ownership.predecessors().isEmpty()
-        && owner.jobSequence() > ownership.predecessors().getFirst().jobSequence()) {
+        && !ownership.listContinuedPredecessors().isEmpty()
+        && owner.jobSequence() > ownership.listContinuedPredecessors().getFirst().jobSequence()) {
       throw createRepetitionError(evidence + " since the savepoint");
     }
     if (owner.jobSequence() > shard.jobSequence() || (isRecorded() && !repeating)) {
@@ -180,12 +178,7 @@ record ProgressCheck(
     long offset = predecessor.map(Predecessor::sequenceOffset).orElse(0L);
     long lowest = minSequence + offset;
     long highest = predecessor.map(Predecessor::lastSequence).orElse(maxSequence);
-    if (!isReset() && progress.sequence() < lowest) {
-      throw shard.createResetError(
-          ("the destination's progress has gone back from sequence=%d to sequence=%d, as after a"
-                  + " failover or a restored backup, so it lacks published output. Restore that")
-              .formatted(lowest, progress.sequence()));
-    }
+    checkLowestSequence(progress, lowest);
     if (!isReset() && predecessor.isEmpty() && progress.sequence() > highest) {
       throw new ProgressConflictException(
           "the destination holds sequence=%d, beyond the job's committedSequence=%d"
@@ -195,6 +188,30 @@ record ProgressCheck(
       predecessor.ifPresent(job -> checkStopped(job, progress));
     }
     return Math.max(lowest, Math.min(highest, progress.sequence())) - offset;
+  }
+
+  /** The permission to repeat output does not cover the loss of output before the savepoint. */
+  private void checkSavepointOutput(@Nullable SinkProgress owner, History history)
+      throws IOException {
+    for (Predecessor job : ownership.predecessors().reversed()) {
+      SinkProgress progress =
+          owner != null && owner.jobSequence() == job.jobSequence()
+              ? owner
+              : history.findProgress(job.jobSequence());
+      if (progress != null) {
+        checkLowestSequence(progress, job.sequenceOffset());
+        return;
+      }
+    }
+  }
+
+  private void checkLowestSequence(SinkProgress progress, long lowest) {
+    if (!isReset() && progress.sequence() < lowest) {
+      throw shard.createResetError(
+          ("the destination's progress has gone back from sequence=%d to sequence=%d, as after a"
+                  + " failover or a restored backup, so it lacks published output. Restore that")
+              .formatted(lowest, progress.sequence()));
+    }
   }
 
   /** An unkeyed sink may have published this shard's next records through any other shard. */
@@ -222,14 +239,14 @@ record ProgressCheck(
   }
 
   private Optional<Predecessor> findPredecessor(SinkProgress progress) {
-    return ownership.predecessors().stream()
+    return ownership.listContinuedPredecessors().stream()
         .filter(predecessor -> predecessor.jobSequence() == progress.jobSequence())
         .findFirst();
   }
 
   private long toRecordedSequence(long sequence) {
-    return ownership.predecessors().isEmpty()
+    return ownership.listContinuedPredecessors().isEmpty()
         ? sequence
-        : sequence + ownership.predecessors().getLast().sequenceOffset();
+        : sequence + ownership.listContinuedPredecessors().getLast().sequenceOffset();
   }
 }

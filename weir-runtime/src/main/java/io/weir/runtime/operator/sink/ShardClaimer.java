@@ -77,7 +77,7 @@ final class ShardClaimer {
 
   Claim claimShard(ProgressCheck check) throws IOException {
     RestoreRecords records = checkFirstRestore(check);
-    Claim claim = openWriter(check.retainContinuedPredecessors());
+    Claim claim = openWriter(check);
     try {
       if (records != null) {
         records.recordRestore(context.jobId());
@@ -127,7 +127,7 @@ final class ShardClaimer {
               : claimable.claimShard(context, shard, check);
       return new Claim(writer, writer.getPublishedSequence());
     }
-    boolean inherited = !check.ownership().predecessors().isEmpty();
+    boolean inherited = !check.ownership().listContinuedPredecessors().isEmpty();
     // A refusal must precede the opening, which displaces the predecessor.
     SinkProgress former = inherited ? checkPredecessor(check) : null;
     opened = true;

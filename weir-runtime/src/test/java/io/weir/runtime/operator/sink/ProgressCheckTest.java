@@ -16,7 +16,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Progress is written {@code JOB_SEQUENCE/ATTEMPT/SEQUENCE}. The shard's own starts with 20/3. */
 final class ProgressCheckTest {
-  private static final ShardIdentity SHARD = new ShardIdentity("job", 20, 3, "output", 0, true);
+  private static final ShardIdentity SHARD =
+      new ShardIdentity("job", 20, 3, "output", 0, true, false);
 
   /** The shard has published chunk 5, and possibly up to chunk 7. */
   @ParameterizedTest

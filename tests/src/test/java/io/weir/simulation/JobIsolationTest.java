@@ -214,6 +214,30 @@ final class JobIsolationTest {
   }
 
   @Test
+  void advisesAResetIfTheBackupLacksOnlyTheCollectedBaseAndLaterCheckpoints() throws IOException {
+    var scenario = new RescueScenario(1, directory);
+    SimulatedCluster cluster = scenario.cluster;
+    scenario.callLeader(leader -> leader.updateJob("job", spec -> spec.withParallelism(2)));
+    JobRecord record = cluster.getLastRecord();
+    String basePrefix =
+        StoreLayout.getCheckpointPrefix(record.getJobId())
+            + StoreLayout.formatId(record.deployment().base().checkpointId());
+    while (!cluster.store.listObjects(basePrefix, "").isEmpty()) {
+      assertThat(cluster.getLastRecord().state()).isEqualTo(JobRecord.State.RUNNING);
+      scenario.advanceClock(100);
+    }
+    Runnable restoreBackup = cluster.store.createBackup();
+    scenario.advanceClock(2000);
+    cluster.nodes.keySet().forEach(id -> cluster.restartNode(id, 100));
+    restoreBackup.run();
+    scenario.advanceClock(5000);
+
+    assertThat(scenario.getView().stallCause())
+        .contains("lacks the committed checkpoint", "reset-sink")
+        .doesNotContain("job cancel");
+  }
+
+  @Test
   void namesTheAbsenceOfWorkersAfterAllHaveEnded() {
     var cluster = new ScriptedCluster(2);
     String jobId = cluster.submitJob("job");

@@ -143,7 +143,12 @@ public final class JobStore {
             .filter(id -> id <= maxCheckpointId)
             .reduce(0L, Math::max);
     Deployment.Base base = durableId == 0 ? deployment.base() : deployment.createBase(durableId);
-    if (durableId == 0 && base != null && !hasObjects(deployment.job().id(), base)) {
+    // The base is collected once the attempt has a checkpoint, which can precede the committed one.
+    if (durableId == 0
+        && base != null
+        && !hasObjects(deployment.job().id(), base)
+        && listDurableIds(deployment, "", 0, _ -> {}).stream()
+            .noneMatch(id -> id < committedCheckpointId)) {
       throw new MissingCheckpointException(
           "the store lacks checkpoint=%d, from which job %s has started"
               .formatted(base.checkpointId(), deployment.job().name()),

@@ -233,6 +233,25 @@ class BrowserTest {
   }
 
   @Test
+  void removesThePreviousPageAtANavigationDuringAnOutage() throws IOException {
+    openJob();
+    control.leader = false;
+    waitForText("#notice", "no coordinator leads");
+
+    // This listener runs after that of the UI, and before any response or timer.
+    assertThat(
+            browser.executeAsyncScript(
+                """
+                addEventListener("hashchange",
+                    () => arguments[0](document.getElementById("page").childElementCount));
+                location.hash = "#/workers";
+                """))
+        .isEqualTo(0L);
+    control.leader = true;
+    waitForText("#page:not(.stale)", "worker-999");
+  }
+
+  @Test
   void namesTheDirectoryInTheLoginCommand() throws IOException {
     browser.get(url);
     waitForText("#login code", "weir ui --token --directory D");

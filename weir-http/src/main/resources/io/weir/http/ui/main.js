@@ -42,10 +42,14 @@ function showNotice(text) {
   page.classList.toggle("stale", text !== "");
 }
 
-function showFailure(cause) {
+function removePreviousPage() {
   if (shownFragment !== location.hash) {
     page.replaceChildren();
   }
+}
+
+function showFailure(cause) {
+  removePreviousPage();
   showNotice(`Cannot refresh: ${cause}.`);
 }
 
@@ -63,6 +67,10 @@ async function refreshPage() {
     page.replaceChildren();
     return;
   }
+  if (!notice.hidden) {
+    removePreviousPage();
+  }
+  const requestedFragment = location.hash;
   silenceTimer = setTimeout(() => showFailure(SILENCE_MESSAGE), SILENCE_MILLIS);
   const [result] = await Promise.allSettled([Promise.resolve().then(loadPage)]);
   if (refreshId !== refreshCount) {
@@ -70,7 +78,7 @@ async function refreshPage() {
   }
   clearTimeout(silenceTimer);
   if (result.status === "fulfilled") {
-    shownFragment = location.hash;
+    shownFragment = requestedFragment;
     patchChildren(page, createHtml("main", {}, result.value));
     showNotice("");
   } else if (result.reason instanceof UnauthorizedError) {

@@ -16,13 +16,32 @@ public final class Utf8 {
 
   private Utf8() {}
 
-  /** Appends {@code text} as UTF-8. */
+  /** Appends the result of {@link #encodeText}. */
   public static void writeText(String text, ByteWriter output) {
     int start = output.getPosition();
     if (writeLowBytes(text, output) > 0x7F) {
       output.setPosition(start);
-      output.writeBytes(text.getBytes(StandardCharsets.UTF_8));
+      output.writeBytes(encodeText(text));
     }
+  }
+
+  /**
+   * Returns {@code text} as UTF-8.
+   *
+   * @throws IllegalArgumentException at an unpaired surrogate, which {@link String#getBytes} would
+   *     replace with a question mark
+   */
+  public static byte[] encodeText(String text) {
+    for (int index = 0; index < text.length(); ) {
+      int codePoint = text.codePointAt(index);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        throw new IllegalArgumentException(
+            "a string contains the unpaired surrogate U+%04X, which UTF-8 cannot encode"
+                .formatted(codePoint));
+      }
+      index += Character.charCount(codePoint);
+    }
+    return text.getBytes(StandardCharsets.UTF_8);
   }
 
   /**

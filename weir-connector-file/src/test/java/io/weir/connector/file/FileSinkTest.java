@@ -114,6 +114,19 @@ class FileSinkTest extends SinkContract {
   }
 
   @Test
+  void refusesAnUnpairedSurrogateInCsvBeforeItIsStaged() throws Exception {
+    Sink<Note> sink = FileSink.of(directory, FileFormat.ofCsv(Note.class));
+    for (String text : List.of("a\uD83D", "\uD83Da", "\uDE00", "\uDE00\uD83D", "😀\uDE00")) {
+      assertThatThrownBy(() -> createChunk(sink, List.of(new Note(text, 0))))
+          .hasMessageContaining("unpaired surrogate U+D");
+    }
+    openWriter(sink, 1, 1, 0)
+        .publishChunks(List.of(createChunk(sink, List.of(new Note("é😀?", 0)))), 1);
+    assertThat(Files.readString(directory.resolve("output-1-0-000001.csv")))
+        .isEqualTo("text,amount\né😀?,0.0\n");
+  }
+
+  @Test
   void startsAFileForANewHeaderAndEscapesFormulas() throws Exception {
     Sink<Sample> sink = createSink(1);
     openWriter(sink, 1, 1, 0).publishChunks(List.of(createChunk(sink, createSamples(0, 1))), 1);

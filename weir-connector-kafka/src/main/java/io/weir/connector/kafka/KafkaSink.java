@@ -8,8 +8,8 @@ import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.Encoder;
+import io.weir.codec.Utf8;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -69,7 +69,7 @@ public final class KafkaSink<T> implements ClaimableSink<T> {
         topic,
         value -> {
           String key = keyFunction.apply(value);
-          return key == null ? null : key.getBytes(StandardCharsets.UTF_8);
+          return key == null ? null : Utf8.encodeText(key);
         },
         valueEncoder);
   }

@@ -94,6 +94,13 @@ final class KafkaSinkTest {
   }
 
   @Test
+  void refusesAKeyWithAnUnpairedSurrogateBeforeItIsStaged() {
+    assertThat(createChunk(sink, 1, List.of("a😀 b"))).isNotEmpty();
+    assertThatThrownBy(() -> createChunk(sink, 1, List.of("a\uD83D b")))
+        .hasMessageContaining("unpaired surrogate U+D83D");
+  }
+
+  @Test
   void publishesTheLargestRecordAndRefusesALargerOne() throws IOException {
     topic = kafka.createTopic(1, Map.of("max.message.bytes", "1048588"));
     sink = createSink(Map.of("kafka.compression.type", "none"));

@@ -9,6 +9,7 @@ import io.weir.api.connector.InvalidPositionException;
 import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.SourceReader;
 import io.weir.codec.json.JsonNaming;
+import io.weir.testing.ExpectedFailure;
 import io.weir.testing.connector.RecordingOutput;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -144,6 +145,41 @@ final class ChangedFileTest {
   }
 
   @Test
+  @ExpectedFailure("truncation-beyond-position")
+  void failsTheNextAttemptAfterATruncationBeforeTheFirstCheckpoint() throws IOException {
+    Files.writeString(getFile(), formatRows(0, ROW_COUNT));
+    SourceReader<Row> reader = openReader();
+    reader.pollRecords(output);
+    Files.writeString(getFile(), formatRows(0, ROW_COUNT - 1));
+    reader.close();
+
+    assertThatThrownBy(() -> readToEnd(openReader())).hasMessageContaining("was truncated");
+  }
+
+  @Test
+  @ExpectedFailure("rotation-repeats-file")
+  void refusesAFileThatWasRotatedBeforeTheFirstListing() throws IOException {
+    snapshotFirstPartition();
+    Files.move(getFile(), directory.resolve("rows.jsonl.1"));
+    Files.createFile(getFile());
+
+    assertRefusesSecondPartition(createSource().createReader(TestFiles.CONTEXT, () -> {}));
+  }
+
+  @Test
+  @ExpectedFailure("rotation-repeats-file")
+  void refusesTheCopyOfATruncatedFileThatWasEmptyAtTheLastListing() throws IOException {
+    Files.createFile(getFile());
+    SourceReader<Row> pausedReader = createSource().createReader(TestFiles.CONTEXT, () -> {});
+    pausedReader.pollRecords(output);
+    snapshotFirstPartition();
+    Files.copy(getFile(), directory.resolve("rows.jsonl.1"));
+    Files.writeString(getFile(), "");
+
+    assertRefusesSecondPartition(pausedReader);
+  }
+
+  @Test
   void acceptsANewFileWithTheContentOfAnExtendedOne() throws IOException {
     Files.createFile(directory.resolve("earlier.jsonl"));
     Files.writeString(getFile(), formatRows(0, 10));
@@ -178,6 +214,23 @@ final class ChangedFileTest {
     assertThat(output.errors).isEmpty();
     assertThat(output.listValues())
         .isEqualTo(IntStream.range(0, rowCount).mapToObj(Row::new).toList());
+  }
+
+  private void snapshotFirstPartition() throws IOException {
+    Files.writeString(getFile(), formatRows(0, 10));
+    SourceReader<Row> reader = openReader();
+    readToEnd(reader);
+    var _ = reader.getLogIdentity(0);
+  }
+
+  private void assertRefusesSecondPartition(SourceReader<Row> reader) {
+    assertThatThrownBy(
+            () -> {
+              reader.addPartition(1, SourceReader.EARLIEST_OFFSET);
+              readToEnd(reader);
+              var _ = reader.getLogIdentity(1);
+            })
+        .hasMessageContaining("rows.jsonl was replaced");
   }
 
   private void replaceFile(String text) throws IOException {

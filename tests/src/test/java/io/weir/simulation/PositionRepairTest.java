@@ -173,6 +173,17 @@ final class PositionRepairTest {
   }
 
   @SeededTest(seedCount = 2)
+  void repairsASourceThatASubmissionWouldRefuse(long seed) {
+    startJobWithUndiscoveredPartition(seed);
+    run.log.refusesSubmission = true;
+
+    run.repairSource(SET_POSITION, null, Repair.LATEST_OFFSET).join();
+    run.log.refusesSubmission = false;
+    run.log.reachable = true;
+    checkOutputAfterRestart();
+  }
+
+  @SeededTest(seedCount = 2)
   void refusesRepairsThatDoNotFit(long seed) {
     startJob(seed);
     assertThatThrownBy(run.repairSource(SET_POSITION, 2, 0L)::join)

@@ -34,6 +34,9 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   /** The number of further calls of {@link #fetchOffsetRange} that fail. */
   int rangeFailureCount;
 
+  /** If true, only the partition names are available, as for a directory with a nested file. */
+  boolean refusesSubmission;
+
   long clockOffsetMillis;
   int valueBytes = 1;
 
@@ -83,7 +86,15 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   }
 
   @Override
+  public List<String> fetchPartitionNames() {
+    return refusesSubmission ? partitions.stream().map(_ -> "").toList() : List.of();
+  }
+
+  @Override
   public int fetchPartitionCount() {
+    if (refusesSubmission) {
+      throw new IllegalStateException("injected refusal");
+    }
     return partitions.size();
   }
 

@@ -50,7 +50,8 @@ public interface Source<T> {
 
   /**
    * Returns the {@link SourceReader#getPartitionName} of every partition, or an empty list if their
-   * numbers cannot change. Called at the submission of a bounded source; may block.
+   * numbers cannot change. Called at the submission of a bounded source, and for a repair; may
+   * block.
    */
   default List<String> fetchPartitionNames() throws IOException {
     return List.of();

@@ -107,7 +107,9 @@ final class PositionRepairs {
       return knownCount;
     }
     try {
-      return Math.max(knownCount, source.fetchPartitionCount());
+      // fetchPartitionCount may also validate a submission, and refuse what a running job accepts.
+      List<String> names = source.fetchPartitionNames();
+      return Math.max(knownCount, names.isEmpty() ? source.fetchPartitionCount() : names.size());
     } catch (IOException exception) {
       throw createFetchFailure("the partition count", exception);
     }

@@ -44,7 +44,7 @@ public final class BoundedPartitions {
       return listedCount;
     }
     int plannedCount = continueCount(sourceId, listedCount, previousPlan);
-    if (plannedCount < listedCount) {
+    if (plannedCount != listedCount) {
       digestsBySourceId.put(
           sourceId,
           previousPlan.findOperator(sourceId) instanceof Source old ? old.partitionDigest() : "");
@@ -63,10 +63,14 @@ public final class BoundedPartitions {
     int index = previous.findVertex(sourceId);
     int previousCount = index < 0 ? 0 : previous.vertices().get(index).partitionCount();
     boolean wasUnbounded = previous.findOperator(sourceId) instanceof Source old && !old.bounded();
-    if (previousCount == 0 || partitionCount <= previousCount || wasUnbounded) {
+    if (previousCount == 0
+        || wasUnbounded
+        || previous.vertices().get(index).kind() != JobPlan.VertexKind.SOURCE) {
       return partitionCount;
     }
-    if (!StateRules.isAllowed(parameters, RuntimeParameters.ALLOW_PARTIAL_RESULTS)) {
+    // A missing partition stays planned, since the checkpoint has its position.
+    if (partitionCount > previousCount
+        && !StateRules.isAllowed(parameters, RuntimeParameters.ALLOW_PARTIAL_RESULTS)) {
       throw new IllegalArgumentException(
           "bounded source %s has grown from partitionCount=%d to partitionCount=%d, and cannot read the added files or partitions: remove them, or pass --allow-partial-results to continue without them"
               .formatted(sourceId, previousCount, partitionCount));

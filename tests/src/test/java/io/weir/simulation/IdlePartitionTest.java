@@ -311,6 +311,25 @@ final class IdlePartitionTest {
     assertThat(closedStarts).contains(-240 * HOUR, -216 * HOUR, -192 * HOUR, -168 * HOUR);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void countsNoHeaderAsARecordAfterAnUpdateAddsTheTimeout(int parallelism) {
+    idleTimeout = Duration.ZERO;
+    sequential = true;
+    startJob(1, parallelism);
+    LongStream.range(0, 100).forEach(index -> partitions.getFirst().add(index - 240 * HOUR));
+    runFor(8_000);
+    LongStream.range(0, 5).forEach(_ -> partitions.add(new ArrayList<>(List.of(MARKER))));
+    runFor(8_000);
+    restartJob(0);
+    idleTimeout = Duration.ofSeconds(2);
+    restartJob(0);
+    for (int day = 1; day <= 5; day++) {
+      appendHours(day, 0, 0, (day - 10) * 24L);
+    }
+    assertThat(closedStarts).contains(-240 * HOUR, -216 * HOUR, -192 * HOUR, -168 * HOUR);
+  }
+
   @Test
   void confirmsAJumpToThePresentAfterALongStop() {
     startSequentialJob(1);

@@ -136,7 +136,7 @@ final class SequentialPartitions {
   private static boolean hasOwnLogTime(SourcePartition partition) {
     return partition.logTime != Times.UNKNOWN
         && (partition.jumps.getHistory().stepCount() > 0
-            || (partition.nextOffset > 0 && partition.jumps.getRun().isEmpty()));
+            || (partition.mayHaveEarlierTime && partition.jumps.getRun().isEmpty()));
   }
 
   /**

@@ -34,6 +34,9 @@ final class SourcePartition {
   /** A record with a lower time can bypass {@link #jumps}. */
   long minFilteredTime = TimeJumpFilter.NO_TIME;
 
+  /** False if the offsets before the task's start are known to have had no accepted time. */
+  boolean mayHaveEarlierTime;
+
   private final long minLogTime;
   private final Set<Long> skippedOffsets;
   private long observedOffset;
@@ -50,6 +53,7 @@ final class SourcePartition {
     nextOffset = position.nextOffset();
     logTime = position.logTime();
     finished = position.finished();
+    mayHaveEarlierTime = nextOffset > 0;
     activeOffset = nextOffset;
     observedOffset = nextOffset;
     lastAdvanceNanos = nowNanos;

@@ -4,6 +4,7 @@ import io.weir.api.io.Codec;
 import io.weir.codec.Codecs;
 import io.weir.runtime.operator.source.TimeJumpFilter.Entry;
 import io.weir.runtime.record.OrderedOffsets;
+import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.runtime.upgrade.RetentionRules;
@@ -22,6 +23,10 @@ final class StoredTimeJumps {
   private static final String SECTION = "time-jumps";
   private static final String HISTORY_SECTION = "time-steps";
   private static final String EVIDENCE_SECTION = "time-evidence";
+  private static final String UNTIMED_SECTION = "untimed-partitions";
+
+  /** The stored partitions that have passed no accepted time, but for example a header. */
+  record UntimedState(List<Integer> partitions) {}
 
   /** The stored form of the histories. */
   record Histories(List<PartitionHistory> partitions) {}
@@ -39,6 +44,7 @@ final class StoredTimeJumps {
 
   private final Class<Object> recordType;
   private final List<PartitionHistory> restoredHistories;
+  private final List<Integer> restoredUntimedPartitions;
   private final Map<Integer, TimeJumpFilter.Evidence> restoredEvidence = new TreeMap<>();
 
   /** A task cannot emit while it is being built, so these wait for its first poll. */
@@ -54,6 +60,11 @@ final class StoredTimeJumps {
         restored.readSections(HISTORY_SECTION, Histories.class).stream()
             .flatMap(section -> section.value().partitions().stream())
             .filter(stored -> ownsPartition.test(stored.partition()))
+            .toList();
+    restoredUntimedPartitions =
+        restored.readSections(UNTIMED_SECTION, UntimedState.class).stream()
+            .flatMap(section -> section.value().partitions().stream())
+            .filter(ownsPartition::test)
             .toList();
     restored
         .readSections(EVIDENCE_SECTION, EvidenceState.class)
@@ -89,6 +100,8 @@ final class StoredTimeJumps {
   void restoreHistories(IntFunction<SourcePartition> getPartition) {
     restoredHistories.forEach(
         stored -> getPartition.apply(stored.partition()).jumps.restoreHistory(stored.history()));
+    restoredUntimedPartitions.forEach(
+        index -> getPartition.apply(index).mayHaveEarlierTime = false);
     restoredEvidence.forEach(
         (partition, evidence) -> getPartition.apply(partition).jumps.restoreEvidence(evidence));
   }
@@ -134,6 +147,14 @@ final class StoredTimeJumps {
     if (!histories.isEmpty()) {
       snapshot.putSection(HISTORY_SECTION, Histories.class, new Histories(histories));
     }
+    List<Integer> untimedPartitions =
+        partitions.stream()
+            .filter(StoredTimeJumps::isUntimed)
+            .map(partition -> partition.index)
+            .toList();
+    if (!untimedPartitions.isEmpty()) {
+      snapshot.putSection(UNTIMED_SECTION, UntimedState.class, new UntimedState(untimedPartitions));
+    }
     var evidence = new TreeMap<Integer, TimeJumpFilter.Evidence>();
     partitions.forEach(partition -> evidence.put(partition.index, partition.jumps.getEvidence()));
     evidence.values().removeIf(TimeJumpFilter.Evidence.NONE::equals);
@@ -177,6 +198,13 @@ final class StoredTimeJumps {
         record.decodedValue() == null
             ? record
             : record.withDecodedValue(codec.toBytes(codec.fromBytes(record.decodedValue())));
+  }
+
+  private static boolean isUntimed(SourcePartition partition) {
+    return partition.nextOffset > 0
+        && partition.logTime != Times.UNKNOWN
+        && !partition.mayHaveEarlierTime
+        && !partition.jumps.hasAcceptedTime();
   }
 
   private Run migrateRun(Run run, String schema, Map<String, String> jobParameters) {

@@ -38,10 +38,10 @@ final class FinishedFileTest {
   void failsAtEachRewriteUntilItIsAccepted(long seed) throws IOException {
     startJob(seed);
     for (int price : List.of(45, 50)) {
-      assertThat(restartJob()).isEmpty();
+      assertThat(updateJob()).isEmpty();
       Files.writeString(file, CONTENT.replace("30", Integer.toString(price)));
       Files.setLastModifiedTime(file, FileTime.fromMillis(price * 1000L));
-      assertThat(restartJob())
+      assertThat(updateJob())
           .contains("was replaced or rewritten", "accept-log", "new id")
           .doesNotContain("set-position");
       repairSource(Repair.Action.ACCEPT_LOG, null).join();
@@ -49,19 +49,29 @@ final class FinishedFileTest {
   }
 
   @SeededTest(seedCount = 2)
+  void recoversAfterARewriteAndFailsAtTheNextUpdate(long seed) throws IOException {
+    startJob(seed);
+    assertThat(restartWorkers()).isEmpty();
+    Files.writeString(file, "price,note\n45,x\n");
+    assertThat(restartWorkers()).isEmpty();
+    assertThat(updateJob()).contains("accept-log");
+    assertThat(restartWorkers()).contains("accept-log");
+  }
+
+  @SeededTest(seedCount = 2)
   void acceptsACopyAndAGrownFile(long seed) throws IOException {
     startJob(seed);
     writeFile("2027/tariffs.csv", CONTENT);
-    assertThat(restartJob()).isEmpty();
+    assertThat(updateJob()).isEmpty();
     Files.writeString(file, CONTENT + "45,x\n");
-    assertThat(restartJob()).isEmpty();
+    assertThat(updateJob()).isEmpty();
   }
 
   @SeededTest(seedCount = 2)
   void failsAtALongerFileOfAnotherPath(long seed) throws IOException {
     startJob(seed);
     writeFile("2027/tariffs.csv", CONTENT + "45,x\n");
-    assertThat(restartJob()).contains("another path");
+    assertThat(updateJob()).contains("another path");
   }
 
   @SeededTest(seedCount = 2)
@@ -110,10 +120,21 @@ final class FinishedFileTest {
     Files.writeString(file, content);
   }
 
-  /** Returns the failure of the file source, or "" if the job publishes a further item. */
-  private String restartJob() {
+  private String updateJob() {
+    int attempt = cluster.getLastRecord().deployment().attempt();
+    var _ = cluster.callLeader(leader -> leader.updateJob("job", spec -> spec));
+    waitUntil(() -> cluster.getLastRecord().deployment().attempt() > attempt);
+    return awaitRestore(attempt);
+  }
+
+  private String restartWorkers() {
     int attempt = cluster.getLastRecord().deployment().attempt();
     cluster.workerIds.forEach(id -> cluster.restartNode(id, 50));
+    return awaitRestore(attempt);
+  }
+
+  /** Returns the failure of the file source, or "" if the job publishes a further item. */
+  private String awaitRestore(int attempt) {
     int itemId = log.appendItem(0).id();
     expected.addLine("item/" + itemId, "item", itemId);
     waitUntil(() -> expected.isComplete() || !findFailureAfter(attempt).isEmpty());

@@ -45,7 +45,7 @@ public interface SourceReader<T> extends AutoCloseable {
 
   /**
    * Checks the log of a partition that had finished before the restore, and returns the identity to
-   * store for it. Called before the first poll.
+   * store for it. Called before the first poll, and in a recovery only if no identity is stored.
    *
    * @param identity a result of this method or of {@link #getFinishedIdentity}; "" adopts the
    *     present log

@@ -93,12 +93,17 @@ final class SourcePositions {
               .filter(partition -> !repairs.acceptsOtherLog(partition.index))
               .toList(),
           context);
+      boolean recovery = FinishedPartitions.isRecovery(context);
       for (SourcePartition partition : partitions) {
         if (partition.finished) {
           int index = partition.index;
           String identity =
               repairs.acceptsOtherLog(index) ? "" : logIdentities.getOrDefault(index, "");
-          finishedIdentities.put(index, reader.checkFinishedLog(index, identity));
+          finishedIdentities.put(
+              index,
+              recovery && !identity.isEmpty()
+                  ? identity
+                  : reader.checkFinishedLog(index, identity));
         }
       }
     } catch (IOException exception) {

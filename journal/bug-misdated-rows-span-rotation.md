@@ -7,7 +7,7 @@
 | cause | fix | test in `IdlePartitionTest` |
 | --- | --- | --- |
 | An idle file's first row confirmed the jumps of all earlier files. | It confirms only those of files without an accepted row, as in a directory with one row per file. | `confirmsNoMisdatedLastRecordByAMisdatedFirstRecord` |
-| The idle timeout took any first time before the submission for plausible. | The file follows the source's log time, and its row is judged against that. While the source has none, another file's first row must reach that time. | `confirmsNoMisdatedFirstRecordAtTheSubmission`, `confirmsNoMisdatedFirstRecordOfTheOnlyPartition` |
+| The idle timeout took any first time before the submission for plausible. | The file follows the source's log time, and its row is judged against that. While the source has none, another file's first row must reach that time, unless it is [recent](bug-one-row-source-holds-watermark.md). | `confirmsNoMisdatedFirstRecordAtTheSubmission`, `confirmsNoMisdatedFirstRecordOfTheOnlyPartition` |
 
 **Cost.** If a file ends just after an unusual pause, its last rows wait until a later file has an accepted time. A file's only row at the submission closes no window if it is old and far ahead of all other files.
 

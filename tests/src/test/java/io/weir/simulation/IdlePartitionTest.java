@@ -3,6 +3,7 @@ package io.weir.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.Aggregation;
+import io.weir.api.DataStream;
 import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
@@ -12,7 +13,11 @@ import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
+import io.weir.connector.file.FileFormat;
+import io.weir.connector.file.FileSource;
 import io.weir.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +35,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partition without timestamps stops holding the watermark, and makes no correct record late. */
 final class IdlePartitionTest {
+  record Row(long time) {}
+
+  private static final String UNION_FILE = "other.csv";
   private static final long HOUR = 3_600_000;
   private static final long HEARTBEAT = Long.MIN_VALUE;
   private static final long MARKER = Long.MIN_VALUE + 1;
@@ -248,6 +256,30 @@ final class IdlePartitionTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void confirmsTheOnlyRecordOfASourceIfItIsRecent(int parallelism) throws IOException {
+    startUnionJob(parallelism, 240 * HOUR - 600_000);
+    assertThat(closedStarts).containsExactly(24 * HOUR);
+  }
+
+  @Test
+  @ExpectedFailure("one-row-source-holds-watermark")
+  void closesAUnionsWindowsBeforeAnOldOnlyRecord() throws IOException {
+    startUnionJob(1, 192 * HOUR);
+    assertThat(closedStarts).containsExactly(24 * HOUR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void confirmsNoRecentFirstRecordAheadOfAnotherPartition(int parallelism) {
+    startBacklogJob(2, parallelism);
+    partitions.get(1).add(240 * HOUR - 600_000);
+    appendHours(0, 24, 48);
+    appendHours(1, 48, 72);
+    assertThat(closedStarts).hasSize(2 * 24 - 1);
+  }
+
+  @ParameterizedTest
   @CsvSource({"1, 1", "1, -1", "2, 1", "2, -1"})
   void confirmsCloseFirstRecordsByEachOther(int parallelism, int stepMinutes) {
     startBacklogJob(4, parallelism);
@@ -403,6 +435,14 @@ final class IdlePartitionTest {
     startJob(partitionCount, parallelism);
   }
 
+  /** Unites a source of one record at {@code time} with a bounded one of a record at hour 24. */
+  private void startUnionJob(int parallelism, long time) throws IOException {
+    Files.writeString(directory.resolve(UNION_FILE), "time\n" + 24 * HOUR + "\n");
+    startBacklogJob(1, parallelism);
+    partitions.getFirst().add(time);
+    runFor(8_000);
+  }
+
   /** Appends a record per hour and then {@code lastHours}, and waits for the idle timeout. */
   private void appendHours(int partition, long startHour, long endHour, long... lastHours) {
     if (partition == partitions.size()) {
@@ -444,7 +484,16 @@ final class IdlePartitionTest {
 
                   @Override
                   public void buildGraph(Graph graph, Parameters parameters) {
-                    var times = graph.readFrom("input", new Log(), createEventTime());
+                    DataStream<Long> times = graph.readFrom("input", new Log(), createEventTime());
+                    Path unionFile = directory.resolve(UNION_FILE);
+                    if (Files.exists(unionFile)) {
+                      var rows =
+                          graph.readFrom(
+                              "other",
+                              FileSource.readOnce(unionFile, FileFormat.ofCsv(Row.class)),
+                              EventTime.withBoundedDisorder(Row::time, Duration.ZERO));
+                      times = times.union(rows.map(Long.class, Row::time));
+                    }
                     if (feedsJoin) {
                       var keyed = times.keyBy(Long.class, time -> time);
                       keyed

@@ -157,8 +157,9 @@ final class SequentialPartitions {
     }
     if (jump.current() || (!started && hasSuccessor(partition, jump.time()))) {
       partition.jumps.confirmRunThrough(clockTime);
-    } else if (partition.logTime != Times.UNKNOWN) {
-      // Without a log time, any time before the job's submission would be plausible.
+    } else if (partition.logTime != Times.UNKNOWN
+        || (lacksLogTime() && partition.jumps.hasRecentJump())) {
+      // Without a log time, even a time long before the job's submission would be plausible.
       partition.jumps.confirmPlausibleJumps(clockTime);
     }
   }
@@ -168,12 +169,16 @@ final class SequentialPartitions {
    * any other partition counts that does not start before it.
    */
   private boolean hasSuccessor(SourcePartition partition, long time) {
-    if (Math.max(ownTime, sharedTimes.logTime()) == Times.UNKNOWN) {
+    if (lacksLogTime()) {
       return maxFirstTimeByPartition.entrySet().stream()
           .anyMatch(entry -> entry.getKey() != partition.index && entry.getValue() >= time);
     }
     Map.Entry<Integer, Long> successor = maxFirstTimeByPartition.higherEntry(partition.index);
     return successor != null && successor.getValue() > time;
+  }
+
+  private boolean lacksLogTime() {
+    return Math.max(ownTime, sharedTimes.logTime()) == Times.UNKNOWN;
   }
 
   /** Returns the time for an idle {@code partition}, which is at most {@code clockTime}. */

@@ -452,6 +452,11 @@ final class TimeJumpFilter {
         settings.latenessMillis(), (long) ((double) MIN_CONFIRMATION_COUNT * intervalMillis));
   }
 
+  /** Returns true if the reporting interval explains the lowest jump's age at the submission. */
+  boolean hasRecentJump() {
+    return minJumpTime >= Times.subtractMillis(settings.submissionMillis(), findMaxLead());
+  }
+
   private boolean isPlausible(long jumpTime) {
     return jumpTime
         <= (partition.logTime == Times.UNKNOWN

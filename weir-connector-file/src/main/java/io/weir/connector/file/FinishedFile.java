@@ -31,7 +31,7 @@ record FinishedFile(long pathChecksum, String version, Fingerprint fingerprint) 
     long sizeBytes = validator.checkTail();
     long endOffset = stored.fingerprint.length();
     boolean samePath = stored.pathChecksum == computePathChecksum(file);
-    if (!samePath && sizeBytes > endOffset) {
+    if (!samePath && sizeBytes > endOffset && sizeBytes > file.findTextStart()) {
       throw validator.createFailure(
           "has sizeBytes=%d, and replaces a file of another path that ended at offset=%d"
               .formatted(sizeBytes, endOffset));

@@ -424,6 +424,49 @@ final class SinkProgressSimulationTest {
     assertExactOutput();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void keepsTheGapCheckAfterATakeOverOrASecondSavepoint(boolean takesOver) {
+    MemoryStore savepoint = loseOutputBeforeSavepoint(0, true);
+    parameters =
+        Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true", NO_OUTPUT_PARAMETER, "true");
+    restoreJob("job", savepoint);
+    assertStopped("has gone back");
+
+    if (takesOver) {
+      repairSink(Repair.Action.TAKE_OVER_SINK);
+    } else {
+      MemoryStore secondSavepoint = stopWithSavepoint();
+      cancelJob("job");
+      parameters = Map.of();
+      restoreJob("job", secondSavepoint);
+    }
+
+    assertStopped("has gone back", RESET_COMMAND);
+  }
+
+  @SeededTest(seedCount = 2)
+  void stopsAPermittedRepetitionAtTheProgressOfAnEarlierJob(long seed) {
+    inputScale = 4;
+    startJob(seed, true);
+    Runnable restoreBackup = job.sink.createBackup();
+    MemoryStore upgradeSavepoint = stopWithSavepoint();
+    cancelJob("job");
+    restoreJob("job", upgradeSavepoint);
+    runFor(2000);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    restoreBackup.run();
+    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
+    cluster.expectedErrors.add("has gone back");
+
+    restoreJob("job", savepoint);
+
+    assertStopped("has gone back", RESET_COMMAND);
+    repairSink(Repair.Action.RESET_SINK);
+    assertExactOutput();
+  }
+
   @Test
   @ExpectedFailure("repeated-output-accepts-gap")
   void stopsAPermittedRepetitionWithoutThePredecessorsProgress() {
@@ -434,6 +477,38 @@ final class SinkProgressSimulationTest {
     runFor(5000);
 
     assertThat(job.sink.lineCount).isEqualTo(lineCount);
+  }
+
+  @Test
+  @ExpectedFailure("repeated-output-false-gap")
+  void acceptsACompleteDestinationWhoseSequenceAResetHasLowered() throws IOException {
+    inputScale = 4;
+    startJob(0, true);
+    // The sink would report the repetition of output that follows the backup.
+    updateJob(Map.of(NO_OUTPUT_PARAMETER, "true"));
+    runFor(1000);
+    Runnable restoreBackup = cluster.store.createBackup();
+    updateJob(Map.of());
+    runFor(2000);
+    MemoryStore savepoint = stopWithSavepoint();
+    cluster.acceptsLostCommits = true;
+    cluster.expectedErrors.add("reset-sink");
+    cluster.nodes.keySet().forEach(id -> cluster.restartNode(id, 100));
+    restoreBackup.run();
+    job.source.clearAcknowledgments();
+    runFor(5000);
+    repairSink(Repair.Action.RESET_SINK);
+    runFor(5000);
+    cancelJob("job");
+    long lineCount = job.sink.lineCount;
+    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
+
+    restoreJob("job", savepoint);
+    runFor(5000);
+
+    assertThat(job.sink.lineCount)
+        .as("errors=%s", cluster.getLastRecord().errors())
+        .isGreaterThan(lineCount);
   }
 
   @Test

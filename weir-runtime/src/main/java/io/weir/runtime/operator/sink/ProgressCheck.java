@@ -50,7 +50,7 @@ record ProgressCheck(
                   ? ""
                   : ", or for a new destination submit the savepoint with --allow-repeated-output"));
     }
-    if (ownership.listContinuedPredecessors().isEmpty()) {
+    if (ownership.listContinuedPredecessors().size() < ownership.predecessors().size()) {
       checkSavepointOutput(current, history);
     }
     return minSequence;
@@ -201,6 +201,13 @@ record ProgressCheck(
       if (progress != null) {
         checkLowestSequence(progress, job.sequenceOffset());
         return;
+      }
+    }
+    // Unlike a new destination, a backup from before a job's first claim has an earlier owner.
+    for (Predecessor job : ownership.listCheckOnlyPredecessors()) {
+      if (owner != null && owner.jobSequence() < job.jobSequence()) {
+        checkLowestSequence(
+            new SinkProgress(job.jobSequence(), job.attempt(), 0), job.sequenceOffset());
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.sink;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -8,7 +9,7 @@ import java.util.List;
  * @param progressName the job name under which the destination keeps the progress. A job that
  *     continues a savepoint's output keeps it, whatever its own name.
  * @param predecessors the jobs whose savepoints this shard continues, oldest first, until the
- *     destination has recorded this job's progress
+ *     destination has recorded this job's progress. Check-only entries precede the others.
  * @param conflict the message of a {@link ProgressConflictException}, or empty
  */
 record ShardOwnership(
@@ -49,6 +50,17 @@ record ShardOwnership(
    */
   record Predecessor(
       String jobId, long jobSequence, int attempt, long sequenceOffset, long lastSequence) {
+    /** The {@code lastSequence} of an entry that is checked for lost output, and not continued. */
+    private static final long CHECK_ONLY = -1;
+
+    boolean isCheckOnly() {
+      return lastSequence == CHECK_ONLY;
+    }
+
+    Predecessor toCheckOnly() {
+      return new Predecessor(jobId, jobSequence, attempt, sequenceOffset, CHECK_ONLY);
+    }
+
     Predecessor skipChunks(long count) {
       return new Predecessor(jobId, jobSequence, attempt, sequenceOffset + count, lastSequence);
     }
@@ -67,7 +79,16 @@ record ShardOwnership(
   }
 
   ShardOwnership withPermission(Permission granted) {
-    return new ShardOwnership(progressName, status, listContinuedPredecessors(), granted, conflict);
+    var retained = new ArrayList<>(listCheckOnlyPredecessors());
+    retained.addAll(listContinuedPredecessors());
+    return new ShardOwnership(progressName, status, retained, granted, conflict);
+  }
+
+  /**
+   * Returns the jobs that wrote to this destination under {@code progressName}, for the gap check.
+   */
+  List<Predecessor> listCheckOnlyPredecessors() {
+    return predecessors.stream().filter(Predecessor::isCheckOnly).toList();
   }
 
   /**
@@ -79,6 +100,6 @@ record ShardOwnership(
             && !predecessors.isEmpty()
             && predecessors.getLast().sequenceOffset() == predecessors.getLast().lastSequence()
         ? List.of()
-        : predecessors;
+        : predecessors.stream().filter(job -> !job.isCheckOnly()).toList();
   }
 }

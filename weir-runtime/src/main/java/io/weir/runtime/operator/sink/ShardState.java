@@ -124,6 +124,14 @@ record ShardState(
             0,
             unpublished ? PublicationLimit.applySavepointLimit(context, originId, this) : offset));
     predecessors.replaceAll(predecessor -> predecessor.skipChunks(offset));
+    String progressName = repeating ? job.name() : ownership.progressName();
+    if (progressName.equals(ownership.progressName()) && !hasNewDestination(context, origin)) {
+      // These entries outlast repairs and further savepoints, until a claim has passed the check.
+      if (repeating) {
+        predecessors.addAll(0, predecessors.stream().map(Predecessor::toCheckOnly).toList());
+      }
+      predecessors.addAll(0, ownership.listCheckOnlyPredecessors());
+    }
     boolean recorded =
         (unpublished || (!repeating && !hasNewDestination(context, origin)))
             && (offset > 0 || ownership.status() == Status.RECORDED);
@@ -135,7 +143,7 @@ record ShardState(
                 pack -> new ChunkPack(pack.lastSequence() - offset, pack.chunkCount(), pack.blob()))
             .toList(),
         new ShardOwnership(
-            repeating ? job.name() : ownership.progressName(),
+            progressName,
             recorded ? Status.RECORDED : Status.UNRECORDED,
             predecessors,
             repeating ? Permission.REPEAT_OUTPUT : Permission.NONE,

@@ -72,6 +72,28 @@ final class ProgressCheckTest {
     assertOutcome(new ProgressCheck(SHARD, ownership, 0, 2, 0), current, retained, expected);
   }
 
+  /** Job 10 had published all of its 7 chunks at the savepoint. */
+  @ParameterizedTest
+  @CsvSource({
+    "10/9/7, ,       0",
+    "10/9/9, ,       0",
+    ",       ,       0",
+    "15/1/2, ,       0",
+    "5/1/2,  10/9/7, 0",
+    "10/9/6, ,       gone back from sequence=7 to sequence=6",
+    "15/1/2, 10/9/6, gone back from sequence=7 to sequence=6",
+    "5/1/9,  ,       gone back from sequence=7 to sequence=0"
+  })
+  void checksAPermittedRepetitionForLostOutput(
+      @Nullable String current, @Nullable String retained, String expected) throws IOException {
+    ShardOwnership repeating = createRepeatingOwnership();
+    for (var ownership : List.of(repeating, repeating.withPermission(Permission.TAKE_OVER))) {
+      assertOutcome(new ProgressCheck(SHARD, ownership, 0, 0, 0), current, retained, expected);
+    }
+    ShardOwnership reset = repeating.withPermission(Permission.RESET);
+    assertOutcome(new ProgressCheck(SHARD, reset, 0, 0, 0), current, retained, "0");
+  }
+
   /** The shard has published its chunk 1, which is chunk 6 of job 10. */
   @ParameterizedTest
   @CsvSource({
@@ -107,6 +129,12 @@ final class ProgressCheckTest {
     var ownership = new ShardOwnership("job", Status.RECORDED, predecessors, Permission.NONE, "");
     var check = new ProgressCheck(SHARD, ownership, 1, 3, confirmedSequence);
     assertThat(check.isPublicationUnconfirmed(parseProgress(progress))).isEqualTo(expected);
+  }
+
+  private static ShardOwnership createRepeatingOwnership() {
+    var job = new Predecessor("job-10", 10, 9, 7, 7);
+    return new ShardOwnership(
+        "job", Status.UNRECORDED, List.of(job.toCheckOnly(), job), Permission.REPEAT_OUTPUT, "");
   }
 
   private static void assertOutcome(

@@ -204,6 +204,45 @@ final class RegionUpdateTest {
     assertThat(Savepoint.readRegions(location)).containsKey(REGION_NAME);
   }
 
+  @SeededTest(seedCount = 2)
+  void revivesNoRegionThatARestoredBackupLacks(long seed) {
+    UpdateScenario scenario = createScenario(seed);
+    scenario.submitJob(Map.of());
+    scenario.advanceClock(2000);
+    Runnable restoreBackup = scenario.cluster.store.createBackup();
+    assertThat(scenario.updateJob(Map.of(REGION_PARAMETER, "counted"))).isCompleted();
+
+    restoreStore(scenario, restoreBackup);
+
+    assertThat(scenario.cluster.listRecords()).hasSize(1);
+  }
+
+  @SeededTest(seedCount = 2)
+  void revivesNoRegionThatARestoredLaterStoreHasRemoved(long seed) {
+    UpdateScenario scenario = createScenario(seed);
+    scenario.submitJob(Map.of(REGION_PARAMETER, "counted"));
+    scenario.advanceClock(2000);
+    Runnable restoreBackup = scenario.cluster.store.createBackup();
+    assertThat(scenario.updateJob(Map.of())).isCompleted();
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    Runnable restoreLaterStore = scenario.cluster.store.createBackup();
+
+    restoreStore(scenario, restoreBackup);
+    restoreStore(scenario, restoreLaterStore);
+
+    assertThat(scenario.cluster.listRecords()).filteredOn(record -> !record.isRemovedRegion()).hasSize(1);
+  }
+
+  /** Restarts all nodes on the restored store, and then elects another leader. */
+  private static void restoreStore(UpdateScenario scenario, Runnable restoreBackup) {
+    scenario.cluster.acceptsLostCommits = true;
+    scenario.cluster.nodes.keySet().forEach(id -> scenario.cluster.restartNode(id, 100));
+    restoreBackup.run();
+    scenario.advanceClock(5000);
+    scenario.cluster.raft.electLeader();
+    scenario.advanceClock(3000);
+  }
+
   private UpdateScenario startWithFailingRegion(long seed, String sinkIds) {
     UpdateScenario scenario = createScenario(seed);
     scenario.failingRegionName = REGION_NAME;

@@ -9,7 +9,7 @@ public sealed interface LogEntry {
    */
   record Put(JobRecord record) implements LogEntry {}
 
-  /** A {@link Put} for each region of one job. */
+  /** A {@link Put} for each region of one job. Removes its other regions of older versions. */
   record PutRegions(List<JobRecord> records) implements LogEntry {}
 
   /** Ends the commits of an attempt. */

@@ -33,8 +33,7 @@ public final class ReplicatedState {
     switch (entry) {
       case LogEntry.Put(JobRecord record) ->
           jobs.compute(record.getJobId(), (_, job) -> applyRecord(job, record));
-      case LogEntry.PutRegions(List<JobRecord> records) ->
-          records.forEach(record -> applyEntry(new LogEntry.Put(record)));
+      case LogEntry.PutRegions(List<JobRecord> records) -> applyRegions(records);
       case LogEntry.Fence fence ->
           jobs.computeIfPresent(
               fence.jobId(),
@@ -73,6 +72,20 @@ public final class ReplicatedState {
     StoredFormat.decodeValue(Snapshot.class, bytes)
         .jobs()
         .forEach(job -> jobs.put(job.record().getJobId(), job));
+  }
+
+  private void applyRegions(List<JobRecord> records) {
+    records.forEach(record -> applyEntry(new LogEntry.Put(record)));
+    // A record from a backup lacks the regions that later updates have added.
+    String submissionId = records.getFirst().deployment().job().getSubmissionId();
+    List<String> regionIds = records.stream().map(JobRecord::getJobId).toList();
+    long version = JobRecord.findMaxVersion(records);
+    jobs.values()
+        .removeIf(
+            job ->
+                job.record().version() < version
+                    && job.record().deployment().job().getSubmissionId().equals(submissionId)
+                    && !regionIds.contains(job.record().getJobId()));
   }
 
   private static Job applyRecord(@Nullable Job job, JobRecord record) {

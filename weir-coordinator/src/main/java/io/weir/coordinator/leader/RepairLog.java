@@ -46,8 +46,12 @@ final class RepairLog {
     LOGGER.warn("job={} gets repair={}: {}", jobName, repair.id(), repair.formatCommand(jobName));
     pending.add(repair);
     entries.add(new JobRecord.RepairEntry(repair, epochMillis, JobRecord.RepairState.PENDING, ""));
-    if (entries.size() > MAX_ENTRY_COUNT) {
-      entries.removeFirst();
+    // The constructor would drop a pending repair without an entry.
+    var iterator = entries.iterator();
+    while (entries.size() > MAX_ENTRY_COUNT && iterator.hasNext()) {
+      if (iterator.next().state() != JobRecord.RepairState.PENDING) {
+        iterator.remove();
+      }
     }
   }
 

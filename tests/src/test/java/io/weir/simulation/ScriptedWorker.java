@@ -46,6 +46,7 @@ final class ScriptedWorker implements JobHost {
   String planError;
   boolean halted;
   String stallCause;
+  List<SourceDirective> sourceDirectives = List.of();
 
   /** What the last plan request had to be compatible with. */
   JobPlan previousPlan;
@@ -197,7 +198,9 @@ final class ScriptedWorker implements JobHost {
   }
 
   @Override
-  public void directSources(String jobId, int attempt, List<SourceDirective> directives) {}
+  public void directSources(String jobId, int attempt, List<SourceDirective> directives) {
+    sourceDirectives = directives;
+  }
 
   @Override
   public void notifyCommit(String jobId, long checkpointId) {}

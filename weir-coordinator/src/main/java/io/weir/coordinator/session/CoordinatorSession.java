@@ -74,6 +74,10 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
 
   private final Map<String, ControlMessage.AttemptStatus> attempts = new TreeMap<>();
   private final Map<String, Integer> lastAttempts = new HashMap<>();
+
+  /** By job, the highest {@code requestId} among the directives for its current attempt. */
+  private final Map<String, Long> lastRequestIds = new HashMap<>();
+
   private final Map<NodeAddress, TimedSuspicion> suspicions = new LinkedHashMap<>();
   private @Nullable JobHost host;
   private @Nullable String leaderId;
@@ -225,12 +229,13 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
       case ControlMessage.Stop stop -> {
         if (lastAttempts.merge(stop.jobId(), stop.attempt(), Math::max) == stop.attempt()) {
           attempts.remove(stop.jobId());
+          lastRequestIds.remove(stop.jobId());
           jobHost.stopJob(stop.jobId(), stop.attempt());
         }
       }
       case ControlMessage.Directive directive -> {
         jobHost.notifyCommit(directive.jobId(), directive.committedCheckpointId());
-        if (!directive.sources().isEmpty()) {
+        if (advanceRequestId(directive) && !directive.sources().isEmpty()) {
           jobHost.directSources(directive.jobId(), directive.attempt(), directive.sources());
         }
         if (directive.halt()) {
@@ -291,6 +296,16 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
     }
   }
 
+  /**
+   * Returns false if {@code directive} is for another attempt, or a later leader's has overtaken
+   * it. Request ids start with the job record's version, which each adoption raises.
+   */
+  private boolean advanceRequestId(ControlMessage.Directive directive) {
+    return directive.attempt() == lastAttempts.getOrDefault(directive.jobId(), 0)
+        && lastRequestIds.merge(directive.jobId(), directive.requestId(), Math::max)
+            == directive.requestId();
+  }
+
   private void sendPlan(NodeAddress leader, long requestId, CompletableFuture<PlannedJob> result) {
     var _ =
         result.whenComplete(
@@ -343,6 +358,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
     if (deployment.attempt() > lastAttempts.getOrDefault(jobId, 0)) {
       lastAttempts.put(jobId, deployment.attempt());
       attempts.remove(jobId);
+      lastRequestIds.remove(jobId);
       int localIndex = deployment.placement().workers().indexOf(network.getLocalAddress());
       if (localIndex >= 0) {
         if (deployment.job().region().isDeclared()) {

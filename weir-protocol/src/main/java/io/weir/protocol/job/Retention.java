@@ -32,6 +32,9 @@ public final class Retention {
   /** Precedes the name of a state: the declared defaults that its stored values depend on. */
   public static final String DEFAULTS_PREFIX = "defaults/";
 
+  /** {@code ID=COUNT} for each source and keyed operator with that many paths to a sink. */
+  public static final String PATH_COUNTS = "path-counts";
+
   private static final String LAYOUT = "retention";
 
   private Retention() {}

@@ -94,7 +94,7 @@ public final class OperatorDescriptions {
   }
 
   /** Versions take effect at their log time, and are not passed on. */
-  private static boolean isVersionPort(Node node, int port) {
+  static boolean isVersionPort(Node node, int port) {
     return port == 1 && node.operation() instanceof Operation.TemporalJoin;
   }
 

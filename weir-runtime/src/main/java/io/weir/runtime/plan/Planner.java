@@ -109,11 +109,11 @@ public final class Planner {
     Duration interval = graph.getLogicalGraph().checkpointInterval();
     long intervalMillis = interval != null ? interval.toMillis() : DEFAULT_INTERVAL_MILLIS;
     var plan = new JobPlan(List.of(vertices), edges, intervalMillis, operators, planInputRules());
+    plan = RetentionCatalog.addEntries(graph, plan, previousPlan, job.parameters());
     if (previousPlan != null) {
       JoinPathRules.checkConsumers(previousPlan, plan, job.parameters());
     }
-    return identifyDestinations(
-        RetentionCatalog.addEntries(graph, plan, previousPlan, job.parameters()));
+    return identifyDestinations(plan);
   }
 
   private JobPlan identifyDestinations(JobPlan plan) throws IOException {

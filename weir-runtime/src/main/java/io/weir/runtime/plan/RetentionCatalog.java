@@ -9,6 +9,7 @@ import io.weir.runtime.upgrade.SinkRules;
 import io.weir.runtime.upgrade.StateDeclaration;
 import io.weir.runtime.upgrade.StateRules;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,7 @@ public final class RetentionCatalog {
               planned.id(), write.sink().createChunkBuilder(planned.partitionCount()).getHeader()));
       states.addAll(
           SinkRules.createEntries(planned, write.sink(), holdsJoinedRecords(head), previous));
+      states.add(Retention.createEntry(Retention.PATH_COUNTS, listPathCounts(head)));
     }
     if (sortedIds.contains(planned.id())) {
       states.add(Retention.createEntry(Retention.SORTED_INPUT, List.of()));
@@ -81,6 +83,23 @@ public final class RetentionCatalog {
       states.add(Retention.createEntry(Retention.STAMPS, stampValues));
     }
     return planned.withStates(states);
+  }
+
+  private List<String> listPathCounts(Node sink) {
+    var countsByNode = new HashMap<>(Map.of(sink.index(), 1L));
+    var values = new ArrayList<String>();
+    for (Node node : graph.getLogicalGraph().nodes().reversed()) {
+      Long count = countsByNode.get(node.index());
+      if (count != null) {
+        node.inputs().stream()
+            .filter(input -> !OperatorDescriptions.isVersionPort(node, input.port()))
+            .forEach(input -> countsByNode.merge(input.output().node().index(), count, Long::sum));
+        if (node.index() != sink.index() && !(node.operation() instanceof Operation.Stateless)) {
+          values.add(node.name() + "=" + count);
+        }
+      }
+    }
+    return values.stream().sorted().toList();
   }
 
   /** A reorder buffer holds the records that follow one that waits in a temporal join. */

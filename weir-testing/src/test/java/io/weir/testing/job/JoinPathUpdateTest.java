@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.weir.api.DataStream;
 import io.weir.api.Job;
 import io.weir.api.function.TemporalJoinFunction;
+import io.weir.store.MemoryStore;
 import io.weir.testing.ExpectedFailure;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,13 +32,74 @@ final class JoinPathUpdateTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void refusesToMoveASinkAcrossABroadcastJoin(boolean joined) {
+    refusesToMoveAConsumerAcrossAJoin(true, false, joined);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true"})
+  void refusesToMoveOneBranchOfAUnion(boolean oldBroadcast, boolean newBroadcast) {
+    try (var driver = new JobTestDriver(createUnionJob(oldBroadcast, "direct joined"), Map.of())) {
+      Job moved = createUnionJob(newBroadcast, "direct direct");
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> driver.updateJob(moved, Map.of()))
+          .withMessageContaining("miss the records that wait in join");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "direct,direct joined,true",
+    "direct joined joined,direct joined,true",
+    "joined,direct joined,true",
+    "direct direct joined,direct joined,true",
+    "joined,joined,false",
+    "direct,direct,false"
+  })
+  void acceptsAnUpdateThatMovesNoBranch(String oldBranches, String newBranches, boolean broadcast) {
+    try (var driver = new JobTestDriver(createUnionJob(true, oldBranches), Map.of())) {
+      driver.pipeInputAt("records", 0, 1000, "key");
+      driver.updateJob(createUnionJob(broadcast, newBranches), Map.of());
+    }
+  }
+
   @Test
   @ExpectedFailure("consumer-moves-across-join")
-  void refusesToMoveASinkAcrossABroadcastJoin() {
-    refusesToMoveAConsumerAcrossAJoin(true, false, true);
+  void refusesToMoveASinkInASavepointOfAnEarlierRelease() throws IOException {
+    var store = new MemoryStore(() -> {});
+    try (var driver = new JobTestDriver(createJob(true, false, true), Map.of())) {
+      driver.pipeInputAt("records", 0, 1000, "key");
+      driver.stopWithSavepoint(store);
+    }
+    StateUpdateTest.removeRetentionEntries(store);
+    Job moved = createJob(true, false, false);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new JobTestDriver(moved, Map.of(), Map.of(), store).close())
+        .withMessageContaining("miss the records that wait in join");
+  }
+
+  private static Job createUnionJob(boolean broadcast, String branches) {
+    return createJob(
+        broadcast,
+        (records, results) ->
+            Arrays.stream(branches.split(" "))
+                .map(branch -> (branch.equals("joined") ? results : records).filter(_ -> true))
+                .reduce((first, second) -> first.union(second))
+                .orElseThrow());
   }
 
   private static Job createJob(boolean broadcast, boolean reduced, boolean joined) {
+    return createJob(
+        broadcast,
+        (records, results) -> {
+          DataStream<String> input = joined ? results : records;
+          return reduced ? keyByValue(input).reduce("last", (_, next) -> next) : input;
+        });
+  }
+
+  private static Job createJob(boolean broadcast, BinaryOperator<DataStream<String>> selectOutput) {
     TemporalJoinFunction<String, String, String> function =
         (value, _, output) -> output.emit(value);
     return OperatorUpdateTest.createJob(
@@ -46,8 +111,7 @@ final class JoinPathUpdateTest {
                   ? keyByValue(records).joinBroadcast("join", versions, String.class, function)
                   : keyByValue(records).joinTemporal("join", versions, String.class, function);
           results.writeTo("joined", new JobTestDriverTest.UnreachableSink());
-          DataStream<String> input = joined ? results : records;
-          return reduced ? keyByValue(input).reduce("last", (_, next) -> next) : input;
+          return selectOutput.apply(records, results);
         });
   }
 }

@@ -208,14 +208,7 @@ final class StateUpdateTest {
     }
   }
 
-  /** The plan of an earlier release lacks the type of the held records, so the task checks it. */
-  @Test
-  void failsInsteadOfErasingAComponentOfAHeldRecordOfAnEarlierRelease() throws IOException {
-    var store = new MemoryStore(() -> {});
-    try (var driver = new JobTestDriver(joinRecords(Total.class), Map.of())) {
-      pipeJump(driver);
-      driver.stopWithSavepoint(store);
-    }
+  static void removeRetentionEntries(MemoryStore store) throws IOException {
     Savepoint savepoint = Savepoint.readFrom(store);
     List<JobPlan.Vertex> vertices =
         savepoint.plan().vertices().stream()
@@ -226,6 +219,17 @@ final class StateUpdateTest {
             .toList();
     store.deleteObjects(List.of(Savepoint.JOB_ID));
     savepoint.withPlan(savepoint.plan().withVertices(vertices)).writeTo(store);
+  }
+
+  /** The plan of an earlier release lacks the type of the held records, so the task checks it. */
+  @Test
+  void failsInsteadOfErasingAComponentOfAHeldRecordOfAnEarlierRelease() throws IOException {
+    var store = new MemoryStore(() -> {});
+    try (var driver = new JobTestDriver(joinRecords(Total.class), Map.of())) {
+      pipeJump(driver);
+      driver.stopWithSavepoint(store);
+    }
+    removeRetentionEntries(store);
 
     try (var driver = new JobTestDriver(joinRecords(Renamed.class), Map.of(), Map.of(), store)) {
       assertThatThrownBy(() -> driver.readOutput("output", String.class))

@@ -6,8 +6,10 @@
 
 **Cause.** The bulk statement inserts in the order of `DISTINCT ON`, and the catalog query ignored defaults.
 
-**Fix.** An upsert writes each row separately if it omits an identity column, or one whose own or domain default calls a volatile function.
+**Fix.** An upsert sorts its keys by their first records if it omits an identity column, or one whose own or domain default calls a volatile function.
+
+**Failed attempt.** One statement for each row used a value for each update. An independent review (a model) exhausted a `smallserial` with 10 keys that way.
 
 **Test.** `UpsertTest.assignsSequenceValuesInRecordOrder`.
 
-**Cost.** Such a table gets the [slower statement for each row](../docs/connectors.md#postgresql).
+**Cost.** One more sort for such a table; not measured. The gaps between the values still depend on the batches.

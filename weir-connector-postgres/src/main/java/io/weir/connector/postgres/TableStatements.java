@@ -92,19 +92,15 @@ record TableStatements(TableCatalog catalog, TableMapping mapping, List<TableCol
    * It must run in a transaction.
    */
   String createConditionalInsert(String condition) {
-    List<String> names = columns.stream().map(column -> column.attribute().name()).toList();
-    boolean hasAllKeys = names.containsAll(mapping.keyColumns());
-    boolean usesVolatileDefault =
-        catalog.attributes().stream()
-            .anyMatch(
-                attribute -> attribute.volatileDefault() && !names.contains(attribute.name()));
+    boolean hasAllKeys =
+        columns.stream()
+            .map(column -> column.attribute().name())
+            .toList()
+            .containsAll(mapping.keyColumns());
     boolean observesEachRow =
         catalog.triggered()
             || (mapping.upsert()
-                && (catalog.constrained()
-                    || catalog.customIndex()
-                    || !hasAllKeys
-                    || usesVolatileDefault));
+                && (catalog.constrained() || catalog.customIndex() || !hasAllKeys));
     return observesEachRow ? createRowLoop(condition) : createBulkInsert(condition);
   }
 
@@ -120,15 +116,31 @@ record TableStatements(TableCatalog catalog, TableMapping mapping, List<TableCol
                 joinColumns(
                     column -> column.key() || column.attribute().notNull(),
                     TableColumn::getQuotedName));
+    String names = joinColumns(_ -> true, TableColumn::getQuotedName);
+    boolean sortsKeys = mapping.upsert() && usesVolatileDefault();
     String selection =
         "SELECT %s %s FROM %s WHERE EXISTS (TABLE condition) ORDER BY %s"
             .formatted(
                 mapping.upsert() ? "DISTINCT ON (" + group + ")" : "",
-                joinColumns(_ -> true, TableColumn::getQuotedName),
+                sortsKeys
+                    ? "%s, min(weir_index) OVER (PARTITION BY %s) AS weir_first_index"
+                        .formatted(names, group)
+                    : names,
                 createRelation("?"),
                 mapping.upsert() ? group + ", weir_index DESC" : "weir_index");
+    if (sortsKeys) {
+      // A sequence numbers new keys in the order of their first records.
+      selection =
+          "SELECT %s FROM (%s) AS last_rows ORDER BY weir_first_index".formatted(names, selection);
+    }
     return "WITH condition AS (%s), written AS (%s) SELECT FROM condition"
         .formatted(condition, createInsert(selection));
+  }
+
+  private boolean usesVolatileDefault() {
+    List<String> names = columns.stream().map(column -> column.attribute().name()).toList();
+    return catalog.attributes().stream()
+        .anyMatch(attribute -> attribute.volatileDefault() && !names.contains(attribute.name()));
   }
 
   /** Returns a relation with the converted values of the rows in {@code json}, and their index. */

@@ -127,6 +127,7 @@ class UpsertTest {
 
     assertThat(writeRows(CREATE_SCHEMA.formatted("text UNIQUE", alteration), rows, 3))
         .containsExactly("(a,2,y,2)", "(b,3,z,1)");
+    assertThat(server.executeSql("SELECT last_value FROM pg_sequences")).containsExactly("2");
   }
 
   /** Returns the refused records and then the table's rows. */

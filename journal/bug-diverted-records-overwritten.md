@@ -10,4 +10,4 @@
 
 **Cost.** If an interrupted publication is repeated with other refused records, or across the upgrade from 0.2.0, both objects remain, and can list the same record.
 
-**Test.** None yet.
+**Test.** `DivertedRecordsTest`.

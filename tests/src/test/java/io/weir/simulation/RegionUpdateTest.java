@@ -230,7 +230,9 @@ final class RegionUpdateTest {
     restoreStore(scenario, restoreBackup);
     restoreStore(scenario, restoreLaterStore);
 
-    assertThat(scenario.cluster.listRecords()).filteredOn(record -> !record.isRemovedRegion()).hasSize(1);
+    assertThat(scenario.cluster.listRecords())
+        .filteredOn(record -> !record.isRemovedRegion())
+        .hasSize(1);
   }
 
   /** Restarts all nodes on the restored store, and then elects another leader. */

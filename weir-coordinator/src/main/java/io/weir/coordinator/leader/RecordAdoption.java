@@ -128,7 +128,11 @@ final class RecordAdoption {
     boolean active = stored.stream().anyMatch(JobRecord::isActive);
     List<JobRecord> regions =
         stored.stream()
-            .map(record -> active && isSupersededInLog(context, record) ? record.withVersion(version) : record)
+            .map(
+                record ->
+                    active && isSupersededInLog(context, record)
+                        ? record.withVersion(version)
+                        : record)
             .map(
                 record ->
                     record.isActive()
@@ -171,7 +175,9 @@ final class RecordAdoption {
   /** Returns true if the log would keep a different record of the region instead of this one. */
   private static boolean isSupersededInLog(LeaderContext context, JobRecord record) {
     ReplicatedState.Job known = context.services.state().getJob(record.getJobId());
-    return known != null && known.record().version() >= record.version() && !known.record().equals(record);
+    return known != null
+        && known.record().version() >= record.version()
+        && !known.record().equals(record);
   }
 
   /** Returns true if the log has the {@code stored} records, and no commit since a transfer. */

@@ -28,6 +28,12 @@ final class RepairLogTest {
   }
 
   private static RepairLog createLog(List<Repair> pending, List<JobRecord.RepairEntry> entries) {
-    return new RepairLog(new JobRecord(1, JobRecord.State.STOPPED, Fixtures.createDeployment(1, 1).withRepairs(pending), List.of(), entries));
+    return new RepairLog(
+        new JobRecord(
+            1,
+            JobRecord.State.STOPPED,
+            Fixtures.createDeployment(1, 1).withRepairs(pending),
+            List.of(),
+            entries));
   }
 }

@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes the refused records of the chunk {@code sequence} to the store, as one object in JSON
- * Lines. A repeated publication replaces it if the same records are refused. Its name has their digest, since a sink's sequences can start again.
+ * Lines. A repeated publication replaces it if the same records are refused. Its name has their
+ * digest, since a sink's sequences can start again.
  */
 record DivertedRecords(OperatorContext context, long sequence) implements RecordDiverter {
   private static final Logger LOGGER = LoggerFactory.getLogger(DivertedRecords.class);
@@ -39,7 +40,10 @@ record DivertedRecords(OperatorContext context, long sequence) implements Record
     String name =
         "%s-%s-%s-%s.jsonl"
             .formatted(
-                context.vertex().id(), context.getTaskIndex(), StoreLayout.formatId(sequence), UUID.nameUUIDFromBytes(contents.toByteArray()));
+                context.vertex().id(),
+                context.getTaskIndex(),
+                StoreLayout.formatId(sequence),
+                UUID.nameUUIDFromBytes(contents.toByteArray()));
     context.storage().writeDivertedRecords(name, lines.toByteArray());
     LOGGER.warn(
         "job={} sink={} diverted recordCount={} to the store's object={}",

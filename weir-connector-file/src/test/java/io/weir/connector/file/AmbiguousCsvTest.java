@@ -233,6 +233,13 @@ class AmbiguousCsvTest {
   }
 
   @Test
+  @ExpectedFailure("csv-title-selects-wrong-column")
+  void skipsATitleThatNamesTheOnlyMatchedColumn() throws IOException {
+    assertThat(readText("Meter;;\nNo;Meter;Value\n1;M1;5\n", Device.class).listValues())
+        .containsExactly(new Device("M1", null));
+  }
+
+  @Test
   void readsAValueThatListsTheColumnNames() throws IOException {
     assertThat(readText("meter,note\n\"meter;note\"\nM1,a;meter;note\n", Device.class).listValues())
         .containsExactly(new Device("meter;note", null), new Device("M1", "a;meter;note"));

@@ -3,6 +3,7 @@ package io.weir.connector.file;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.connector.InvalidPositionException;
@@ -14,6 +15,7 @@ import io.weir.testing.connector.RecordingOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,6 +30,8 @@ final class ChangedFileTest {
   private static final int ROW_COUNT = 50_000;
 
   record Row(int id) {}
+
+  record NoteRow(int id, String note) {}
 
   @TempDir Path directory;
   private RecordingOutput<Row> output = new RecordingOutput<>();
@@ -190,6 +194,46 @@ final class ChangedFileTest {
     reader.pollRecords(output);
 
     assertThat(partitionCount).isCompletedWithValue(3);
+  }
+
+  @Test
+  @ExpectedFailure("reused-inode-fails-job")
+  void acceptsANewFileWithTheInodeAndHeaderOfAnExtendedOne() throws IOException {
+    Path file = Files.writeString(directory.resolve("a.csv"), "id\n");
+    var detector = new RotationDetector();
+    detector.checkFiles(List.of(file));
+    // The hard link makes the reuse of the inode independent of the file system's allocator.
+    Path link = Files.createLink(directory.resolve(".b"), file);
+    Files.move(Files.writeString(directory.resolve(".a"), "id\n0\n"), file, REPLACE_EXISTING);
+    Path addedFile = Files.move(Files.writeString(link, "id\n1\n"), directory.resolve("b.csv"));
+
+    assertThatCode(() -> detector.checkFiles(List.of(file, addedFile))).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedFailure("advised-csv-repair-refused")
+  void acceptsTheAdvisedRepairOfAFurtherCsvHeader() throws IOException {
+    String firstPart = "id,note\n0,a\n";
+    String secondPart = "note,id\nb,1\n";
+    Path file = Files.writeString(directory.resolve("a.csv"), firstPart + secondPart);
+    FileSource<NoteRow> source = FileSource.followFiles(directory, FileFormat.ofCsv(NoteRow.class));
+    SourceReader<NoteRow> reader = source.createReader(TestFiles.CONTEXT, () -> {});
+    reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
+    var csvOutput = new RecordingOutput<NoteRow>();
+    reader.pollRecords(csvOutput);
+    String identity = reader.getLogIdentity(0);
+    assertThatThrownBy(() -> reader.pollRecords(csvOutput))
+        .hasMessageContaining("a file of their own");
+    Files.writeString(file, firstPart);
+    Files.writeString(directory.resolve("b.csv"), secondPart);
+    SourceReader<NoteRow> restoredReader = source.createReader(TestFiles.CONTEXT, () -> {});
+
+    assertThatCode(
+            () -> {
+              restoredReader.restorePartition(0, firstPart.length(), identity);
+              restoredReader.pollRecords(csvOutput);
+            })
+        .doesNotThrowAnyException();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.weir.connector.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.weir.testing.ExpectedFailure;
 import java.sql.SQLException;
@@ -52,6 +53,13 @@ class StagedTimeTest extends TableTest {
 
     assertThat(readRows())
         .containsExactly("(a,\"2027-01-05 00:00:00\")", "(b,\"2027-01-06 00:00:00\")");
+  }
+
+  @Test
+  @ExpectedFailure("untagged-long-refused")
+  void keepsALongTimestampOfAnEarlierReleaseAfterAnUpdateToInt() {
+    assertThatCode(() -> convertsANumberOfAnEarlierReleaseByItsDigits(IntTime.class))
+        .doesNotThrowAnyException();
   }
 
   @Test

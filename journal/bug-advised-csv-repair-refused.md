@@ -1,0 +1,7 @@
+# The advised repair of a further CSV header fails as a truncation
+
+- **Found by** an independent review of the connector fixes (a model).
+- **Symptom.** The error for a further header says "move it and its rows to a file of their own". After that, the job fails with "was truncated" until `accept-log`, which the second error names. 0.2.0 does not fail at a further header.
+- **Cause.** `ContentValidator.checkEnd` compares with the size that a failing attempt has checkpointed, and the advice in `CsvParser.parseBlock` omits `accept-log`.
+- **Open.** No fix has been attempted yet.
+- **Test.** `ChangedFileTest.acceptsTheAdvisedRepairOfAFurtherCsvHeader`, an expected failure.

@@ -1,0 +1,7 @@
+# A CSV title is read as the header of a type with one required column
+
+- **Found by** an independent review of the connector fixes (a model).
+- **Symptom.** For `(String meter, @Nullable String note)`, the lines `Meter;;`, `No;Meter;Value` and `1;M1;5` give the meters `No` and `1`, without a reject. After the title `Meter`, the lines `meter;value` and `M1;5` become one value each. In a comma-delimited file, the further header `meter;note;Time, UTC` and its rows are read as records. 0.2.0 misreads all three too.
+- **Cause.** `CsvHeader` prefers a later row to the title only if that row matches two components. Its check for a changed delimiter skips a row that contains the first delimiter.
+- **Open.** No fix has been attempted yet.
+- **Test.** `AmbiguousCsvTest.skipsATitleThatNamesTheOnlyMatchedColumn`, an expected failure, shows the first input.

@@ -2,6 +2,7 @@ package io.weir.connector.file;
 
 import io.weir.api.io.MalformedRecordException;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
@@ -38,8 +39,37 @@ record CellParser(
   }
 
   /** Spreadsheets use semicolons in the locales where a point separates thousands. */
-  CellParser adaptToDelimiter(char delimiter) {
-    return new CellParser(decimalSeparator, timeColumns, delimiter != ';');
+  CellParser adaptToFile(CsvHeader header, List<CsvRows.Row> sampleRows) {
+    return new CellParser(
+        decimalSeparator,
+        timeColumns,
+        header.delimiter() != ';' && !usesDecimalCommas(header, sampleRows));
+  }
+
+  /** Returns true if more {@code double} values fit only a decimal comma than only a point. */
+  private static boolean usesDecimalCommas(CsvHeader header, List<CsvRows.Row> rows) {
+    int commaCount = 0;
+    int pointCount = 0;
+    for (int index = 0; index < header.columns().size(); index++) {
+      int cellIndex = header.cellIndexes().get(index);
+      if (cellIndex >= 0 && header.columns().get(index).type() == Double.class) {
+        for (CsvRows.Row row : rows) {
+          String text =
+              cellIndex < row.cells().length
+                  ? decodeText(row.cells()[cellIndex]).replace('\u2212', '-')
+                  : "";
+          if (text.length() <= MAX_NUMBER_LENGTH) {
+            commaCount += COMMA_NUMBER.matcher(text).matches() ? 1 : 0;
+            pointCount += POINT_NUMBER.matcher(text).matches() ? 1 : 0;
+          }
+        }
+      }
+    }
+    return commaCount > pointCount;
+  }
+
+  private static String decodeText(String cell) {
+    return CsvRows.decodeCell(cell).replace('\u00a0', ' ').replace('\u202f', ' ').strip();
   }
 
   /** Both {@code cell} and the result hold one character per byte of UTF-8. */
@@ -56,7 +86,7 @@ record CellParser(
     if (plainTime != null) {
       return plainTime.toString();
     }
-    String text = CsvRows.decodeCell(cell).replace('\u00a0', ' ').replace('\u202f', ' ').strip();
+    String text = decodeText(cell);
     try {
       if (text.isEmpty() && !column.nullable()) {
         throw new MalformedRecordException("is empty, and the component is not @Nullable");
@@ -198,7 +228,7 @@ record CellParser(
 
   private static Pattern createNumberPattern(String decimal, String grouping) {
     return Pattern.compile(
-        "[+-]?(?:(?:[0-9]++|[1-9][0-9]{0,2}(?:[%2$s '][0-9]{3})++)(?:%1$s[0-9]*+)?|%1$s[0-9]++)(?:[eE][+-]?[0-9]{1,3})?"
+        "[+-]?(?:(?:[0-9]++|[1-9][0-9]{0,2}([%2$s '])[0-9]{3}(?:\\1[0-9]{3})*+)(?:%1$s[0-9]*+)?|%1$s[0-9]++)(?:[eE][+-]?[0-9]{1,3})?"
             .formatted(decimal, grouping));
   }
 }

@@ -105,8 +105,7 @@ public final class CsvFormat<T extends Record> extends FileFormat<T> {
   @Override
   BlockParser<T> createParser(Block head) throws IOException {
     CsvHeader header = CsvHeader.findHeader(head, columns);
-    return new CsvParser<>(
-        type, naming, header, head, cellParser.adaptToDelimiter(header.delimiter()));
+    return new CsvParser<>(type, naming, header, head, cellParser);
   }
 
   private List<String> listLongColumns() {

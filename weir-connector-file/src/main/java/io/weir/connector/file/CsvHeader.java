@@ -72,27 +72,38 @@ record CsvHeader(
   }
 
   /**
-   * Returns the next row that is not empty if it is a further header and this one has a single
-   * name, which is then a title. Otherwise returns this header.
+   * Returns the next row that is not empty if it is a header with several names and this one has a
+   * single name, which is then a title. Otherwise returns this header.
    */
   private CsvHeader skipTitle(List<List<CsvRows.Row>> splits) {
-    if (cells.stream().filter(cell -> !cell.isBlank()).count() > 1) {
+    if (countNames() > 1) {
       return this;
     }
-    CsvHeader closest = this;
+    var candidates = new ArrayList<CsvHeader>();
     for (int index = 0; index < splits.size(); index++) {
       char otherDelimiter = DELIMITERS.get(index);
-      CsvHeader next =
-          splits.get(index).stream()
-              .filter(row -> row.end() > end && (row.error() != null || row.countUsedCells() > 0))
-              .findFirst()
-              .map(row -> matchFurtherHeader(row, otherDelimiter))
-              .orElse(this);
-      if (MATCH_ORDER.compare(next, closest) > 0) {
-        closest = next;
-      }
+      splits.get(index).stream()
+          .filter(row -> row.end() > end && (row.error() != null || row.countUsedCells() > 0))
+          .findFirst()
+          .map(row -> matchColumns(otherDelimiter, row.end(), List.of(row.cells()), columns))
+          .filter(this::isTitleOf)
+          .ifPresent(candidates::add);
     }
-    return closest;
+    return candidates.stream().max(MATCH_ORDER).orElse(this);
+  }
+
+  private boolean isTitleOf(CsvHeader next) {
+    if (next.countNames() < 2 || next.countMatches() == 0 || !next.listMissingNames().isEmpty()) {
+      return false;
+    }
+    // A number in an unnamed first column is the index of a record.
+    return next.countMatches() > 1
+        || !cells.getFirst().isBlank()
+        || !next.cells.getFirst().matches("\\d+");
+  }
+
+  private long countNames() {
+    return cells.stream().filter(cell -> !cell.isBlank()).count();
   }
 
   private static CsvHeader matchColumns(
@@ -168,7 +179,7 @@ record CsvHeader(
    * could pass as records of one cell.
    */
   boolean isDelimiterChangedBy(CsvRows.Row row, Block block) throws IOException {
-    if (row.cells().length > 1
+    if ((row.cells().length > 1 && !containsDelimiter(row.cells()[0]))
         || columns.size() == 1
         || IntStream.range(0, columns.size())
             .anyMatch(index -> cellIndexes.get(index) > 0 && !columns.get(index).nullable())) {
@@ -211,6 +222,13 @@ record CsvHeader(
                 && other[0].replace("\"", "").equals(BYTE_ORDER_MARK + cells.getFirst())));
   }
 
+  /** Returns the rows of {@code head} from which the file's conventions are inferred. */
+  List<CsvRows.Row> listSampleRows(Block head) throws IOException {
+    return CsvRows.splitBlock(head, delimiter, 2 * MAX_ROW_COUNT).getRows().stream()
+        .filter(row -> row.start() >= end && row.countUsedCells() > 0 && !isRepeatedIn(row))
+        .toList();
+  }
+
   private long countMatches() {
     return cellIndexes.stream().filter(index -> index >= 0).count();
   }
@@ -219,8 +237,17 @@ record CsvHeader(
     return cellIndexes.stream()
         .filter(index -> index >= 0)
         .map(cells::get)
-        .filter(cell -> DELIMITERS.stream().anyMatch(other -> cell.indexOf(other) >= 0))
+        .filter(CsvHeader::containsDelimiter)
         .count();
+  }
+
+  private static boolean containsDelimiter(String cell) {
+    for (char candidate : DELIMITERS) {
+      if (cell.indexOf(candidate) >= 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private List<String> listMissingNames() {

@@ -33,7 +33,8 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
       throws IOException {
     this.jsonDecoder = Json.createDecoder(type, naming);
     this.header = header;
-    this.cellParser = cellParser;
+    List<CsvRows.Row> sampleRows = header.listSampleRows(head);
+    this.cellParser = cellParser.adaptToFile(header, sampleRows);
     List<CsvColumn> required =
         header.columns().stream().filter(column -> !column.nullable()).limit(1).toList();
     this.headerProbes =
@@ -44,7 +45,8 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
             .map(column -> CellParser.quoteJson(CsvRows.encodeCell(column.name())) + ":")
             .toList();
     this.maxCellCount =
-        new TrailingCells(header, row -> isRecord(row, Integer.MAX_VALUE)).findMaxCellCount(head);
+        new TrailingCells(header, row -> isRecord(row, Integer.MAX_VALUE))
+            .findMaxCellCount(head, sampleRows);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.weir.connector.file;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,20 +26,17 @@ final class TrailingCells {
    * Returns how many cells a row may have. If the last value may be empty, that is the count of
    * most of the file's first rows, unless an unquoted delimiter explains each of them.
    */
-  int findMaxCellCount(Block head) throws IOException {
+  int findMaxCellCount(Block head, List<CsvRows.Row> sampleRows) {
     int headerCount = header.cells().size();
     int columnIndex = header.cellIndexes().indexOf(headerCount - 1);
     if (!isText(headerCount - 1) && !header.columns().get(columnIndex).nullable()) {
       return Integer.MAX_VALUE;
     }
     var rowsByCellCount = new TreeMap<Integer, List<CsvRows.Row>>();
-    for (CsvRows.Row row :
-        CsvRows.splitBlock(head, header.delimiter(), 2 * CsvHeader.MAX_ROW_COUNT).getRows()) {
-      if (row.start() >= header.end() && row.countUsedCells() > 0 && !header.isRepeatedIn(row)) {
-        rowsByCellCount
-            .computeIfAbsent(Math.max(row.cells().length, headerCount), _ -> new ArrayList<>())
-            .add(row);
-      }
+    for (CsvRows.Row row : sampleRows) {
+      rowsByCellCount
+          .computeIfAbsent(Math.max(row.cells().length, headerCount), _ -> new ArrayList<>())
+          .add(row);
     }
     List<CsvRows.Row> majority =
         rowsByCellCount.values().stream()
@@ -50,9 +46,32 @@ final class TrailingCells {
     // rows.
     // A followed file may get further rows.
     return majority.stream()
-            .allMatch(row -> mayHaveSplitValue(row, majority.size() == 1 && head.last()))
+            .allMatch(
+                row ->
+                    mayHaveSplitValue(
+                        row, (majority.size() == 1 && head.last()) || hasMixedSpacing(row, head)))
         ? headerCount
         : Math.max(headerCount, majority.getFirst().cells().length);
+  }
+
+  /** Returns true if a space follows only some delimiters, as in {@code name,Smith, John,}. */
+  private boolean hasMixedSpacing(CsvRows.Row row, Block head) {
+    byte[] bytes = head.array();
+    boolean quoted = false;
+    boolean hasSpacedValue = false;
+    boolean hasUnspacedValue = false;
+    for (int index = row.start(); index < row.end(); index++) {
+      if (!quoted && (bytes[index] & 0xFF) > ' ' && bytes[index] != header.delimiter()) {
+        hasUnspacedValue |= index > row.start() && bytes[index - 1] == header.delimiter();
+        hasSpacedValue |=
+            index > row.start() + 1
+                && (bytes[index] < 0 || Character.isLetter(bytes[index]))
+                && bytes[index - 1] == ' '
+                && bytes[index - 2] == header.delimiter();
+      }
+      quoted ^= bytes[index] == '"';
+    }
+    return hasSpacedValue && hasUnspacedValue;
   }
 
   /** Returns true if the row is a record once adjacent cells are joined into one value. */

@@ -125,9 +125,29 @@ class AmbiguousCsvTest {
   }
 
   @Test
-  @ExpectedFailure("csv-extra-cell-accepted")
   void rejectsAFollowedFirstRowWithAnUnquotedDelimiterInText() throws IOException {
     assertThat(followFirstRow("name,Smith, John,")).isEmpty();
+  }
+
+  @Test
+  void rejectsRowsWithAnUnquotedDelimiterBeforeASpace() throws IOException {
+    RecordingOutput<Change> output =
+        readText("field,value,note\nname,Smith, John,\nname,Doe, Jane,\n", Change.class);
+
+    assertThat(output.listValues()).isEmpty();
+    assertThat(output.errors).hasSize(2);
+  }
+
+  @Test
+  void followsAFirstRowWithUniformOrQuotedSpaces() throws IOException {
+    assertThat(followFirstRow("a, b, c,")).containsExactly(new Change("a", "b", "c"));
+    assertThat(followFirstRow("a,\"b, d\",c, ")).containsExactly(new Change("a", "b, d", "c"));
+  }
+
+  @Test
+  @ExpectedFailure("csv-extra-cell-accepted")
+  void rejectsAFollowedFirstRowWithAnUnquotedDelimiterWithoutASpace() throws IOException {
+    assertThat(followFirstRow("name,Smith,John,")).isEmpty();
   }
 
   @Test
@@ -211,7 +231,9 @@ class AmbiguousCsvTest {
         "meter,\t\tother\nM1,\t\t1\n",
         "meter|\tother\nM1|\t1\n",
         "Meter;;\n;;\nother;meter;note\n1;M1;\n",
-        "Meter\n\nnote;meter\n;M1\n"
+        "Meter\n\nnote;meter\n;M1\n",
+        "Meter\nmeter;value\nM1;5\n",
+        "Meter;;\nMeter;2026;2027\nM1;5;6\n"
       })
   void findsTheDelimiterOfAHeaderWithOneRequiredColumn(String text) throws IOException {
     RecordingOutput<Device> output = readText(text, Device.class);
@@ -225,7 +247,8 @@ class AmbiguousCsvTest {
       strings = {
         "meter,note\nM1,a\nmeter;note\nM2;b\n",
         "meter,note\nM1,a\n\"meter\";\"note\"\nM2;b\n",
-        "Meter\nM1\nmeter\tnote\nM2\tb\n"
+        "Meter\nM1\nmeter\tnote\nM2\tb\n",
+        "meter,note\nM1,a\nmeter;note;Time, UTC\nM2;b;5\n"
       })
   void failsAtAFurtherHeaderWithAnotherDelimiter(String text) {
     assertThatThrownBy(() -> readText(text, Device.class))
@@ -233,10 +256,22 @@ class AmbiguousCsvTest {
   }
 
   @Test
-  @ExpectedFailure("csv-title-selects-wrong-column")
   void skipsATitleThatNamesTheOnlyMatchedColumn() throws IOException {
     assertThat(readText("Meter;;\nNo;Meter;Value\n1;M1;5\n", Device.class).listValues())
         .containsExactly(new Device("M1", null));
+  }
+
+  @Test
+  void readsAnIndexedFirstRowWhoseValueIsTheColumnName() throws IOException {
+    assertThat(readText(",word\n0,word\n1,a\n", Word.class).listValues())
+        .containsExactly(new Word("word"), new Word("a"));
+  }
+
+  @Test
+  @ExpectedFailure("csv-title-selects-wrong-column")
+  void failsAtAFurtherHeaderWhoseFirstNameContainsTheFirstDelimiter() {
+    assertThatThrownBy(() -> readText("meter,note\nTime, UTC;meter;note\n5;M2;b\n", Device.class))
+        .hasMessageContaining("a further header");
   }
 
   @Test
@@ -302,6 +337,26 @@ class AmbiguousCsvTest {
     assertThat(output.listValues())
         .containsExactly(new Result(2, Grade.NOT_GRADED), new Result(3, Grade.NOT_GRADED));
     assertThat(output.errors).singleElement().asString().contains("is not one of");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1 234,567", "1 234.567", "1'234.567", "1.234,567", "1,234.567"})
+  void readsThreeDecimalsAfterAnotherGroupingSeparator(String number) throws IOException {
+    assertThat(readText("shop;amount\nOslo;" + number + "\n", Order.class).listValues())
+        .containsExactly(new Order("Oslo", 1234.567, null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\t", "|", ","})
+  void rejectsAnAmbiguousPointInAFileWithDecimalCommas(String delimiter) throws IOException {
+    String text = "shop;amount\na;1.234\nb;\"2,5\"\n".replace(";", delimiter);
+    RecordingOutput<Order> output = readText(text, Order.class);
+    assertThat(output.listValues()).extracting(Order::amount).containsExactly(2.5);
+    assertThat(output.errors).singleElement().asString().contains("is ambiguous");
+
+    assertThat(readText(text.replace("2,5", "1,002.5"), Order.class).listValues())
+        .extracting(Order::amount)
+        .containsExactly(1.234, 1002.5);
   }
 
   @Test

@@ -6,8 +6,10 @@
 
 **Cause.** The check for workers that are reserved for a small region took an unreachable member for a reserved one.
 And a leader that reached a minority of the workers evicted a root after 10 s, just before its own handover.
+`StoreProber` also counted the probes that an unreachable worker never received, and blamed its store after 7 rounds.
 
 **Fix.** That check waits while the leader's link is the only evidence against a member. A leader that reaches fewer than half of the workers evicts after 20 s.
+A probe counts only against a reachable worker.
 
 **Failed attempt.** Waiting for every unreachable member kept a region on a starved host, whose links fall silent too.
 

@@ -57,7 +57,7 @@ final class RegionPlacementTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 7", "true, 14"})
+  @CsvSource({"false, 7", "false, 14", "true, 14"})
   void keepsItsAttemptsDuringAOneWayPartitionOfTheCoordinators(
       boolean cutsMostWorkers, int durationSeconds) {
     startJob(4, 1, 60, 2);

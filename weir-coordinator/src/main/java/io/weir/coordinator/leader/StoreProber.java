@@ -43,7 +43,7 @@ final class StoreProber {
 
   /**
    * A round counts against a worker only if some have replied, so that an outage of the store
-   * blames none.
+   * blames none, and only if the request can have reached it.
    */
   void advanceRound(BooleanSupplier stallCheck) {
     if (context.workers.getMillis() - roundStartMillis
@@ -56,6 +56,7 @@ final class StoreProber {
     if (minorityReplied || 2 * repliedWorkers.size() >= probedWorkers.size()) {
       probedWorkers.stream()
           .filter(worker -> !repliedWorkers.contains(worker.address))
+          .filter(context.workers::isReachable)
           .forEach(worker -> worker.missedProbeCount++);
     }
     repliedWorkers.clear();

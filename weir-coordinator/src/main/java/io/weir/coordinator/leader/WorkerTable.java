@@ -398,7 +398,7 @@ public final class WorkerTable {
         || (!isReachable(worker) && worker.starvationEndMillis < getMillis());
   }
 
-  private boolean isReachable(Worker worker) {
+  boolean isReachable(Worker worker) {
     return getUnreachableMillis(worker.address) < SILENCE_MILLIS;
   }
 

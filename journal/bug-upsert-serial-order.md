@@ -7,9 +7,10 @@
 **Cause.** The bulk statement inserts in the order of `DISTINCT ON`, and the catalog query ignored defaults.
 
 **Fix.** An upsert sorts its keys by their first records if it omits an identity column, or one whose own or domain default calls a volatile function.
+It updates the existing keys first, since `ON CONFLICT` takes a value for each of them in every batch.
 
 **Failed attempt.** One statement for each row used a value for each update. An independent review (a model) exhausted a `smallserial` with 10 keys that way.
 
-**Test.** `UpsertTest.assignsSequenceValuesInRecordOrder`.
+**Test.** `UpsertTest.assignsSequenceValuesInRecordOrder`, `assignsTheSameSequenceValuesAtAnyBatchSize` and `usesNoSequenceValueForAnExistingRowOfOnlyKeys`.
 
-**Cost.** One more sort for such a table; not measured. The gaps between the values still depend on the batches.
+**Cost.** One more sort and one join for such a table; not measured.

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.connector.postgres.TableCatalog.DataType;
 import io.weir.connector.postgres.TableCatalog.Field;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,9 @@ import java.util.regex.Pattern;
 final class RowConverter {
   /** PostgreSQL reads all but the last 4 digits as the year, also those of an epoch time. */
   private static final Pattern OVERLONG_DATE = Pattern.compile("[0-9]{9,}");
+
+  /** No {@code int} has that many digits. */
+  private static final Pattern LONG_NUMBER = Pattern.compile("-?[0-9]{11,18}");
 
   private static final Pattern TEXT_LIST = Pattern.compile("[\\[\\],nul]+\"");
 
@@ -44,7 +48,7 @@ final class RowConverter {
     JsonText.MemberMapper mapper =
         (name, value) -> {
           DataType type = typesByColumn.get(name);
-          return type == null ? value : convertValue(name, type, value);
+          return type == null ? value : convertColumn(name, type, value);
         };
     var array = new StringJoiner(",", "[", "]");
     for (StagedRow row : rows) {
@@ -57,6 +61,13 @@ final class RowConverter {
     return type.elementId() != 0
         ? needsInspection(resolveType(type.elementId(), type.modifier()))
         : type.isComposite() || type.isJson() || type.hasDate() || type.isUnitlessInterval();
+  }
+
+  /** A row without type tags can have a {@code long} for a component that is now an {@code int}. */
+  private String convertColumn(String name, DataType type, String json) throws SQLException {
+    return type.isTimestamp() && LONG_NUMBER.matcher(json).matches()
+        ? JsonText.quoteString(Instant.ofEpochMilli(Long.parseLong(json)).toString())
+        : convertValue(name, type, json);
   }
 
   private String convertValue(String path, DataType type, String json) throws SQLException {

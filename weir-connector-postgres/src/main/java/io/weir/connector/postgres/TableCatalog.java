@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param constrained true if a constraint other than NOT NULL and one unique index can refuse a row
  * @param customIndex true if a unique index may compare values otherwise than their columns do
  * @param lockable true if the role may run LOCK TABLE on it
+ * @param partitioned true if its rows are in partitions
  * @param unloggedTable the table, one of its partitions or a view's table, if it is unlogged
  * @param foreignTable likewise, if it is foreign
  */
@@ -26,6 +27,7 @@ record TableCatalog(
     boolean constrained,
     boolean customIndex,
     boolean lockable,
+    boolean partitioned,
     @Nullable String unloggedTable,
     @Nullable String foreignTable) {
   /**
@@ -107,6 +109,7 @@ record TableCatalog(
                        WHERE c.oid = ANY (i.indcollation) AND NOT collisdeterministic)
             OR EXISTS (SELECT FROM pg_opclass c WHERE c.oid = ANY (i.indclass) AND NOT opcdefault)),
         'lockable', relkind IN ('r', 'p') AND has_table_privilege(target.oid, 'INSERT'),
+        'partitioned', relkind = 'p',
         'unlogged_table',
         (SELECT min(oid)::regclass::text FROM walk WHERE relkind = 'r' AND relpersistence <> 'p'),
         'foreign_table', (SELECT min(oid)::regclass::text FROM walk WHERE relkind = 'f'))::text
@@ -160,7 +163,11 @@ record TableCatalog(
     }
 
     boolean hasDate() {
-      return outputFunction.equals("date_out") || outputFunction.startsWith("timestamp");
+      return outputFunction.equals("date_out") || isTimestamp();
+    }
+
+    boolean isTimestamp() {
+      return outputFunction.startsWith("timestamp");
     }
   }
 

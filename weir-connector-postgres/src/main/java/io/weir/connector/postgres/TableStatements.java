@@ -128,13 +128,34 @@ record TableStatements(TableCatalog catalog, TableMapping mapping, List<TableCol
                     : names,
                 createRelation("?"),
                 mapping.upsert() ? group + ", weir_index DESC" : "weir_index");
+    String update = "";
     if (sortsKeys) {
-      // A sequence numbers new keys in the order of their first records.
+      // A sequence numbers only new keys, in the order of their first records. NOT IN is hashed,
+      // whereas a join would be a nested loop for the estimated 100 rows.
+      update = "last_rows AS (%s), updated AS (%s),".formatted(selection, createUpdate());
       selection =
-          "SELECT %s FROM (%s) AS last_rows ORDER BY weir_first_index".formatted(names, selection);
+          """
+          SELECT %s FROM last_rows WHERE weir_first_index NOT IN (TABLE updated)
+          ORDER BY weir_first_index"""
+              .formatted(names);
     }
-    return "WITH condition AS (%s), written AS (%s) SELECT FROM condition"
-        .formatted(condition, createInsert(selection));
+    return "WITH condition AS (%s), %s written AS (%s) SELECT FROM condition"
+        .formatted(condition, update, createInsert(selection));
+  }
+
+  /** Returns SQL that applies those of {@code last_rows} whose keys exist, and lists them. */
+  private String createUpdate() {
+    String target = (catalog.partitioned() ? "" : "ONLY ") + catalog.table() + " AS stored";
+    String match =
+        "ROW(%s) = ROW(%s)"
+            .formatted(
+                joinColumns(TableColumn::key, column -> "stored." + column.getQuotedName()),
+                joinColumns(TableColumn::key, column -> "excluded." + column.getQuotedName()));
+    String assignments = createAssignments();
+    return assignments.isEmpty()
+        ? "SELECT weir_first_index FROM %s, last_rows AS excluded WHERE %s".formatted(target, match)
+        : "UPDATE %s SET %s FROM last_rows AS excluded WHERE %s RETURNING weir_first_index"
+            .formatted(target, assignments, match);
   }
 
   private boolean usesVolatileDefault() {
@@ -179,11 +200,14 @@ record TableStatements(TableCatalog catalog, TableMapping mapping, List<TableCol
   }
 
   /** Assigns a key too if equal keys can differ, such as in letter case. */
+  private String createAssignments() {
+    return joinColumns(
+        column -> !column.key() || !keepsKeysDistinct(),
+        column -> column.getQuotedName() + " = excluded." + column.getQuotedName());
+  }
+
   private String createConflictClause() {
-    String assignments =
-        joinColumns(
-            column -> !column.key() || !keepsKeysDistinct(),
-            column -> column.getQuotedName() + " = excluded." + column.getQuotedName());
+    String assignments = createAssignments();
     return "ON CONFLICT (%s) DO %s"
         .formatted(
             mapping.keyColumns().stream()

@@ -2,7 +2,6 @@ package io.weir.connector.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.weir.testing.ExpectedFailure;
 import java.sql.SQLException;
@@ -44,7 +43,7 @@ class StagedTimeTest extends TableTest {
   }
 
   @ParameterizedTest
-  @ValueSource(classes = {StringTime.class, NoTime.class})
+  @ValueSource(classes = {IntTime.class, StringTime.class, NoTime.class})
   void convertsANumberOfAnEarlierReleaseByItsDigits(Class<? extends Record> type) throws Exception {
     String chunk =
         "\1{\"meter\":\"a\",\"time\":20270105},{\"meter\":\"b\",\"time\":1799193600000},";
@@ -53,13 +52,6 @@ class StagedTimeTest extends TableTest {
 
     assertThat(readRows())
         .containsExactly("(a,\"2027-01-05 00:00:00\")", "(b,\"2027-01-06 00:00:00\")");
-  }
-
-  @Test
-  @ExpectedFailure("untagged-long-refused")
-  void keepsALongTimestampOfAnEarlierReleaseAfterAnUpdateToInt() {
-    assertThatCode(() -> convertsANumberOfAnEarlierReleaseByItsDigits(IntTime.class))
-        .doesNotThrowAnyException();
   }
 
   @Test

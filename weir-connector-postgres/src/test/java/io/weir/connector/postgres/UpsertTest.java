@@ -130,11 +130,53 @@ class UpsertTest {
     assertThat(server.executeSql("SELECT last_value FROM pg_sequences")).containsExactly("2");
   }
 
-  /** Returns the refused records and then the table's rows. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE target ADD id serial
+          ALTER TABLE target ADD id serial; CREATE TABLE child () INHERITS (target); INSERT INTO child VALUES ('0', -1, 'child', 0)
+          DROP TABLE target; CREATE TABLE target (key text UNIQUE, number bigint, note text, id serial) PARTITION BY LIST (key); CREATE TABLE part PARTITION OF target DEFAULT
+          """)
+  void assignsTheSameSequenceValuesAtAnyBatchSize(String alteration) throws Exception {
+    var random = new Random(1);
+    List<Row> rows =
+        IntStream.range(0, 60)
+            .mapToObj(
+                number -> new Row(number % 20 == 9 ? null : "" + random.nextInt(12), number, "x"))
+            .toList();
+    String schema = CREATE_SCHEMA.formatted("text UNIQUE", alteration);
+
+    List<String> expected = writeRows(schema, rows, rows.size());
+
+    assertThat(expected.contains("(0,-1,child,0)")).isEqualTo(alteration.contains("child"));
+    assertThat(writeRows(schema, rows, 7)).isEqualTo(expected);
+    assertThat(writeRows(schema, rows, 1)).isEqualTo(expected);
+  }
+
+  @Test
+  void usesNoSequenceValueForAnExistingRowOfOnlyKeys() throws Exception {
+    String schema =
+        CREATE_SCHEMA.formatted(
+            "text", "ALTER TABLE target ADD id serial, ADD UNIQUE (key, number, note)");
+    List<Row> rows = List.of(new Row("a", 1, "x"), new Row("a", 1, "x"), new Row("b", 2, "x"));
+    Sink<Row> sink =
+        PostgresSink.ofUpsert(server.getUrl(), "target", Row.class, "key", "number", "note");
+
+    assertThat(writeRows(schema, sink, rows, 1)).containsExactly("(a,1,x,1)", "(b,2,x,2)");
+  }
+
   private static List<String> writeRows(String schema, List<Row> rows, int batchSize)
       throws IOException, SQLException {
+    return writeRows(schema, createSink(), rows, batchSize);
+  }
+
+  /** Returns the refused records and then the table's rows. */
+  private static List<String> writeRows(
+      String schema, Sink<Row> sink, List<Row> rows, int batchSize)
+      throws IOException, SQLException {
     server.executeSql(schema);
-    Sink<Row> sink = createSink();
     ChunkBuilder builder = sink.createChunkBuilder(sink.fetchPartitionCount());
     var outcomes = new ArrayList<String>();
     long sequence = 0;

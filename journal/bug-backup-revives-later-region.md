@@ -6,6 +6,8 @@
 
 **Cause.** The replicated state kept regions that the adopted record lacked, and ignored an ended region's record of a lower version. The next leader found equal versions in the log and the store, and used the log's regions.
 
-**Fix.** `PutRegions` removes the job's other, older regions. `RecordAdoption` raises the version of an active job's ended region if the log would ignore it.
+**Fix.** `PutRegions` removes the job's other, older regions. `RecordAdoption` raises the version of an active job's ended region if the log would ignore it. The new version exceeds those of all the job's regions in the log.
 
-**Test.** `RegionUpdateTest.revivesNoRegionThatARestoredBackupLacks` and `revivesNoRegionThatARestoredLaterStoreHasRemoved`.
+**Failed attempt.** A version above only the backup's regions left a later region with a higher one, as an independent review (a model) showed.
+
+**Test.** `RegionUpdateTest.revivesNoRegionThatARestoredBackupLacks`, `revivesNoRegionWithANewerRecordThanThoseOfARestoredBackup` and `revivesNoRegionThatARestoredLaterStoreHasRemoved`.

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.api.Aggregation;
 import io.weir.api.Windows;
 import io.weir.api.store.ObjectStore;
+import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
@@ -215,6 +216,30 @@ final class RegionUpdateTest {
     restoreStore(scenario, restoreBackup);
 
     assertThat(scenario.cluster.listRecords()).hasSize(1);
+  }
+
+  @SeededTest(seedCount = 2)
+  void revivesNoRegionWithANewerRecordThanThoseOfARestoredBackup(long seed) {
+    UpdateScenario scenario = createScenario(seed);
+    scenario.submitJob(Map.of());
+    scenario.advanceClock(2000);
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    Runnable restoreBackup = scenario.cluster.store.createBackup();
+    assertThat(scenario.updateJob(Map.of(REGION_PARAMETER, "counted"))).isCompleted();
+    scenario.failingRegionName = REGION_NAME;
+    scenario.advanceClock(3000);
+    long laterVersion = JobRecord.findMaxVersion(scenario.cluster.listRecords());
+
+    restoreStore(scenario, restoreBackup);
+
+    // Each election writes the next version, until the store has that of the later region.
+    for (int electionCount = 0; electionCount < laterVersion; electionCount++) {
+      assertThat(scenario.cluster.listRecords())
+          .extracting(JobRecord::state)
+          .containsExactly(JobRecord.State.STOPPED);
+      scenario.cluster.raft.electLeader();
+      scenario.advanceClock(3000);
+    }
   }
 
   @SeededTest(seedCount = 2)

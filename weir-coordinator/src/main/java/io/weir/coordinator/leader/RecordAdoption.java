@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -118,11 +117,11 @@ final class RecordAdoption {
   private static CompletableFuture<List<Adopted>> adoptJob(
       LeaderContext context, List<JobRecord> stored, Map<String, String> errorsById) {
     // The log is ahead of a store from a backup, and would ignore a lower version.
+    String submissionId = stored.getFirst().deployment().job().getSubmissionId();
     List<JobRecord> logged =
-        stored.stream()
-            .map(record -> context.services.state().getJob(record.getJobId()))
-            .filter(Objects::nonNull)
+        context.services.state().listJobs().stream()
             .map(ReplicatedState.Job::record)
+            .filter(record -> record.deployment().job().getSubmissionId().equals(submissionId))
             .toList();
     long version = Math.max(JobRecord.findMaxVersion(stored), JobRecord.findMaxVersion(logged)) + 1;
     boolean active = stored.stream().anyMatch(JobRecord::isActive);
@@ -158,7 +157,7 @@ final class RecordAdoption {
         ignored -> {
           Optional<String> error = saved.join();
           if (error.isPresent()) {
-            errorsById.put(regions.getFirst().deployment().job().getSubmissionId(), error.get());
+            errorsById.put(submissionId, error.get());
             return List.of();
           }
           return IntStream.range(0, regions.size())

@@ -3,5 +3,6 @@
 - **Found by** an independent review of [an earlier fix](bug-consumer-moves-across-join.md) (a model).
 - **Symptom.** One update connected a sink to the source of its temporal join, and gave it a region. It received 179 of 200 rows.
 - **Cause.** `JoinPathRules` checked only the joins in the plan of the sink's new region.
-- **Open.** No fix was attempted.
+- **Fix.** The rule compares the connections of all regions (`InputGraph`).
 - **Test.** `JoinBypassTest.refusesToMoveASinkToARegionWithoutTheJoin`.
+- **Cost.** The option is needed even if no record waits.

@@ -16,7 +16,6 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.Planner;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +36,6 @@ final class JoinBypassTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedFailure("region-move-bypasses-join")
   void refusesToMoveASinkToARegionWithoutTheJoin() throws IOException {
     JobPlan previous = createPlan(null);
     var _ = createPlan(previous, "region");
@@ -45,7 +43,6 @@ final class JoinBypassTest {
   }
 
   @Test
-  @ExpectedFailure("side-output-hides-bypass")
   void refusesToMoveASinkThatKeepsASideOutput() throws IOException {
     JobPlan previous = createPlan(createPlan(null), "side-output");
     var _ = createPlan(previous);
@@ -53,13 +50,11 @@ final class JoinBypassTest {
   }
 
   @Test
-  @ExpectedFailure("side-output-hides-bypass")
   void refusesToMoveAKeyedOperatorThatKeepsASideOutput() throws IOException {
     assertRefusal(createPlan(null, "keyed", "side-output"), "keyed", "side-output", "bypass");
   }
 
   @Test
-  @ExpectedFailure("added-side-output-refused")
   void addsASideOutputToTheSinkOfRejects() throws IOException {
     JobPlan previous = createPlan(null, "rejects");
     assertThatCode(() -> createPlan(previous, "rejects", "side-output")).doesNotThrowAnyException();

@@ -32,8 +32,11 @@ public final class Retention {
   /** Precedes the name of a state: the declared defaults that its stored values depend on. */
   public static final String DEFAULTS_PREFIX = "defaults/";
 
-  /** {@code ID=COUNT} for each source and keyed operator with that many paths to a sink. */
-  public static final String PATH_COUNTS = "path-counts";
+  /** Precedes the id of a keyed operator or sink: the producer, output and port of each input. */
+  public static final String INPUTS_PREFIX = "inputs:";
+
+  /** Precedes the id of an operator in which records can wait while all channels are empty. */
+  public static final String WAITING_RECORDS_PREFIX = "waiting-records:";
 
   private static final String LAYOUT = "retention";
 
@@ -94,7 +97,8 @@ public final class Retention {
             });
   }
 
-  static JobPlan.Vertex removeEntries(JobPlan.Vertex vertex) {
+  /** Returns {@code vertex} as an earlier release stores it. */
+  public static JobPlan.Vertex removeEntries(JobPlan.Vertex vertex) {
     return vertex.withStates(vertex.states().stream().filter(schema -> !isEntry(schema)).toList());
   }
 }

@@ -111,7 +111,8 @@ public final class Planner {
     var plan = new JobPlan(List.of(vertices), edges, intervalMillis, operators, planInputRules());
     plan = RetentionCatalog.addEntries(graph, plan, previousPlan, job.parameters());
     if (previousPlan != null) {
-      JoinPathRules.checkConsumers(previousPlan, plan, job.parameters());
+      JoinPathRules.checkConsumers(
+          previousPlan, InputCatalog.describeInputs(regions), job.parameters());
     }
     return identifyDestinations(plan);
   }

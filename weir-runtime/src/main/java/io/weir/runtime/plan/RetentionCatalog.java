@@ -4,12 +4,12 @@ import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Retention;
+import io.weir.runtime.upgrade.InputGraph;
 import io.weir.runtime.upgrade.RetentionRules;
 import io.weir.runtime.upgrade.SinkRules;
 import io.weir.runtime.upgrade.StateDeclaration;
 import io.weir.runtime.upgrade.StateRules;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +24,7 @@ public final class RetentionCatalog {
   private final RetentionRules rules;
   private final List<String> stampValues;
   private final Set<String> sortedIds;
+  private final InputGraph inputs;
 
   private RetentionCatalog(
       PhysicalGraph graph, JobPlan plan, @Nullable JobPlan previous, RetentionRules rules) {
@@ -32,6 +33,7 @@ public final class RetentionCatalog {
     this.previous = previous;
     this.rules = rules;
     sortedIds = VersionOrder.findSortedOperators(graph);
+    inputs = InputCatalog.describeInputs(List.of(graph));
     stampValues = hasMergedPaths() ? List.of(Retention.MERGED_PATHS) : List.of();
   }
 
@@ -74,8 +76,8 @@ public final class RetentionCatalog {
               planned.id(), write.sink().createChunkBuilder(planned.partitionCount()).getHeader()));
       states.addAll(
           SinkRules.createEntries(planned, write.sink(), holdsJoinedRecords(head), previous));
-      states.add(Retention.createEntry(Retention.PATH_COUNTS, listPathCounts(head)));
     }
+    planned.listOperatorIds().forEach(id -> states.addAll(inputs.createEntries(id)));
     if (sortedIds.contains(planned.id())) {
       states.add(Retention.createEntry(Retention.SORTED_INPUT, List.of()));
     }
@@ -83,23 +85,6 @@ public final class RetentionCatalog {
       states.add(Retention.createEntry(Retention.STAMPS, stampValues));
     }
     return planned.withStates(states);
-  }
-
-  private List<String> listPathCounts(Node sink) {
-    var countsByNode = new HashMap<>(Map.of(sink.index(), 1L));
-    var values = new ArrayList<String>();
-    for (Node node : graph.getLogicalGraph().nodes().reversed()) {
-      Long count = countsByNode.get(node.index());
-      if (count != null) {
-        node.inputs().stream()
-            .filter(input -> !OperatorDescriptions.isVersionPort(node, input.port()))
-            .forEach(input -> countsByNode.merge(input.output().node().index(), count, Long::sum));
-        if (node.index() != sink.index() && !(node.operation() instanceof Operation.Stateless)) {
-          values.add(node.name() + "=" + count);
-        }
-      }
-    }
-    return values.stream().sorted().toList();
   }
 
   /** A reorder buffer holds the records that follow one that waits in a temporal join. */

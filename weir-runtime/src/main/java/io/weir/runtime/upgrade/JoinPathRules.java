@@ -1,107 +1,125 @@
 package io.weir.runtime.upgrade;
 
 import io.weir.protocol.job.JobPlan;
-import io.weir.protocol.job.OperatorDescription;
-import io.weir.protocol.job.OperatorDescription.Keyed;
-import io.weir.protocol.job.OperatorDescription.Kind;
-import io.weir.protocol.job.OperatorDescription.Sink;
-import io.weir.protocol.job.Retention;
 import io.weir.protocol.job.RuntimeParameters;
+import io.weir.runtime.upgrade.InputGraph.Connection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Checks that an update moves no consumer across a temporal join. The join's waiting records follow
- * the new edges, so that consumer would miss them or receive them twice.
+ * Checks that an update moves no consumer across an operator that retains records, such as a
+ * temporal join. These follow the new edges, so that consumer would miss them or receive them
+ * twice.
+ *
+ * <p>A bypass is a path to the consumer that branches off before the retaining operator. A consumer
+ * moves if it exchanges a path from one of that operator's outputs for a bypass, or the reverse.
  */
 public final class JoinPathRules {
-  private JoinPathRules() {}
+  private final InputGraph previous;
+  private final InputGraph graph;
+
+  private JoinPathRules(InputGraph previous, InputGraph graph) {
+    this.previous = previous;
+    this.graph = graph;
+  }
 
   public static void checkConsumers(
-      JobPlan previous, JobPlan plan, Map<String, String> parameters) {
+      JobPlan previous, InputGraph graph, Map<String, String> parameters) {
     if (StateRules.isAllowed(parameters, RuntimeParameters.ALLOW_DROPPED_STATE)) {
       return;
     }
-    for (OperatorDescription operator : plan.operators()) {
-      if (operator instanceof Keyed join
-          && join.kind() == Kind.TEMPORAL_JOIN
-          && previous.findOperator(join.id()) instanceof Keyed old) {
-        // The edges of a sink start at one vertex on both sides of a broadcast join.
-        boolean hasOwnVertex = join.vertexId().equals(join.id()) && old.vertexId().equals(old.id());
-        for (OperatorDescription consumer : plan.operators()) {
-          if (consumer instanceof Sink && !hasOwnVertex) {
-            checkPathCounts(previous, plan, old, consumer.id());
-          } else if (consumer instanceof Sink || consumer instanceof Keyed) {
-            checkConsumer(previous, plan, old, consumer.id());
+    var rules = new JoinPathRules(new StoredInputs(previous, graph).readGraph(), graph);
+    graph
+        .inputsById()
+        .forEach(
+            (id, inputs) ->
+                inputs.stream()
+                    .map(Connection::port)
+                    .distinct()
+                    .forEach(port -> rules.checkConsumer(id, port)));
+  }
+
+  private void checkConsumer(String id, int port) {
+    Map<Connection, Long> oldPaths = previous.countPaths(id, port, null);
+    Map<Connection, Long> newPaths = graph.countPaths(id, port, null);
+    for (String retainingId : previous.inputsById().keySet()) {
+      if (!previous.retainingIds().contains(retainingId)) {
+        continue;
+      }
+      Map<String, Long> oldOutputs = countByOutput(oldPaths, retainingId);
+      Map<String, Long> newOutputs = countByOutput(newPaths, retainingId);
+      if (oldOutputs.equals(newOutputs)) {
+        continue;
+      }
+      Map<Connection, Long> oldBypasses = countBypasses(previous, id, port, retainingId);
+      Map<Connection, Long> newBypasses = countBypasses(graph, id, port, retainingId);
+      // With another filter function, an existing bypass can replace the last path.
+      if ((newOutputs.isEmpty() && !newBypasses.isEmpty())
+          || (hasHigherCount(oldOutputs, newOutputs) && hasHigherCount(newBypasses, oldBypasses))) {
+        throw createRefusal(id, retainingId, true);
+      }
+      if (hasHigherCount(newOutputs, oldOutputs) && hasHigherCount(oldBypasses, newBypasses)) {
+        throw createRefusal(id, retainingId, false);
+      }
+    }
+  }
+
+  private static Map<String, Long> countByOutput(Map<Connection, Long> paths, String producerId) {
+    var counts = new HashMap<String, Long>();
+    paths.forEach(
+        (connection, count) -> {
+          if (connection.producerId().equals(producerId)) {
+            counts.merge(connection.output(), count, Long::sum);
           }
-        }
-      }
-    }
+        });
+    return counts;
   }
 
-  private static void checkConsumer(JobPlan previous, JobPlan plan, Keyed join, String id) {
-    Set<String> oldIds = collectUpstreamIds(previous, id);
-    Set<String> newIds = collectUpstreamIds(plan, id);
-    if (oldIds.contains(join.id()) != newIds.contains(join.id())
-        && join.ports().getFirst().upstreamIds().stream()
-            .anyMatch(inputId -> oldIds.contains(inputId) && newIds.contains(inputId))) {
-      throw createRefusal(id, join, oldIds.contains(join.id()));
-    }
+  /** Returns the number of bypasses in {@code inputs}, by their first connection. */
+  private Map<Connection, Long> countBypasses(
+      InputGraph inputs, String id, int port, String retainingId) {
+    var passed = new HashSet<>(previous.countPaths(retainingId, 0, null).keySet());
+    passed.addAll(previous.countPaths(retainingId, 1, null).keySet());
+    Map<Connection, Long> counts = inputs.countPaths(id, port, retainingId);
+    counts.keySet().removeIf(connection -> !startsBypass(connection, id, passed));
+    return counts;
   }
 
-  /** A path that is added or removed, unlike one that moves, also changes its inputs' counts. */
-  private static void checkPathCounts(JobPlan previous, JobPlan plan, Keyed join, String sinkId) {
-    int joinChange =
-        Long.signum(
-            getPathCount(plan, join.id(), sinkId) - getPathCount(previous, join.id(), sinkId));
-    for (String inputId : join.ports().getFirst().upstreamIds()) {
-      long oldCount = getPathCount(previous, inputId, sinkId);
-      long newCount = getPathCount(plan, inputId, sinkId);
-      if (joinChange != 0
-          && oldCount > 0
-          && newCount > 0
-          && Long.signum(newCount - oldCount) != joinChange) {
-        throw createRefusal(sinkId, join, joinChange < 0);
-      }
-    }
+  /**
+   * A keyed operator can emit one record to several outputs, whereas a source either accepts or
+   * rejects it.
+   *
+   * @param passed the connections on which the retained records have arrived
+   */
+  private boolean startsBypass(Connection connection, String consumerId, Set<Connection> passed) {
+    boolean fromSource = previous.listInputs(connection.producerId()).isEmpty();
+    return passed.stream()
+            .anyMatch(
+                other ->
+                    other.producerId().equals(connection.producerId())
+                        && (!fromSource || other.output().equals(connection.output())))
+        && (connection.consumerId().equals(consumerId)
+            || passed.stream()
+                .noneMatch(other -> other.producerId().equals(connection.consumerId())));
   }
 
-  private static long getPathCount(JobPlan plan, String operatorId, String sinkId) {
-    for (String value : Retention.listValues(plan, sinkId, Retention.PATH_COUNTS)) {
-      int separatorIndex = value.lastIndexOf('=');
-      if (value.substring(0, separatorIndex).equals(operatorId)) {
-        return Long.parseLong(value.substring(separatorIndex + 1));
-      }
-    }
-    return 0;
+  private static <K> boolean hasHigherCount(Map<K, Long> counts, Map<K, Long> otherCounts) {
+    return counts.entrySet().stream()
+        .anyMatch(entry -> entry.getValue() > otherCounts.getOrDefault(entry.getKey(), 0L));
   }
 
-  private static IllegalArgumentException createRefusal(
-      String id, Keyed join, boolean missesRecords) {
+  private IllegalArgumentException createRefusal(
+      String id, String retainingId, boolean missesRecords) {
+    boolean isJoin = previous.listInputs(retainingId).getLast().port() == InputGraph.VERSION_PORT;
     return new IllegalArgumentException(
-        "cannot update operator %s, because it would %s the records that wait in join %s: keep its input, or pass --allow-dropped-state once the versions have passed all records"
-            .formatted(id, missesRecords ? "miss" : "repeat", join.id()));
-  }
-
-  private static Set<String> collectUpstreamIds(JobPlan plan, String id) {
-    var ids = new HashSet<String>();
-    if (plan.findOperator(id) instanceof Keyed keyed) {
-      keyed.ports().forEach(port -> ids.addAll(port.upstreamIds()));
-      return ids;
-    }
-    int vertexIndex = plan.findVertex(id);
-    for (JobPlan.Edge edge : plan.edges()) {
-      if (edge.targetVertex() == vertexIndex) {
-        String producerId = plan.vertices().get(edge.sourceVertex()).id();
-        ids.add(producerId);
-        if (plan.findOperator(producerId) instanceof Keyed producer) {
-          producer.ports().stream()
-              .limit(producer.kind() == Kind.TEMPORAL_JOIN ? 1 : producer.ports().size())
-              .forEach(port -> ids.addAll(port.upstreamIds()));
-        }
-      }
-    }
-    return ids;
+        "cannot update operator %s, because it would %s the records that wait in %s %s: keep its input, or pass --allow-dropped-state %s"
+            .formatted(
+                id,
+                missesRecords ? "miss" : "repeat",
+                isJoin ? "join" : "operator",
+                retainingId,
+                isJoin ? "once the versions have passed all records" : "to accept that"));
   }
 }

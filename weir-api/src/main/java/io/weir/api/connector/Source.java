@@ -66,6 +66,23 @@ public interface Source<T> {
   }
 
   /**
+   * Returns the position that skips the backlog of {@code partition}. It differs from {@code
+   * endOffset}, a result of {@link #fetchOffsetRange}, if that lies inside a record. May block.
+   */
+  default long findRecordBoundary(int partition, long endOffset) throws IOException {
+    return endOffset;
+  }
+
+  /**
+   * Returns the {@link SourceReader#getLogIdentity} of every partition before its first read, or an
+   * empty list. A partition is restored with it until a checkpoint has its position. Called when
+   * the source is first planned; may block.
+   */
+  default List<String> fetchInitialIdentities() throws IOException {
+    return List.of();
+  }
+
+  /**
    * Returns this source, adapted to the {@code otherSources} of its job. Two that read one log must
    * not overwrite each other's acknowledgments. Performs no I/O.
    */

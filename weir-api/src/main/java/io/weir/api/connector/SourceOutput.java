@@ -41,6 +41,16 @@ public interface SourceOutput<T> {
   }
 
   /**
+   * Returns false while the next checkpoint can have a snapshot that another task took before
+   * {@code partition} was added. A reader whose partitions can take over each other's records waits
+   * for true, so that {@link SourceReader#getLogIdentity} of their former owner prevents the
+   * commit. The runtime schedules the next poll.
+   */
+  default boolean mayStartPartition(int partition) {
+    return true;
+  }
+
+  /**
    * Sets a partition's position without a record: its resolved start, or past aborted and control
    * records.
    */

@@ -2,6 +2,7 @@ package io.weir.connector.file;
 
 import io.weir.api.io.MalformedRecordException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,20 @@ final class BlockReader {
               throw new MalformedRecordException(CsvRows.INVALID_QUOTE);
             }));
     return line;
+  }
+
+  /** Returns the offset after the last complete row that starts before {@code endOffset}. */
+  <T> long skipRows(BlockParser<T> parser, long startOffset, long endOffset) throws IOException {
+    long offset = startOffset;
+    for (boolean progressed = true; progressed && offset < endOffset; ) {
+      Block lines = readLines(offset);
+      var block =
+          new Block(lines.array(), (int) Math.min(lines.length(), endOffset - offset), false);
+      int length = parseRows(parser, block, offset, new ArrayList<>()).length();
+      offset += length;
+      progressed = length > 0 || searching;
+    }
+    return offset;
   }
 
   /** Returns the search for the row at {@code offset} once its result is final. */

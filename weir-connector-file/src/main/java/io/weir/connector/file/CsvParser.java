@@ -66,7 +66,7 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
           return row.start();
         }
         throw new IOException(
-            "a further header has another delimiter or its columns in other positions than the first: move it and its rows to a file of their own. If the row is a record, change a value that equals a column name");
+            "a further header has another delimiter or its columns in other positions than the first: give it and its rows the layout of the first, or in a followed directory move them to a file of their own. If this file gets shorter, then run `weir job repair accept-log` for its partition. If the row is a record, change a value that equals a column name");
       }
       Decoder<T> decoder = selectDecoder(row, block, further != null);
       if (decoder != null) {

@@ -113,6 +113,10 @@ final class FileReader<T extends Record> implements SourceReader<T> {
     }
     for (int count = partitions.size(); count > 0; count--) {
       FilePartition<T> partition = partitions.getFirst();
+      if (!output.mayStartPartition(partition.getIndex())) {
+        partitions.add(partitions.removeFirst());
+        continue;
+      }
       boolean progressed = partition.hasRows() || partition.readRows(recheckBudget);
       partition.emitRows(output);
       if (!partition.hasRows()) {

@@ -5,9 +5,11 @@ import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceReader;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -71,7 +73,7 @@ public final class FileSource<T extends Record> implements Source<T> {
     }
     List<Path> files = listing.files();
     for (Path file : files) {
-      new FilePartition<>(0, new TextFile(file, following), format, 0, "").checkHeader();
+      createUnreadPartition(file).checkHeader();
     }
     return files.size();
   }
@@ -85,6 +87,38 @@ public final class FileSource<T extends Record> implements Source<T> {
   public Optional<OffsetRange> fetchOffsetRange(int partition) throws IOException {
     var file = new TextFile(selectFile(listFiles(), partition), following);
     return Optional.of(new OffsetRange(0, file.findEndOffset()));
+  }
+
+  /** A quoted value can span lines, so the last line break can lie inside an incomplete row. */
+  @Override
+  public long findRecordBoundary(int partition, long endOffset) throws IOException {
+    if (!following) {
+      return endOffset;
+    }
+    var file = new TextFile(selectFile(listFiles(), partition), true);
+    try {
+      int textStart = file.findTextStart();
+      BlockParser<T> parser =
+          format.createParser(file.readBlock(textStart, BlockReader.BLOCK_BYTES));
+      // A quote that is open only because the scan starts inside a row exceeds the record limit.
+      long startOffset =
+          Math.max((long) textStart + parser.getHeaderLength(), endOffset - 2L * MAX_RECORD_BYTES);
+      return new BlockReader(file).skipRows(parser, Math.min(startOffset, endOffset), endOffset);
+    } catch (FileSystemException exception) {
+      throw exception;
+    } catch (IOException _) {
+      // The repair must be able to skip content that fails the job.
+      return endOffset;
+    }
+  }
+
+  @Override
+  public List<String> fetchInitialIdentities() throws IOException {
+    var identities = new ArrayList<String>();
+    for (Path file : listFiles()) {
+      identities.add(createUnreadPartition(file).getLogIdentity());
+    }
+    return identities;
   }
 
   @Override
@@ -114,6 +148,10 @@ public final class FileSource<T extends Record> implements Source<T> {
 
   FileTime fetchModifiedTime() throws IOException {
     return Files.getLastModifiedTime(path);
+  }
+
+  private FilePartition<T> createUnreadPartition(Path file) {
+    return new FilePartition<>(0, new TextFile(file, following), format, 0, "");
   }
 
   private List<Path> listFiles() throws IOException {

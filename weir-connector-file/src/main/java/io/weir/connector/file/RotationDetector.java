@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Refuses a new file that has taken over the content of a listed one, whichever task reads that.
- * Its task fails too, but may have taken its snapshot of the checkpoint that would repeat the rows.
+ * Its task fails only if it has seen that content, and cannot name the new file.
  */
 final class RotationDetector {
   private static final int TAIL_BYTES = 1024;
@@ -78,7 +78,11 @@ final class RotationDetector {
       var current = new Sample(version, computeTailChecksum(file, version.sizeBytes()));
       if (earlier != null) {
         boolean extended = earlier.isContainedIn(file);
-        if (!extended || !earlier.hasFileKey(version)) {
+        // A longer replacement is how rsync appends. If it is a rotation, the file's own task
+        // fails.
+        if (!extended
+            || (!earlier.hasFileKey(version)
+                && version.sizeBytes() == earlier.version().sizeBytes())) {
           replacements.put(partition, new Replacement(earlier, extended));
         }
       }

@@ -10,7 +10,6 @@ import io.weir.api.connector.InvalidPositionException;
 import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.SourceReader;
 import io.weir.codec.json.JsonNaming;
-import io.weir.testing.ExpectedFailure;
 import io.weir.testing.connector.RecordingOutput;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -149,41 +148,6 @@ final class ChangedFileTest {
   }
 
   @Test
-  @ExpectedFailure("truncation-beyond-position")
-  void failsTheNextAttemptAfterATruncationBeforeTheFirstCheckpoint() throws IOException {
-    Files.writeString(getFile(), formatRows(0, ROW_COUNT));
-    SourceReader<Row> reader = openReader();
-    reader.pollRecords(output);
-    Files.writeString(getFile(), formatRows(0, ROW_COUNT - 1));
-    reader.close();
-
-    assertThatThrownBy(() -> readToEnd(openReader())).hasMessageContaining("was truncated");
-  }
-
-  @Test
-  @ExpectedFailure("rotation-repeats-file")
-  void refusesAFileThatWasRotatedBeforeTheFirstListing() throws IOException {
-    snapshotFirstPartition();
-    Files.move(getFile(), directory.resolve("rows.jsonl.1"));
-    Files.createFile(getFile());
-
-    assertRefusesSecondPartition(createSource().createReader(TestFiles.CONTEXT, () -> {}));
-  }
-
-  @Test
-  @ExpectedFailure("rotation-repeats-file")
-  void refusesTheCopyOfATruncatedFileThatWasEmptyAtTheLastListing() throws IOException {
-    Files.createFile(getFile());
-    SourceReader<Row> pausedReader = createSource().createReader(TestFiles.CONTEXT, () -> {});
-    pausedReader.pollRecords(output);
-    snapshotFirstPartition();
-    Files.copy(getFile(), directory.resolve("rows.jsonl.1"));
-    Files.writeString(getFile(), "");
-
-    assertRefusesSecondPartition(pausedReader);
-  }
-
-  @Test
   void acceptsANewFileWithTheContentOfAnExtendedOne() throws IOException {
     Files.createFile(directory.resolve("earlier.jsonl"));
     Files.writeString(getFile(), formatRows(0, 10));
@@ -197,7 +161,6 @@ final class ChangedFileTest {
   }
 
   @Test
-  @ExpectedFailure("reused-inode-fails-job")
   void acceptsANewFileWithTheInodeAndHeaderOfAnExtendedOne() throws IOException {
     Path file = Files.writeString(directory.resolve("a.csv"), "id\n");
     var detector = new RotationDetector();
@@ -211,7 +174,6 @@ final class ChangedFileTest {
   }
 
   @Test
-  @ExpectedFailure("advised-csv-repair-refused")
   void acceptsTheAdvisedRepairOfAFurtherCsvHeader() throws IOException {
     String firstPart = "id,note\n0,a\n";
     String secondPart = "note,id\nb,1\n";
@@ -223,17 +185,33 @@ final class ChangedFileTest {
     reader.pollRecords(csvOutput);
     String identity = reader.getLogIdentity(0);
     assertThatThrownBy(() -> reader.pollRecords(csvOutput))
-        .hasMessageContaining("a file of their own");
+        .hasMessageContainingAll("a file of their own", "accept-log");
     Files.writeString(file, firstPart);
     Files.writeString(directory.resolve("b.csv"), secondPart);
     SourceReader<NoteRow> restoredReader = source.createReader(TestFiles.CONTEXT, () -> {});
 
-    assertThatCode(
-            () -> {
-              restoredReader.restorePartition(0, firstPart.length(), identity);
-              restoredReader.pollRecords(csvOutput);
-            })
-        .doesNotThrowAnyException();
+    restoredReader.restorePartition(0, firstPart.length(), identity);
+    assertThatThrownBy(() -> restoredReader.pollRecords(csvOutput))
+        .hasMessageContaining("accept-log");
+
+    // accept-log restores the offset without the identity.
+    SourceReader<NoteRow> repairedReader = source.createReader(TestFiles.CONTEXT, () -> {});
+    repairedReader.addPartition(0, firstPart.length());
+    repairedReader.addPartition(1, SourceReader.EARLIEST_OFFSET);
+    repairedReader.pollRecords(csvOutput);
+    assertThat(csvOutput.listValues()).containsExactly(new NoteRow(0, "a"), new NoteRow(1, "b"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40_000})
+  void resolvesTheLatestOffsetToTheStartOfAnIncompleteRow(int rowCount) throws IOException {
+    String backlog = "id,note\n" + ("0,\"" + "x".repeat(1000) + "\n\"\n").repeat(rowCount);
+    Path file = Files.writeString(directory.resolve("a.csv"), backlog + "1,\"a\n");
+    FileSource<NoteRow> source = FileSource.followFiles(directory, FileFormat.ofCsv(NoteRow.class));
+    assertThat(source.findRecordBoundary(0, Files.size(file))).isEqualTo(backlog.length());
+
+    Files.writeString(file, "2,b\"\n", APPEND);
+    assertThat(source.findRecordBoundary(0, Files.size(file))).isEqualTo(Files.size(file));
   }
 
   @Test
@@ -258,23 +236,6 @@ final class ChangedFileTest {
     assertThat(output.errors).isEmpty();
     assertThat(output.listValues())
         .isEqualTo(IntStream.range(0, rowCount).mapToObj(Row::new).toList());
-  }
-
-  private void snapshotFirstPartition() throws IOException {
-    Files.writeString(getFile(), formatRows(0, 10));
-    SourceReader<Row> reader = openReader();
-    readToEnd(reader);
-    var _ = reader.getLogIdentity(0);
-  }
-
-  private void assertRefusesSecondPartition(SourceReader<Row> reader) {
-    assertThatThrownBy(
-            () -> {
-              reader.addPartition(1, SourceReader.EARLIEST_OFFSET);
-              readToEnd(reader);
-              var _ = reader.getLogIdentity(1);
-            })
-        .hasMessageContaining("rows.jsonl was replaced");
   }
 
   private void replaceFile(String text) throws IOException {

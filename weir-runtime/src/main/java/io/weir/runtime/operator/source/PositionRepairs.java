@@ -206,7 +206,11 @@ final class PositionRepairs {
       return requested;
     }
     if (requested == Repair.LATEST_OFFSET) {
-      return range.endOffset();
+      try {
+        return source.findRecordBoundary(position.partition(), range.endOffset());
+      } catch (IOException exception) {
+        throw createFetchFailure("the end of partition=" + position.partition(), exception);
+      }
     }
     if (requested == Repair.SKIP_REMOVED_OFFSET) {
       return Math.max(position.nextOffset(), range.startOffset());

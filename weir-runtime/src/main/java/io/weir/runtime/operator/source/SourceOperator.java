@@ -53,6 +53,11 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private @Nullable TemporalJoinOperator fusedOperator;
   private long time = Times.UNKNOWN;
 
+  /** The size of {@link #partitions} at the restore or the latest snapshot. */
+  private int snapshotPartitionCount;
+
+  private boolean partitionAwaitsSnapshot;
+
   public SourceOperator(SourceSetup setup) {
     Operation.Read<Object> read = setup.read();
     this.context = setup.context();
@@ -94,6 +99,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     floor = TimestampFloor.restoreFloor(context, time, eventTime.latenessMillis());
     emitter.setFloor(floor);
     lastPartition = partitions.getFirst();
+    snapshotPartitionCount = partitions.size();
   }
 
   /** Connects the broadcast join in this task, whose first input this source is. */
@@ -142,6 +148,15 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   @Override
   public boolean shouldDeferRecord(int partition, long timestamp) {
     return deferral.shouldDefer(Math.max(timestamp, getPartition(partition).logTime));
+  }
+
+  /** One checkpoint is in flight at a time, so all snapshots of the next follow this task's. */
+  @Override
+  public boolean mayStartPartition(int partition) {
+    boolean inSnapshot = partition / parallelism < snapshotPartitionCount;
+    boolean mayStart = inSnapshot || parallelism == 1;
+    partitionAwaitsSnapshot |= !mayStart;
+    return mayStart;
   }
 
   @Override
@@ -200,7 +215,8 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   /** Checkpoints deliver the limits that end a pause. */
   @Override
   public boolean needsSnapshot() {
-    return (shared != null && shared.needsSnapshot())
+    return partitionAwaitsSnapshot
+        || (shared != null && shared.needsSnapshot())
         || (sequential != null && sequential.needsSnapshot())
         || alignment.mustPause(time);
   }
@@ -223,6 +239,11 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   @Override
   public void writeSnapshot(SnapshotWriter snapshot) {
     positions.writeSnapshot(snapshot, time);
+    snapshotPartitionCount = partitions.size();
+    if (partitionAwaitsSnapshot) {
+      partitionAwaitsSnapshot = false;
+      context.wakeUp().run();
+    }
     deferral.handleSnapshot();
     storedJumps.writeRuns(partitions, snapshot);
     emitter.spilled.writeSnapshot(snapshot);

@@ -1,0 +1,245 @@
+package io.weir.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.Graph;
+import io.weir.api.Parameters;
+import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.Source;
+import io.weir.api.connector.SourceOutput;
+import io.weir.api.connector.SourceReader;
+import io.weir.connector.file.FileFormat;
+import io.weir.connector.file.FileSource;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Repair;
+import io.weir.testing.ExpectedFailure;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Changes an input file at a time at which no checkpoint can show the change. */
+final class ChangedInputTest {
+  record Row(int id) {}
+
+  private static final FileFormat<Row> FORMAT = FileFormat.ofCsv(Row.class);
+
+  @TempDir Path directory;
+  @TempDir Path inputDirectory;
+  private final List<Runnable> wakeUps = new ArrayList<>();
+  private final int[] snapshotCounts = new int[3];
+  private EventQueue queue;
+  private ScriptedLog log;
+  private ExpectedOutput expected;
+  private SimulatedCluster cluster;
+  private boolean storesFinishedIdentity = true;
+  private int partitionCount;
+
+  /** The snapshots of partition 1 up to this count behave as if they preceded the rotation. */
+  private int staleSnapshotCount;
+
+  private String staleIdentity = "";
+
+  @SeededTest(seedCount = 3)
+  void commitsNoRowOfAFileThatIsRotatedBetweenTwoSnapshots(long seed) throws IOException {
+    Files.writeString(inputDirectory.resolve("a.csv"), "id\n0\n");
+    Path file = Files.createFile(inputDirectory.resolve("b.csv"));
+    startJob(seed, FileSource.followFiles(inputDirectory, FORMAT));
+    waitForRow(0);
+    Files.writeString(file, "id\n1\n");
+    waitForRow(1);
+
+    staleSnapshotCount = snapshotCounts[0] + 1;
+    Files.copy(file, inputDirectory.resolve("b.csv.1"));
+    Files.writeString(file, "");
+    partitionCount = 3;
+    wakeUps.forEach(Runnable::run);
+
+    // The sink fails the test if it publishes row 1 again.
+    waitUntil(() -> findFailure().contains("b.csv was"));
+    int attempt = cluster.getLastRecord().deployment().attempt();
+    waitUntil(() -> cluster.getLastRecord().deployment().attempt() > attempt + 1);
+  }
+
+  @SeededTest(seedCount = 3)
+  void readsAFileThatIsAddedToAnIdleJob(long seed) throws IOException {
+    Files.writeString(inputDirectory.resolve("a.csv"), "id\n0\n");
+    Files.createFile(inputDirectory.resolve("b.csv"));
+    startJob(seed, FileSource.followFiles(inputDirectory, FORMAT));
+    waitForRow(0);
+    Files.writeString(inputDirectory.resolve("c.csv"), "id\n1\n");
+    partitionCount = 3;
+    long startMillis = queue.getMillis();
+    waitForRow(1);
+
+    assertThat(queue.getMillis() - startMillis).isLessThan(1000);
+  }
+
+  @Test
+  @ExpectedFailure("truncation-beyond-position")
+  void failsEachAttemptAfterATruncationBeforeTheFirstCheckpoint() throws IOException {
+    Path file = Files.writeString(inputDirectory.resolve("a.csv"), "id\n0\n1\n");
+    startJob(1, FileSource.readOnce(inputDirectory, FORMAT));
+    assertThat(snapshotCounts[0]).isZero();
+    Files.writeString(file, "id\n0\n");
+    waitUntil(() -> cluster.getLastRecord().deployment().attempt() > 2);
+    assertThat(findFailure()).contains("was truncated from 7 to sizeBytes=5");
+
+    var repair = new Repair(0, Repair.Action.ACCEPT_LOG, "files", null, null, null);
+    var _ = cluster.callLeader(leader -> leader.repairJob("job", repair));
+    waitForRow(0);
+    assertThat(updateJob()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("finished-file-replaced")
+  void failsAtAFinishedFileThatWasReplacedBeforeTheUpgrade() throws IOException {
+    storesFinishedIdentity = false;
+    Path file = Files.writeString(inputDirectory.resolve("a.csv"), "id\n0\n");
+    startJob(1, FileSource.readOnce(inputDirectory, FORMAT));
+    waitForRow(0);
+    Files.writeString(file, "id\n1\n");
+
+    assertThat(updateJob()).isFalse();
+  }
+
+  /** Returns once the job is planned, before its tasks start. */
+  private void startJob(long seed, Source<Row> source) {
+    queue = new EventQueue(seed);
+    log = new ScriptedLog(queue);
+    log.addPartition();
+    expected = new ExpectedOutput(queue, "sink");
+    cluster =
+        new SimulatedCluster(
+            queue,
+            directory,
+            (_, commits, _) ->
+                new CheckedJob() {
+                  final SimulatedSink sink = new SimulatedSink(queue, commits, expected, () -> {});
+
+                  @Override
+                  public void buildGraph(Graph graph, Parameters parameters) {
+                    graph
+                        .readFrom("files", wrapSource(source))
+                        .map(String.class, row -> "row/" + row.id())
+                        .union(
+                            graph
+                                .readFrom("input", log)
+                                .map(String.class, item -> "item/" + item.id()))
+                        .writeTo("sink", sink);
+                  }
+                });
+    cluster.expectedErrors.add("InvalidPositionException");
+    queue.scheduleAfterMillis(600, () -> {});
+    waitUntil(() -> queue.getMillis() >= 600);
+    var spec = new JobSpec("", 0, "job", "", Map.of(), List.of(), 2);
+    var _ = cluster.callLeader(leader -> leader.submitJob(spec));
+    waitUntil(() -> !cluster.listRecords().isEmpty());
+  }
+
+  /** The reader's timer uses the real clock, so the test wakes the tasks instead. */
+  @SuppressWarnings("unchecked")
+  private Source<Row> wrapSource(Source<Row> source) {
+    return createProxy(
+        Source.class,
+        (proxy, method, arguments) ->
+            switch (method.getName()) {
+              case "withOtherSources" -> proxy;
+              case "createReader" -> {
+                wakeUps.add((Runnable) arguments[1]);
+                var context = (ConnectorContext) arguments[0];
+                yield wrapReader(source.createReader(context, () -> {}));
+              }
+              default -> invokeMethod(source, method, arguments);
+            });
+  }
+
+  private SourceReader<?> wrapReader(SourceReader<Row> reader) {
+    var partitions = new ArrayList<Object>();
+    return createProxy(
+        SourceReader.class,
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "addPartition", "restorePartition" -> {
+                partitions.add(arguments[0]);
+                yield invokeMethod(reader, method, arguments);
+              }
+              case "pollRecords" -> {
+                if (partitions.contains(1) && staleSnapshotCount > 0) {
+                  yield false;
+                }
+                ((SourceOutput<?>) arguments[0]).updatePartitionCount(partitionCount);
+                yield invokeMethod(reader, method, arguments);
+              }
+              case "getLogIdentity" -> getLogIdentity(reader, (Integer) arguments[0]);
+              case "getFinishedIdentity" ->
+                  storesFinishedIdentity ? invokeMethod(reader, method, arguments) : "";
+              default -> invokeMethod(reader, method, arguments);
+            });
+  }
+
+  private String getLogIdentity(SourceReader<Row> reader, int partition) throws IOException {
+    snapshotCounts[partition]++;
+    if (partition != 1) {
+      return reader.getLogIdentity(partition);
+    }
+    if (snapshotCounts[partition] > staleSnapshotCount) {
+      staleIdentity = reader.getLogIdentity(partition);
+    }
+    return staleIdentity;
+  }
+
+  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  private static Object invokeMethod(Object target, Method method, Object[] arguments)
+      throws Throwable {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException exception) {
+      throw exception.getCause();
+    }
+  }
+
+  /** Returns true if the updated job publishes a further item, and false if it fails. */
+  private boolean updateJob() {
+    int attempt = cluster.getLastRecord().deployment().attempt();
+    var _ = cluster.callLeader(leader -> leader.updateJob("job", spec -> spec));
+    waitUntil(() -> cluster.getLastRecord().deployment().attempt() > attempt);
+    int itemId = log.appendItem(0).id();
+    expected.addLine("item/" + itemId, "item", itemId);
+    waitUntil(
+        () ->
+            expected.isComplete()
+                || cluster.getLastRecord().errors().stream()
+                    .anyMatch(failure -> failure.attempt() > attempt));
+    return expected.isComplete();
+  }
+
+  private String findFailure() {
+    return cluster.getLastRecord().errors().stream()
+        .map(failure -> failure.error().message())
+        .findFirst()
+        .orElse("");
+  }
+
+  private void waitForRow(int id) {
+    expected.addLine("row/" + id, "row/" + id, 0);
+    wakeUps.forEach(Runnable::run);
+    waitUntil(expected::isComplete);
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    assertThat(queue.runUntil(300_000, condition)).as(cluster::describeProgress).isTrue();
+  }
+}

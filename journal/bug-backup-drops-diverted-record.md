@@ -6,6 +6,13 @@
 
 **Cause.** The destination's progress covers the record's chunk, so `ProgressCheck.checkSequence` releases it. Only the later store had the diverted record.
 
-**Still open.** No fix was attempted. Publishing the chunk again would repeat its accepted records, so each connector's progress format would have to list the diverted ones.
+**Fix.** A claim that may divert records stores their range of chunks in the progress (`ProgressMetadata`), after a marker in the store.
+A shard whose store lacks that marker does not release such a chunk (`MetadataClaim`). It stops, and after `reset-sink` publishes the chunk again, so the record is refused and diverted again.
 
-**Test.** The expected failure `SinkProgressSimulationTest.divertsARecordAgainAfterABackupIsRestored`.
+**Failed attempt.** With only the range's end, the reset also repeated chunks that were published before the backup.
+
+**Tests.** `SinkProgressSimulationTest.divertsARecordAgainAfterABackupIsRestored` and `stopsAtADiversionThatTheStoreLacks`, and `SinkContract.keepsTheMetadataOfTheLastClaim`.
+The first now expects the output since the backup exactly once more. As an expected failure, it had forbidden that repetition.
+
+**Cost.** The accepted records of those chunks repeat, like all output since the backup. Another cluster also stops at a savepoint's chunks that were published with diversions, since its store lacks the marker too.
+Each connector's progress gains a text, which a custom `ClaimableSink` must store. After a shard's first diversion, each claim lists one marker.

@@ -8,9 +8,9 @@
 
 **Fix.** `ProgressCheck.checkSavepointOutput` compares them before the first claim, and the job stops until the destination is restored or `reset-sink` runs.
 
-**Still open.** A job with another name reads only the progress of that name, and a sink that is not a `ClaimableSink` shows only the job's own.
-Reading the original's takes a claim or a writer in its name, which can fence it while it still runs. That was not attempted.
+That first fix missed a job with another name, and a sink that is not a `ClaimableSink`. `ShardClaimer.checkSavepointOutput` now reads the original's progress for them, by a withdrawn claim under its name or a writer with its id.
 
-**Tests.** `SinkProgressSimulationTest.stopsAPermittedRepetitionAtLostOutput`, and the expected failure `stopsAPermittedRepetitionWithoutThePredecessorsProgress`.
+**Tests.** `SinkProgressSimulationTest.stopsAPermittedRepetitionAtLostOutput` and `stopsAPermittedRepetitionWithoutThePredecessorsProgress`, and `continuesAPermittedRepetitionInACompleteOrNewDestination` against needless stops.
 
-**Cost.** The first claim may search the destination's history.
+**Cost.** The first claim may search the destination's history. If the original still runs, its Kafka or custom writer may have to reconnect. In a new Kafka destination, the read creates an empty progress topic with the original's name.
+A staging destination with older progress under that name needs `reset-sink`. A destination without any progress of the original still counts as a new one, which the option permits.

@@ -87,6 +87,20 @@ final class ExpectedOutput {
     }
   }
 
+  /** Returns an action after which each line that is published meanwhile is expected again. */
+  Runnable createBackup() {
+    var remainingCounts = new HashMap<String, Integer>();
+    lines.forEach((text, line) -> remainingCounts.put(text, line.remainingCount));
+    var savedPositions = new HashMap<>(lastPositions);
+    int savedMissingCount = missingCount;
+    return () -> {
+      remainingCounts.forEach((text, count) -> lines.get(text).remainingCount = count);
+      lastPositions.clear();
+      lastPositions.putAll(savedPositions);
+      missingCount = savedMissingCount;
+    };
+  }
+
   boolean isPublished(String text) {
     return lines.get(text).remainingCount == 0;
   }

@@ -40,8 +40,8 @@ final class SimulatedSink implements ClaimableSink<String> {
     final Map<String, SinkProgress> progressByName = new HashMap<>();
     final Map<Long, SinkProgress> progressByJob = new HashMap<>();
 
-    void recordProgress(ConnectorContext context, long sequence) {
-      var progress = new SinkProgress(context.jobSequence(), context.attempt(), sequence);
+    void recordProgress(ConnectorContext context, long sequence, String metadata) {
+      var progress = new SinkProgress(context.jobSequence(), context.attempt(), sequence, metadata);
       progressByName.put(context.jobName(), progress);
       progressByJob.put(context.jobSequence(), progress);
     }
@@ -196,7 +196,8 @@ final class SimulatedSink implements ClaimableSink<String> {
     long publishedSequence =
         claim.resolveSequence(
             shard.progressByName.get(context.jobName()), shard.progressByJob::get);
-    shard.recordProgress(context, publishedSequence);
+    String metadata = claim.createMetadata();
+    shard.recordProgress(context, publishedSequence, metadata);
     SinkWriter writer =
         new SinkWriter() {
           private List<byte[]> prepared = List.of();
@@ -239,7 +240,7 @@ final class SimulatedSink implements ClaimableSink<String> {
             Stream.concat(prepared.stream(), chunks.stream().skip(prepared.size()))
                 .forEach(SimulatedSink.this::checkChunk);
             prepared = List.of();
-            shard.recordProgress(context, lastSequence);
+            shard.recordProgress(context, lastSequence, metadata);
             available &= !failsAfterPublication;
             checkAvailable();
             faults.injectFault();

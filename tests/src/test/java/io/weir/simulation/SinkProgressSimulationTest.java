@@ -467,20 +467,65 @@ final class SinkProgressSimulationTest {
     assertExactOutput();
   }
 
-  @Test
-  @ExpectedFailure("repeated-output-accepts-gap")
-  void stopsAPermittedRepetitionWithoutThePredecessorsProgress() {
-    MemoryStore savepoint = loseOutputBeforeSavepoint(0, false);
+  @ParameterizedTest
+  @CsvSource({"job, false", "renamed, false", "renamed, true"})
+  void stopsAPermittedRepetitionWithoutThePredecessorsProgress(String name, boolean claimable) {
+    MemoryStore savepoint = loseOutputBeforeSavepoint(0, claimable);
     long lineCount = job.sink.lineCount;
 
-    restoreJob("job", savepoint);
+    restoreJob(name, savepoint);
     runFor(5000);
 
     assertThat(job.sink.lineCount).isEqualTo(lineCount);
+    assertStopped("has gone back", "reset-sink " + name);
+    var reset = new Repair(0, Repair.Action.RESET_SINK, "sink", null, null, null);
+    callLeader(leader -> leader.repairJob(name, reset));
+    assertExactOutput();
+  }
+
+  @SeededTest(seedCount = 16)
+  void continuesAPermittedRepetitionInACompleteOrNewDestination(long seed) {
+    startJob(seed, seed % 2 == 0);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    if (seed % 4 < 2) {
+      deleteProgress.run();
+    }
+    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
+
+    restoreJob(seed % 8 < 4 ? "job" : "renamed", savepoint);
+
+    killWorkerSoon();
+    assertExactOutput();
+  }
+
+  /** Neither the progress's attempt nor its sequence is beyond the job's. */
+  @SeededTest(seedCount = 4)
+  void stopsAtADiversionThatTheStoreLacks(long seed) throws IOException {
+    inputScale = 8;
+    startJob(seed, true);
+    job.sink.refusedLine = CopyJob.formatLine(400);
+    waitForError("divert-record");
+    updateJob(Map.of(NO_OUTPUT_PARAMETER, "true"));
+    waitForError("divert-record");
+    job.sink.failsAfterPublication = true;
+    var divert = new Repair(0, Repair.Action.DIVERT_RECORD, "sink", null, null, null);
+    callLeader(leader -> leader.repairJob("job", divert));
+    waitUntil(() -> !job.sink.available);
+    job.sink.failsAfterPublication = false;
+    restartWorkers();
+    runFor(3000);
+
+    cluster.store.deleteObjects(
+        cluster.store.listObjects("restores/diversions/", "").stream()
+            .map(ObjectInfo::name)
+            .toList());
+    job.sink.available = true;
+
+    waitForError("may have been diverted");
   }
 
   @Test
-  @ExpectedFailure("repeated-output-false-gap")
   void acceptsACompleteDestinationWhoseSequenceAResetHasLowered() throws IOException {
     inputScale = 4;
     startJob(0, true);
@@ -500,6 +545,7 @@ final class SinkProgressSimulationTest {
     repairSink(Repair.Action.RESET_SINK);
     runFor(5000);
     cancelJob("job");
+    assertRefused(savepoint, "after a later reset-sink", "--allow-repeated-output");
     long lineCount = job.sink.lineCount;
     parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
 
@@ -512,23 +558,26 @@ final class SinkProgressSimulationTest {
   }
 
   @Test
-  @ExpectedFailure("backup-drops-diverted-record")
   void divertsARecordAgainAfterABackupIsRestored() throws IOException {
     startJob(0, true);
     job.sink.refusedLine = CopyJob.formatLine(400);
     waitForError("divert-record");
-    // The sink would report the repetition of output that follows the backup.
     updateJob(Map.of(NO_OUTPUT_PARAMETER, "true"));
     waitForError("divert-record");
     Runnable restoreBackup = cluster.store.createBackup();
+    ExpectedOutput output = job.outputs.getFirst();
+    Runnable expectRepetition = output.createBackup();
     repairSink(Repair.Action.DIVERT_RECORD);
     runFor(5000);
+    int missingCount = output.getMissingCount();
     cluster.acceptsLostCommits = true;
     cluster.nodes.keySet().forEach(id -> cluster.restartNode(id, 100));
     restoreBackup.run();
     job.source.clearAcknowledgments();
     runFor(5000);
 
+    // The reset repeats the output since the backup, once and in order.
+    expectRepetition.run();
     repairSink(Repair.Action.RESET_SINK);
     runFor(5000);
     if (cluster.getLastRecord().isActive()) {
@@ -537,10 +586,10 @@ final class SinkProgressSimulationTest {
     }
 
     assertThat(readDivertedRecords()).contains(job.sink.refusedLine);
+    assertThat(output.getMissingCount()).isEqualTo(missingCount);
   }
 
   @Test
-  @ExpectedFailure("published-savepoint-refused-elsewhere")
   void restoresASavepointWhoseOutputAnotherClusterHasPublished() throws IOException {
     startJob(0, true);
     startOutage(job.sink, true);

@@ -22,6 +22,15 @@ public interface ShardClaim {
   long resolveSequence(@Nullable SinkProgress current, History history) throws IOException;
 
   /**
+   * Returns up to 256 printable ASCII characters, to be stored atomically with the claim and kept
+   * as {@link SinkProgress#metadata} through the writer's publications. A sink calls it once, after
+   * its last {@link #resolveSequence}. May block.
+   */
+  default String createMetadata() throws IOException {
+    return "";
+  }
+
+  /**
    * Returns true if the writer's first chunks are those that follow {@code progress} of another
    * job, which may have written a part of them.
    */

@@ -33,7 +33,8 @@ final class ProgressFiles {
       int attempt,
       long submission,
       boolean owner,
-      ShardProgress progress) {}
+      ShardProgress progress,
+      String metadata) {}
 
   private final Path directory;
   private final Path progressDirectory;
@@ -84,7 +85,7 @@ final class ProgressFiles {
         continuesSegment
             ? continued.get().progress().withSequence(sequence)
             : new ShardProgress(sequence, findLastSegment(entries, submission, segments), 0, 0);
-    Path file = createFile(submission, progress);
+    Path file = createFile(submission, progress, claim.createMetadata());
     try {
       replaceEntries(entries, file);
     } catch (IOException exception) {
@@ -98,7 +99,8 @@ final class ProgressFiles {
     return new SegmentWriter(segments, file, pendingFile, progress, claim.formatResetCommand());
   }
 
-  private Path createFile(long submission, ShardProgress progress) throws IOException {
+  private Path createFile(long submission, ShardProgress progress, String metadata)
+      throws IOException {
     String name =
         String.join(
             "@",
@@ -108,7 +110,7 @@ final class ProgressFiles {
             Long.toString(submission),
             context.jobName());
     Path file = Files.createFile(Files.createDirectories(progressDirectory).resolve(name));
-    progress.writeTo(file);
+    progress.writeTo(file, metadata);
     SegmentWriter.syncDirectory(progressDirectory);
     return file;
   }
@@ -159,8 +161,18 @@ final class ProgressFiles {
       long submission = name.group(3) == null ? jobSequence : Long.parseLong(name.group(3));
       boolean owner = context.jobName().equals(name.group(4));
       if (owner || name.group(4) == null || jobSequence == context.jobSequence()) {
-        ShardProgress.readFrom(file)
-            .map(progress -> new Entry(file, jobSequence, attempt, submission, owner, progress))
+        byte[] bytes = Files.readAllBytes(file);
+        ShardProgress.decodeBytes(bytes)
+            .map(
+                progress ->
+                    new Entry(
+                        file,
+                        jobSequence,
+                        attempt,
+                        submission,
+                        owner,
+                        progress,
+                        ShardProgress.decodeMetadata(bytes)))
             .ifPresent(entries::add);
       }
     }
@@ -188,7 +200,10 @@ final class ProgressFiles {
   private static @Nullable SinkProgress findProgress(List<Entry> entries, long jobSequence) {
     int attempt = selectJob(entries, jobSequence).mapToInt(Entry::attempt).max().orElse(0);
     return findLatest(entries, jobSequence)
-        .map(entry -> new SinkProgress(jobSequence, attempt, entry.progress().sequence()))
+        .map(
+            entry ->
+                new SinkProgress(
+                    jobSequence, attempt, entry.progress().sequence(), entry.metadata()))
         .orElse(null);
   }
 

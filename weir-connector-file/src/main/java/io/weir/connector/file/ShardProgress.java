@@ -3,6 +3,7 @@ package io.weir.connector.file;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -19,6 +20,7 @@ record ShardProgress(long sequence, int segment, long segmentLength, int fingerp
   static final String DIRECTORY_NAME = ".progress";
   private static final int FORMAT_VERSION = 1;
   private static final int CHECKSUM_OFFSET = 28;
+  private static final int METADATA_OFFSET = CHECKSUM_OFFSET + Integer.BYTES;
 
   /** Returns nothing for a file whose first write has not completed. */
   static Optional<ShardProgress> decodeBytes(byte[] bytes) {
@@ -40,6 +42,12 @@ record ShardProgress(long sequence, int segment, long segmentLength, int fingerp
     return decodeBytes(Files.readAllBytes(file));
   }
 
+  /** Returns the claim's metadata from the {@code bytes} of a complete file. */
+  static String decodeMetadata(byte[] bytes) {
+    return new String(
+        bytes, METADATA_OFFSET, bytes.length - METADATA_OFFSET, StandardCharsets.US_ASCII);
+  }
+
   ShardProgress withSequence(long value) {
     return new ShardProgress(value, segment, segmentLength, fingerprint);
   }
@@ -50,8 +58,16 @@ record ShardProgress(long sequence, int segment, long segmentLength, int fingerp
 
   /** Fails if a later writer has removed the file, since it may not have read this progress. */
   void writeTo(Path file) throws IOException {
+    writeTo(file, "");
+  }
+
+  /** Appends {@code metadata} within the same disk sector. A later write without any keeps it. */
+  void writeTo(Path file, String metadata) throws IOException {
+    byte[] suffix = metadata.getBytes(StandardCharsets.US_ASCII);
+    ByteBuffer content =
+        ByteBuffer.allocate(METADATA_OFFSET + suffix.length).put(encodeBytes()).put(suffix).flip();
     try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      SegmentWriter.writeBuffer(channel, encodeBytes());
+      SegmentWriter.writeBuffer(channel, content);
       channel.force(false);
     }
   }

@@ -27,6 +27,8 @@ final class ChunkWriter {
   /** The position before the current transaction. */
   private ShardPosition position = new ShardPosition(0, Map.of());
 
+  private String metadata = "";
+
   ChunkWriter(
       ConnectorContext context,
       String topic,
@@ -40,7 +42,8 @@ final class ChunkWriter {
     this.offsets = offsets;
   }
 
-  void restorePosition(ShardPosition restored) {
+  void restorePosition(ShardPosition restored, String claimMetadata) {
+    metadata = claimMetadata;
     position = restored;
   }
 
@@ -104,7 +107,7 @@ final class ChunkWriter {
         ProgressRecord.Transaction.of(
             transactions.getProducer(), position.sequence(), offsets.getMinOffsets());
     return ProgressRecord.of(
-        context, sequence, position, transaction, transactions.describeProducers());
+        context, sequence, position, transaction, transactions.describeProducers(), metadata);
   }
 
   /** Finds the refused records by bisection. A refusal leaves the transaction open. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequence the last chunk that its transaction has written
  * @param partitionSequences see {@link ShardPosition}
  * @param producers null in a record of release 0.2.0
+ * @param metadata see {@link SinkProgress#metadata}; null in a record of release 0.2.0
  */
 record ProgressRecord(
     int formatVersion,
@@ -33,7 +34,8 @@ record ProgressRecord(
     long sequence,
     @Nullable Map<String, Long> partitionSequences,
     @Nullable Transaction transaction,
-    @Nullable Producers producers) {
+    @Nullable Producers producers,
+    @Nullable String metadata) {
   private static final int FORMAT_VERSION = 2;
   private static final Encoder<ProgressRecord> ENCODER =
       Json.createEncoder(ProgressRecord.class, JsonNaming.SNAKE_CASE);
@@ -82,7 +84,8 @@ record ProgressRecord(
       long sequence,
       ShardPosition start,
       Transaction transaction,
-      Producers producers) {
+      Producers producers,
+      String metadata) {
     return new ProgressRecord(
         FORMAT_VERSION,
         context.jobId(),
@@ -91,7 +94,8 @@ record ProgressRecord(
         sequence,
         convertKeys(start.partitionSequences(), String::valueOf),
         transaction,
-        producers);
+        producers,
+        metadata);
   }
 
   static ProgressRecord decodeValue(byte[] value) throws MalformedRecordException {
@@ -114,6 +118,10 @@ record ProgressRecord(
     return batch.finishBatch();
   }
 
+  String getMetadata() {
+    return requireNonNullElse(metadata, "");
+  }
+
   boolean hasOutput() {
     return transaction != null && !transaction.minOffsets.isEmpty();
   }
@@ -125,7 +133,7 @@ record ProgressRecord(
   }
 
   SinkProgress toProgress(long commonSequence) {
-    return new SinkProgress(jobSequence, attempt, commonSequence);
+    return new SinkProgress(jobSequence, attempt, commonSequence, getMetadata());
   }
 
   private static <K, R> Map<R, Long> convertKeys(Map<K, Long> map, Function<K, R> converter) {

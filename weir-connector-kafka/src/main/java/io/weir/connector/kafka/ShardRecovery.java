@@ -85,15 +85,16 @@ final class ShardRecovery {
   }
 
   /**
-   * Returns false if the resolved {@code position} or the producer ids must be committed before any
-   * output.
+   * Returns false if the resolved {@code position}, {@code metadata} or the producer ids must be
+   * committed before any output.
    */
-  boolean isRecorded(ShardPosition position) {
+  boolean isRecorded(ShardPosition position, String metadata) {
     return ownerOutput != null
         && !ownerOutput.partial
         && ownerOutput.record.jobSequence() == jobSequence
         && ownerOutput.record.producers() instanceof ProgressRecord.Producers producers
         && producers.ids().equals(transactions.describeProducers().ids())
+        && ownerOutput.record.getMetadata().equals(metadata)
         && ownerOutput.position.equals(position);
   }
 

@@ -124,8 +124,9 @@ final class ShardWriter implements PipelinedWriter {
     var recovery = new ShardRecovery(progressLog, outputLog, transactions, claim, context);
     ShardPosition position = recovery.resolvePosition();
     publishedSequence = position.sequence();
-    chunkWriter.restorePosition(position);
-    if (!recovery.isRecorded(position)) {
+    String metadata = claim.createMetadata();
+    chunkWriter.restorePosition(position, metadata);
+    if (!recovery.isRecorded(position, metadata)) {
       chunkWriter.startTransaction(publishedSequence);
       commitProgress(publishedSequence);
     }

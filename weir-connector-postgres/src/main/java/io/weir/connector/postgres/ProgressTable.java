@@ -11,7 +11,8 @@ import java.util.UUID;
 
 /**
  * The table {@code weir_progress}, with one row for each shard. The last row of a former owner is
- * kept under the job name {@code NAME@JOB_SEQUENCE}.
+ * kept under the job name {@code NAME@JOB_SEQUENCE}. If a claim has metadata, {@code job_id} is
+ * {@code JOB_ID@METADATA}, since only the table's owner could add a column.
  */
 final class ProgressTable {
   /** Output is released from the checkpoint after the commit, so the commit must be durable. */
@@ -29,11 +30,11 @@ final class ProgressTable {
         PRIMARY KEY (job_name, sink_id, table_name, shard))""";
   private static final String READ_ROW =
       """
-      SELECT format_version, job_sequence, attempt, sequence, writer_id FROM %s
+      SELECT format_version, job_sequence, attempt, sequence, writer_id, job_id FROM %s
       WHERE (job_name, sink_id, table_name, shard) = (?, ?, ?, ?)""";
   private static final String LIST_JOBS =
       """
-      SELECT DISTINCT job_id, job_sequence FROM %s WHERE table_name = ?
+      SELECT DISTINCT split_part(job_id, '@', 1), job_sequence FROM %s WHERE table_name = ?
       ORDER BY job_sequence DESC LIMIT 100""";
   private static final String REPLACE_ROW =
       """
@@ -123,6 +124,7 @@ final class ProgressTable {
                 readRow(context.jobName() + "@" + jobSequence, context, shard)
                     .map(Row::progress)
                     .orElse(null));
+    String metadata = claim.createMetadata();
     if (current.isEmpty()) {
       createIfAbsent();
     }
@@ -136,7 +138,7 @@ final class ProgressTable {
               targetTable,
               shard,
               (int) TableWriter.FORMAT_VERSION,
-              context.jobId(),
+              metadata.isEmpty() ? context.jobId() : context.jobId() + "@" + metadata,
               context.jobSequence(),
               context.attempt(),
               writerId,
@@ -193,11 +195,13 @@ final class ProgressTable {
 
   private Row parseRow(List<String> values) {
     TableWriter.checkVersion(name, Integer.parseInt(values.get(0)));
+    String[] jobIdParts = values.get(5).split("@", 2);
     return new Row(
         new SinkProgress(
             Long.parseLong(values.get(1)),
             Integer.parseInt(values.get(2)),
-            Long.parseLong(values.get(3))),
+            Long.parseLong(values.get(3)),
+            jobIdParts.length > 1 ? jobIdParts[1] : ""),
         UUID.fromString(values.get(4)));
   }
 

@@ -87,6 +87,13 @@ public final class StoreLayout {
     return "restores/checked-chunks/" + jobId + "/" + digest;
   }
 
+  /** Returns the empty object that precedes a shard's diversions. It outlasts the job. */
+  public static String getDiversionObject(
+      long jobSequence, String sinkId, int shard, long divertSequence, int revision) {
+    return "restores/diversions/%s/%s-%s-%s-%s"
+        .formatted(jobSequence, sinkId, shard, divertSequence, revision);
+  }
+
   static String getLimitRemovalsObject(String jobId) {
     return getJobPrefix(jobId) + "limit-removals";
   }

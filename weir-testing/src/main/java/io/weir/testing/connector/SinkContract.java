@@ -225,6 +225,42 @@ public abstract class SinkContract {
     assertOutput(createSamples(0, 20));
   }
 
+  @Test
+  void keepsTheMetadataOfTheLastClaim() throws Exception {
+    Sink<Sample> sink = createSink(1);
+    String metadata = "1,@\" \\".repeat(40);
+    claimShard(sink, 1, 1, createMetadataClaim("first"));
+    SinkWriter writer = claimShard(sink, 1, 1, createMetadataClaim(metadata));
+    writer.publishChunks(List.of(createChunk(sink, 0, 10)), 1);
+    var expected = new SinkProgress(1, 1, 1, metadata);
+    assertThat(readProgress(sink)).isEqualTo(expected);
+
+    openWriter(sink, 2, 1, 0);
+    claimShard(
+        sink,
+        3,
+        1,
+        (current, history) -> {
+          assertThat(current).isEqualTo(new SinkProgress(2, 1, 0));
+          assertThat(history.findProgress(1)).isEqualTo(expected);
+          return 0;
+        });
+  }
+
+  private static ShardClaim createMetadataClaim(String metadata) {
+    return new ShardClaim() {
+      @Override
+      public long resolveSequence(@Nullable SinkProgress current, History history) {
+        return 0;
+      }
+
+      @Override
+      public String createMetadata() {
+        return metadata;
+      }
+    };
+  }
+
   /** Opens a writer, and retries transient errors as the runtime does. */
   protected final SinkWriter openWriter(Sink<?> sink, long jobSequence, int attempt, int shard)
       throws IOException {

@@ -22,11 +22,14 @@ record CheckedChunks(OperatorContext context, String jobId, List<ChunkPack> pack
   }
 
   private String computeMarkerName() {
+    return StoreLayout.getCheckedChunksObject(jobId, computeDigest());
+  }
+
+  UUID computeDigest() {
     var key = new StringBuilder(context.vertex().id() + "/" + context.getTaskIndex());
     for (ChunkPack pack : packs) {
       key.append("/" + pack.lastSequence() + "/" + UUID.nameUUIDFromBytes(pack.blob().readBytes()));
     }
-    return StoreLayout.getCheckedChunksObject(
-        jobId, UUID.nameUUIDFromBytes(key.toString().getBytes(StandardCharsets.UTF_8)));
+    return UUID.nameUUIDFromBytes(key.toString().getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -34,10 +34,7 @@ record ProgressCheck(
               .formatted(current.attempt(), shard.attempt()),
           current.attempt());
     }
-    SinkProgress progress =
-        current != null && (isOwn(current) || findPredecessor(current).isPresent())
-            ? current
-            : findFormerProgress(current, history);
+    SinkProgress progress = selectProgress(current, history);
     if (progress != null) {
       return ownership.status() == Status.ADDED ? progress.sequence() : checkSequence(progress);
     }
@@ -130,6 +127,14 @@ record ProgressCheck(
             + " --allow-repeated-output");
   }
 
+  /** Returns the progress that the shard continues, or null. */
+  @Nullable SinkProgress selectProgress(@Nullable SinkProgress current, History history)
+      throws IOException {
+    return current != null && (isOwn(current) || findPredecessor(current).isPresent())
+        ? current
+        : findFormerProgress(current, history);
+  }
+
   /** Searches the history if the shard may be taken from its {@code owner}. */
   private @Nullable SinkProgress findFormerProgress(@Nullable SinkProgress owner, History history)
       throws IOException {
@@ -173,8 +178,15 @@ record ProgressCheck(
     }
   }
 
-  private long checkSequence(SinkProgress progress) {
-    Optional<Predecessor> predecessor = findPredecessor(progress);
+  private long checkSequence(SinkProgress stored) {
+    Optional<Predecessor> predecessor = findPredecessor(stored);
+    if (!allowsRepetition()
+        && predecessor.isPresent()
+        && ProgressMetadata.decodeText(stored.metadata()).resetCount()
+            > predecessor.get().resetCount()) {
+      throw createRepetitionError("the savepoint's job has continued after a later reset-sink");
+    }
+    SinkProgress progress = predecessor.map(job -> job.excludeLaterResets(stored)).orElse(stored);
     long offset = predecessor.map(Predecessor::sequenceOffset).orElse(0L);
     long lowest = minSequence + offset;
     long highest = predecessor.map(Predecessor::lastSequence).orElse(maxSequence);
@@ -191,21 +203,22 @@ record ProgressCheck(
   }
 
   /** The permission to repeat output does not cover the loss of output before the savepoint. */
-  private void checkSavepointOutput(@Nullable SinkProgress owner, History history)
-      throws IOException {
+  void checkSavepointOutput(@Nullable SinkProgress owner, History history) throws IOException {
     for (Predecessor job : ownership.predecessors().reversed()) {
       SinkProgress progress =
           owner != null && owner.jobSequence() == job.jobSequence()
               ? owner
               : history.findProgress(job.jobSequence());
       if (progress != null) {
-        checkLowestSequence(progress, job.sequenceOffset());
+        checkLowestSequence(job.excludeLaterResets(progress), job.sequenceOffset());
         return;
       }
     }
     // Unlike a new destination, a backup from before a job's first claim has an earlier owner.
     for (Predecessor job : ownership.listCheckOnlyPredecessors()) {
-      if (owner != null && owner.jobSequence() < job.jobSequence()) {
+      if (owner != null
+          && owner.jobSequence() < job.jobSequence()
+          && ownership.sharesProgressName(job)) {
         checkLowestSequence(
             new SinkProgress(job.jobSequence(), job.attempt(), 0), job.sequenceOffset());
       }
@@ -233,7 +246,7 @@ record ProgressCheck(
     }
   }
 
-  private boolean allowsRepetition() {
+  boolean allowsRepetition() {
     return isReset() || ownership.permission() == Permission.REPEAT_OUTPUT;
   }
 
@@ -241,11 +254,11 @@ record ProgressCheck(
     return ownership.status() == Status.RECORDED || minSequence > 0;
   }
 
-  private boolean isOwn(SinkProgress progress) {
+  boolean isOwn(SinkProgress progress) {
     return progress.jobSequence() == shard.jobSequence();
   }
 
-  private Optional<Predecessor> findPredecessor(SinkProgress progress) {
+  Optional<Predecessor> findPredecessor(SinkProgress progress) {
     return ownership.listContinuedPredecessors().stream()
         .filter(predecessor -> predecessor.jobSequence() == progress.jobSequence())
         .findFirst();

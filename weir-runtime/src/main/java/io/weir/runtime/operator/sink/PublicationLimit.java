@@ -84,6 +84,11 @@ final class PublicationLimit {
     }
   }
 
+  /** Returns the digest that {@link #removeLimit} records, or "" if it records none. Blocks. */
+  String computeCheckedDigest() {
+    return originChunks == null ? "" : originChunks.computeDigest().toString();
+  }
+
   synchronized long applyLimit(long sequence) {
     return removed ? sequence : Math.min(sequence, limit.sequence());
   }

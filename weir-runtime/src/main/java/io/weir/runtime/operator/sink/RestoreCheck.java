@@ -15,6 +15,12 @@ public final class RestoreCheck {
   /** Returns why the shard would repeat output. Changes no progress. Blocks. */
   public static Optional<String> findRepetition(OperatorContext context, Sink<?> sink)
       throws IOException {
+    return findRepetition(context, sink, false);
+  }
+
+  /** The import of another cluster's {@link CheckedChunks} can end the savepoint's limit. */
+  private static Optional<String> findRepetition(
+      OperatorContext context, Sink<?> sink, boolean imported) throws IOException {
     ShardState state = ShardState.restoreState(context);
     ShardOwnership ownership = state.ownership();
     var shard = ShardIdentity.of(context, sink.isKeyed());
@@ -22,10 +28,13 @@ public final class RestoreCheck {
         || ownership.permission() != ShardOwnership.Permission.NONE) {
       return Optional.empty();
     }
+    var claimer = new ShardClaimer(context, sink, ownership.progressName());
     try {
-      new ShardClaimer(context, sink, ownership.progressName())
-          .checkShard(new ProgressCheck(shard, ownership, 0, state.getLastSequence(), 0));
+      claimer.checkShard(new ProgressCheck(shard, ownership, 0, state.getLastSequence(), 0));
     } catch (ProgressConflictException conflict) {
+      if (!imported && claimer.importCheckedChunks(ownership.predecessors().getLast())) {
+        return findRepetition(context, sink, true);
+      }
       return Optional.of(shard + ": " + conflict.getMessage());
     } catch (IllegalStateException _) {
       // The job reports this error, whose repair needs a job.

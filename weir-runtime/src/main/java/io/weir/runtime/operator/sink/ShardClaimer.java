@@ -14,14 +14,17 @@ import io.weir.runtime.operator.sink.ShardOwnership.Permission;
 import io.weir.runtime.operator.sink.ShardOwnership.Predecessor;
 import io.weir.state.checkpoint.JobStorage;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the writers of one shard and attempt, each after a {@link ProgressCheck}. */
 final class ShardClaimer {
-  /** An open writer, and the sequence after which it continues. */
-  record Claim(SinkWriter writer, long sequence) {
+  /** An open writer, the sequence after which it continues, and the progress's reset count. */
+  record Claim(SinkWriter writer, long sequence, int resetCount) {
     /** Returns false if only the next publication records the progress. */
     boolean isRecorded() {
       return sequence == writer.getPublishedSequence();
@@ -36,6 +39,11 @@ final class ShardClaimer {
   private boolean opened;
 
   private @Nullable SinkProgress predecessorProgress;
+
+  /** The owner's progress at the last {@link #checkShard}. */
+  private @Nullable SinkProgress checkedProgress;
+
+  private boolean savepointOutputChecked;
 
   ShardClaimer(OperatorContext operator, Sink<?> sink, String progressName) {
     storage = operator.storage();
@@ -68,16 +76,41 @@ final class ShardClaimer {
       var _ = checkPredecessor(check);
       return;
     }
-    try {
-      claimable.claimShard(context, check.shard().index(), new TrialClaim(check)).close();
-    } catch (TrialClaim.PassedException _) {
-      // The exception has withdrawn the claim.
-    }
+    readProgress(
+        claimable,
+        check,
+        (current, history) -> {
+          checkedProgress = current;
+          var _ = check.resolveSequence(current, history);
+        });
   }
 
-  Claim claimShard(ProgressCheck check) throws IOException {
+  /**
+   * Copies the record of {@link CheckedChunks} from the progress that {@link #checkShard} has read
+   * to the store. Returns false if that progress has none of {@code job}.
+   */
+  boolean importCheckedChunks(Predecessor job) throws IOException {
+    if (checkedProgress == null || checkedProgress.jobSequence() != job.jobSequence()) {
+      return false;
+    }
+    String digest = ProgressMetadata.decodeText(checkedProgress.metadata()).checkedDigest();
+    if (digest.isEmpty()) {
+      return false;
+    }
+    storage.putMarker(StoreLayout.getCheckedChunksObject(job.jobId(), UUID.fromString(digest)));
+    return true;
+  }
+
+  /** Stores {@code divertSequence} and {@code checkedDigest} in the {@link ProgressMetadata}. */
+  Claim claimShard(ProgressCheck check, long divertSequence, String checkedDigest)
+      throws IOException {
     RestoreRecords records = checkFirstRestore(check);
-    Claim claim = openWriter(check);
+    if (!savepointOutputChecked && !check.isReset()) {
+      checkSavepointOutput(check);
+      savepointOutputChecked = true;
+    }
+    Claim claim =
+        openWriter(check, each -> new MetadataClaim(each, storage, divertSequence, checkedDigest));
     try {
       if (records != null) {
         records.recordRestore(context.jobId());
@@ -118,14 +151,84 @@ final class ShardClaimer {
     return records;
   }
 
-  private Claim openWriter(ProgressCheck check) throws IOException {
+  /** Runs the gap check on the predecessors' progress that this job's own claim does not read. */
+  private void checkSavepointOutput(ProgressCheck check) throws IOException {
+    ShardOwnership ownership = check.ownership();
+    List<Predecessor> jobs = ownership.listCheckOnlyPredecessors();
+    if (!(sink instanceof ClaimableSink<?> claimable)) {
+      // Only the last job that has published can still have progress.
+      for (Predecessor job : jobs.reversed()) {
+        if (job.sequenceOffset() > 0) {
+          checkPublishedSequence(check, job);
+          break;
+        }
+      }
+      return;
+    }
+    List<String> otherNames =
+        jobs.stream()
+            .filter(job -> !ownership.sharesProgressName(job) && job.sequenceOffset() > 0)
+            .map(Predecessor::progressName)
+            .distinct()
+            .toList();
+    for (String name : otherNames) {
+      var formerCheck =
+          new ProgressCheck(check.shard(), ownership.selectProgressName(name), 0, 0, 0);
+      readProgress(claimable, formerCheck, formerCheck::checkSavepointOutput);
+    }
+  }
+
+  /** A sequence of 0 is also that of a new destination. */
+  private void checkPublishedSequence(ProgressCheck check, Predecessor job) throws IOException {
+    ConnectorContext formerContext =
+        createContext(job.progressName(), job.jobId(), job.jobSequence(), job.attempt());
+    try (SinkWriter writer = sink.openWriter(formerContext, check.shard().index())) {
+      long sequence = writer.getPublishedSequence();
+      if (sequence > 0) {
+        check.checkSavepointOutput(
+            new SinkProgress(job.jobSequence(), job.attempt(), sequence), _ -> null);
+      }
+    } catch (FencedException _) {
+      // The destination has the progress of a job or attempt that followed the savepoint.
+    }
+  }
+
+  /** Reads the progress under the progress name of {@code check}, and leaves it unchanged. */
+  private void readProgress(
+      ClaimableSink<?> claimable, ProgressCheck check, TrialClaim.ProgressReader reader)
+      throws IOException {
+    ConnectorContext readerContext =
+        createContext(
+            check.ownership().progressName(),
+            context.jobId(),
+            context.jobSequence(),
+            context.attempt());
+    try {
+      claimable
+          .claimShard(readerContext, check.shard().index(), new TrialClaim(check, reader))
+          .close();
+    } catch (TrialClaim.PassedException _) {
+      // The exception has withdrawn the claim.
+    }
+  }
+
+  private ConnectorContext createContext(String name, String jobId, long jobSequence, int attempt) {
+    return new ConnectorContext(
+        name, jobId, jobSequence, attempt, context.operatorId(), context.memoryBytes());
+  }
+
+  private Claim executeClaim(ClaimableSink<?> claimable, MetadataClaim claim) throws IOException {
+    SinkWriter writer = claimable.claimShard(context, claim.check.shard().index(), claim);
+    return new Claim(writer, writer.getPublishedSequence(), claim.getResetCount());
+  }
+
+  private Claim openWriter(ProgressCheck check, Function<ProgressCheck, MetadataClaim> claimFactory)
+      throws IOException {
     int shard = check.shard().index();
     if (sink instanceof ClaimableSink<?> claimable) {
-      SinkWriter writer =
-          check.isReset()
-              ? resetShard(claimable, check)
-              : claimable.claimShard(context, shard, check);
-      return new Claim(writer, writer.getPublishedSequence());
+      return check.isReset()
+          ? resetShard(claimable, check, claimFactory)
+          : executeClaim(claimable, claimFactory.apply(check));
     }
     boolean inherited = !check.ownership().listContinuedPredecessors().isEmpty();
     // A refusal must precede the opening, which displaces the predecessor.
@@ -136,7 +239,7 @@ final class ShardClaimer {
       var own =
           new SinkProgress(context.jobSequence(), context.attempt(), writer.getPublishedSequence());
       SinkProgress current = inherited && own.sequence() == 0 ? former : own;
-      return new Claim(writer, check.resolveSequence(current, _ -> null));
+      return new Claim(writer, check.resolveSequence(current, _ -> null), 0);
     } catch (RuntimeException exception) {
       writer.close();
       throw exception;
@@ -147,7 +250,10 @@ final class ShardClaimer {
    * A reset also displaces an attempt that the store has forgotten, as after a restored backup. It
    * must not displace a real successor, so each attempt records its reset in the store first.
    */
-  private SinkWriter resetShard(ClaimableSink<?> claimable, ProgressCheck check)
+  private Claim resetShard(
+      ClaimableSink<?> claimable,
+      ProgressCheck check,
+      Function<ProgressCheck, MetadataClaim> claimFactory)
       throws IOException {
     int shard = check.shard().index();
     IntFunction<String> getMarkerName =
@@ -155,7 +261,7 @@ final class ShardClaimer {
             StoreLayout.getResetObject(context.jobId(), context.operatorId(), shard, attempt);
     storage.putMarker(getMarkerName.apply(context.attempt()));
     try {
-      return claimable.claimShard(context, shard, check);
+      return executeClaim(claimable, claimFactory.apply(check));
     } catch (ProgressConflictException conflict) {
       if (conflict.laterAttempt == 0) {
         throw conflict;
@@ -165,7 +271,8 @@ final class ShardClaimer {
           throw conflict;
         }
       }
-      return claimable.claimShard(context, shard, check.acceptAttempt(conflict.laterAttempt));
+      return executeClaim(
+          claimable, claimFactory.apply(check.acceptAttempt(conflict.laterAttempt)));
     }
   }
 
@@ -177,14 +284,12 @@ final class ShardClaimer {
       return new SinkProgress(job.jobSequence(), job.attempt(), sequence);
     }
     boolean permitted = check.ownership().permission() != Permission.NONE;
-    var formerContext =
-        new ConnectorContext(
+    ConnectorContext formerContext =
+        createContext(
             context.jobName(),
             job.jobId(),
             job.jobSequence(),
-            permitted ? Integer.MAX_VALUE : job.attempt(),
-            context.operatorId(),
-            context.memoryBytes());
+            permitted ? Integer.MAX_VALUE : job.attempt());
     try (SinkWriter writer = sink.openWriter(formerContext, check.shard().index())) {
       long sequence = writer.getPublishedSequence();
       if (sequence > 0 || job.sequenceOffset() == 0) {

@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.sink;
 
+import io.weir.api.connector.SinkProgress;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,13 +12,15 @@ import java.util.List;
  * @param predecessors the jobs whose savepoints this shard continues, oldest first, until the
  *     destination has recorded this job's progress. Check-only entries precede the others.
  * @param conflict the message of a {@link ProgressConflictException}, or empty
+ * @param resetCount that of the {@link ProgressMetadata} at the shard's last claim
  */
 record ShardOwnership(
     String progressName,
     Status status,
     List<Predecessor> predecessors,
     Permission permission,
-    String conflict) {
+    String conflict,
+    int resetCount) {
   /** What the destination must hold. */
   enum Status {
     /** Possibly no progress yet. */
@@ -47,9 +50,17 @@ record ShardOwnership(
    * lastSequence}.
    *
    * @param attempt its last one at the time of the savepoint
+   * @param progressName the job name under which the destination keeps its progress
+   * @param resetCount the number of resets that precede the numbering of its chunks
    */
   record Predecessor(
-      String jobId, long jobSequence, int attempt, long sequenceOffset, long lastSequence) {
+      String jobId,
+      long jobSequence,
+      int attempt,
+      long sequenceOffset,
+      long lastSequence,
+      String progressName,
+      int resetCount) {
     /** The {@code lastSequence} of an entry that is checked for lost output, and not continued. */
     private static final long CHECK_ONLY = -1;
 
@@ -58,35 +69,66 @@ record ShardOwnership(
     }
 
     Predecessor toCheckOnly() {
-      return new Predecessor(jobId, jobSequence, attempt, sequenceOffset, CHECK_ONLY);
+      return new Predecessor(
+          jobId, jobSequence, attempt, sequenceOffset, CHECK_ONLY, progressName, resetCount);
     }
 
     Predecessor skipChunks(long count) {
-      return new Predecessor(jobId, jobSequence, attempt, sequenceOffset + count, lastSequence);
+      return new Predecessor(
+          jobId,
+          jobSequence,
+          attempt,
+          sequenceOffset + count,
+          lastSequence,
+          progressName,
+          resetCount);
+    }
+
+    /** Returns this job's {@code progress} in the numbering of the savepoint's chunks. */
+    SinkProgress excludeLaterResets(SinkProgress progress) {
+      long sequence =
+          ProgressMetadata.decodeText(progress.metadata())
+              .findSequence(resetCount, progress.sequence());
+      return new SinkProgress(jobSequence, progress.attempt(), sequence, progress.metadata());
     }
   }
 
   static ShardOwnership of(String progressName, Status status) {
-    return new ShardOwnership(progressName, status, List.of(), Permission.NONE, "");
+    return new ShardOwnership(progressName, status, List.of(), Permission.NONE, "", 0);
   }
 
   ShardOwnership withRecordedProgress() {
-    return of(progressName, Status.RECORDED);
+    return of(progressName, Status.RECORDED).withResetCount(resetCount);
+  }
+
+  ShardOwnership withResetCount(int count) {
+    return new ShardOwnership(progressName, status, predecessors, permission, conflict, count);
+  }
+
+  boolean sharesProgressName(Predecessor job) {
+    return job.progressName().equals(progressName);
+  }
+
+  /** Returns the ownership under the progress name {@code name}, with its check-only entries. */
+  ShardOwnership selectProgressName(String name) {
+    List<Predecessor> selected =
+        listCheckOnlyPredecessors().stream()
+            .filter(job -> job.progressName().equals(name))
+            .toList();
+    return new ShardOwnership(name, status, selected, permission, conflict, resetCount);
   }
 
   ShardOwnership withConflict(String message) {
-    return new ShardOwnership(progressName, status, predecessors, permission, message);
+    return new ShardOwnership(progressName, status, predecessors, permission, message, resetCount);
   }
 
   ShardOwnership withPermission(Permission granted) {
     var retained = new ArrayList<>(listCheckOnlyPredecessors());
     retained.addAll(listContinuedPredecessors());
-    return new ShardOwnership(progressName, status, retained, granted, conflict);
+    return new ShardOwnership(progressName, status, retained, granted, conflict, resetCount);
   }
 
-  /**
-   * Returns the jobs that wrote to this destination under {@code progressName}, for the gap check.
-   */
+  /** Returns the jobs that wrote to this destination, for the gap check. */
   List<Predecessor> listCheckOnlyPredecessors() {
     return predecessors.stream().filter(Predecessor::isCheckOnly).toList();
   }

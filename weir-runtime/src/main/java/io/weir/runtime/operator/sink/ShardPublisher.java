@@ -311,6 +311,7 @@ final class ShardPublisher {
       failureCount = claim.sequence() > publishedSequence ? 0 : failureCount;
       publishedSequence = claim.sequence();
       attemptedSequence = Math.max(attemptedSequence, publishedSequence);
+      ownership = ownership.withResetCount(claim.resetCount());
       ownership = claim.isRecorded() ? ownership.withRecordedProgress() : ownership;
     }
     return writer;
@@ -327,15 +328,16 @@ final class ShardPublisher {
 
   private ShardClaimer.Claim claimShard() throws IOException {
     var _ = limit.refreshLimit();
+    String checkedDigest = limit.computeCheckedDigest();
     ShardClaimer.Claim claim;
     try {
-      claim = claimer.claimShard(createCheck());
+      claim = claimer.claimShard(createCheck(), divertSequence, checkedDigest);
     } catch (ProgressConflictException conflict) {
       // A writer of an earlier attempt may have published since the refresh.
       if (!limit.refreshLimit()) {
         throw conflict;
       }
-      claim = claimer.claimShard(createCheck());
+      claim = claimer.claimShard(createCheck(), divertSequence, checkedDigest);
     }
     try {
       limit.removeLimit();

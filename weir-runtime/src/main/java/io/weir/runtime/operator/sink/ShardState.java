@@ -15,6 +15,7 @@ import io.weir.runtime.snapshot.RestoredState.Section;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
  */
 record ShardState(
     long releasedSequence, List<ChunkPack> packs, ShardOwnership ownership, long divertSequence) {
-  private static final String SECTION = "shard";
+  private static final String SECTION = "shard-3";
   private static final String VERSION_1_SECTION = "sink";
 
   /** The stored form. */
@@ -49,11 +50,20 @@ record ShardState(
     Deployment deployment = context.deployment();
     String jobName = deployment.job().name();
     ShardState state =
-        Stream.concat(
+        Stream.of(
                 context.restored().readSections(SECTION, Stored.class).stream()
+                    .map(ShardState::decodeSection),
+                context
+                    .restored()
+                    .readSections(StoredShardVersion2.SECTION, StoredShardVersion2.class)
+                    .stream()
+                    .map(
+                        section ->
+                            new Section<>(section.value().toCurrentVersion(), section.blobs()))
                     .map(ShardState::decodeSection),
                 context.restored().readSections(VERSION_1_SECTION, StoredVersion1.class).stream()
                     .map(section -> migrateSection(section, deployment)))
+            .flatMap(Function.identity())
             .findFirst()
             .map(
                 stored ->
@@ -122,10 +132,15 @@ record ShardState(
             origin.jobSequence(),
             origin.attempt(),
             0,
-            unpublished ? PublicationLimit.applySavepointLimit(context, originId, this) : offset));
+            unpublished ? PublicationLimit.applySavepointLimit(context, originId, this) : offset,
+            ownership.progressName(),
+            // A pending reset may have been applied since the checkpoint.
+            ownership.permission() == Permission.RESET
+                ? Integer.MAX_VALUE
+                : ownership.resetCount()));
     predecessors.replaceAll(predecessor -> predecessor.skipChunks(offset));
     String progressName = repeating ? job.name() : ownership.progressName();
-    if (progressName.equals(ownership.progressName()) && !hasNewDestination(context, origin)) {
+    if (!hasNewDestination(context, origin)) {
       // These entries outlast repairs and further savepoints, until a claim has passed the check.
       if (repeating) {
         predecessors.addAll(0, predecessors.stream().map(Predecessor::toCheckOnly).toList());
@@ -147,7 +162,8 @@ record ShardState(
             recorded ? Status.RECORDED : Status.UNRECORDED,
             predecessors,
             repeating ? Permission.REPEAT_OUTPUT : Permission.NONE,
-            repeating ? "" : ownership.conflict()),
+            repeating ? "" : ownership.conflict(),
+            0),
         0);
   }
 

@@ -1,44 +1,30 @@
 package io.weir.runtime.operator.sink;
 
-import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkProgress;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the progress as {@code check} does, and then withdraws the claim by an exception. */
-record TrialClaim(ProgressCheck check) implements ShardClaim {
+/** Passes the progress to a reader, and then withdraws the claim by an exception. */
+final class TrialClaim extends DelegatingClaim {
   static final class PassedException extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
 
+  @FunctionalInterface
+  interface ProgressReader {
+    void readProgress(@Nullable SinkProgress current, History history) throws IOException;
+  }
+
+  private final ProgressReader reader;
+
+  TrialClaim(ProgressCheck check, ProgressReader reader) {
+    super(check);
+    this.reader = reader;
+  }
+
   @Override
   public long resolveSequence(@Nullable SinkProgress current, History history) throws IOException {
-    var _ = check.resolveSequence(current, history);
+    reader.readProgress(current, history);
     throw new PassedException();
-  }
-
-  @Override
-  public boolean mayHoldChunk(SinkProgress progress) {
-    return check.mayHoldChunk(progress);
-  }
-
-  @Override
-  public boolean isPublicationUnconfirmed(SinkProgress progress) {
-    return check.isPublicationUnconfirmed(progress);
-  }
-
-  @Override
-  public boolean isPublicationConfirmed(SinkProgress progress) {
-    return check.isPublicationConfirmed(progress);
-  }
-
-  @Override
-  public boolean isReset() {
-    return check.isReset();
-  }
-
-  @Override
-  public String formatResetCommand() {
-    return check.formatResetCommand();
   }
 }

@@ -66,9 +66,9 @@ final class ProgressCheckTest {
   void checksTheProgressOfASavepoint(
       Permission permission, @Nullable String current, @Nullable String retained, String expected)
       throws IOException {
-    var predecessor = new Predecessor("job-10", 10, 9, 5, 7);
+    var predecessor = new Predecessor("job-10", 10, 9, 5, 7, "job", 0);
     var ownership =
-        new ShardOwnership("job", Status.RECORDED, List.of(predecessor), permission, "");
+        new ShardOwnership("job", Status.RECORDED, List.of(predecessor), permission, "", 0);
     assertOutcome(new ProgressCheck(SHARD, ownership, 0, 2, 0), current, retained, expected);
   }
 
@@ -106,8 +106,8 @@ final class ProgressCheckTest {
     "ADDED,    20/2/9, false"
   })
   void reportsTheChunksThatTheWriterMayReceive(Status status, String progress, boolean expected) {
-    var predecessor = new Predecessor("job-10", 10, 9, 5, 7);
-    var ownership = new ShardOwnership("job", status, List.of(predecessor), Permission.NONE, "");
+    var predecessor = new Predecessor("job-10", 10, 9, 5, 7, "job", 0);
+    var ownership = new ShardOwnership("job", status, List.of(predecessor), Permission.NONE, "", 0);
     assertThat(new ProgressCheck(SHARD, ownership, 1, 2, 0).mayHoldChunk(parseProgress(progress)))
         .isEqualTo(expected);
   }
@@ -125,16 +125,17 @@ final class ProgressCheckTest {
   })
   void reportsTheCommittedChunksWithoutAConfirmation(
       long confirmedSequence, String progress, boolean expected) {
-    var predecessors = List.of(new Predecessor("job-10", 10, 9, 5, 7));
-    var ownership = new ShardOwnership("job", Status.RECORDED, predecessors, Permission.NONE, "");
+    var predecessors = List.of(new Predecessor("job-10", 10, 9, 5, 7, "job", 0));
+    var ownership =
+        new ShardOwnership("job", Status.RECORDED, predecessors, Permission.NONE, "", 0);
     var check = new ProgressCheck(SHARD, ownership, 1, 3, confirmedSequence);
     assertThat(check.isPublicationUnconfirmed(parseProgress(progress))).isEqualTo(expected);
   }
 
   private static ShardOwnership createRepeatingOwnership() {
-    var job = new Predecessor("job-10", 10, 9, 7, 7);
+    var job = new Predecessor("job-10", 10, 9, 7, 7, "job", 0);
     return new ShardOwnership(
-        "job", Status.UNRECORDED, List.of(job.toCheckOnly(), job), Permission.REPEAT_OUTPUT, "");
+        "job", Status.UNRECORDED, List.of(job.toCheckOnly(), job), Permission.REPEAT_OUTPUT, "", 0);
   }
 
   private static void assertOutcome(

@@ -1,0 +1,110 @@
+package io.weir.runtime.operator.sink;
+
+import io.weir.api.connector.SinkProgress;
+import io.weir.protocol.job.StoreLayout;
+import io.weir.runtime.operator.sink.ProgressMetadata.Diversion;
+import io.weir.runtime.operator.sink.ShardOwnership.Predecessor;
+import io.weir.runtime.operator.sink.ShardOwnership.Status;
+import io.weir.state.checkpoint.JobStorage;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One claim of a shard, which also checks and updates its {@link ProgressMetadata}.
+ *
+ * <p>A claim that permits diversions first writes a marker to the store. A store without that
+ * marker is from an earlier backup, so it also lacks the diverted records.
+ */
+final class MetadataClaim extends DelegatingClaim {
+  private final JobStorage storage;
+  private final long divertSequence;
+  private final String checkedDigest;
+  private ProgressMetadata metadata = ProgressMetadata.EMPTY;
+
+  /** The result of the first {@link #resolveSequence}, or -1. */
+  private long publishedSequence = -1;
+
+  private int storedResetCount;
+
+  MetadataClaim(
+      ProgressCheck check, JobStorage storage, long divertSequence, String checkedDigest) {
+    super(check);
+    this.storage = storage;
+    this.divertSequence = divertSequence;
+    this.checkedDigest = checkedDigest;
+  }
+
+  @Override
+  public long resolveSequence(@Nullable SinkProgress current, History history) throws IOException {
+    long sequence = check.resolveSequence(current, history);
+    SinkProgress progress = check.selectProgress(current, history);
+    if (progress != null) {
+      sequence = excludeLostDiversions(progress, sequence);
+      // Further calls are for parts of the destination that are ahead of the first progress.
+      if (publishedSequence < 0 && check.isOwn(progress)) {
+        metadata = ProgressMetadata.decodeText(progress.metadata());
+        if (sequence < progress.sequence()) {
+          metadata = metadata.addReset(progress.sequence());
+        }
+      }
+    }
+    if (publishedSequence < 0) {
+      publishedSequence = sequence;
+    }
+    return sequence;
+  }
+
+  @Override
+  public String createMetadata() throws IOException {
+    long jobSequence = check.shard().jobSequence();
+    if (divertSequence > publishedSequence || lacksMarker(jobSequence, metadata.diversion())) {
+      // With a new revision, the marker does not validate the stored progress if this claim fails.
+      metadata =
+          metadata.withDiversion(
+              metadata.diversion().createRevision(publishedSequence, divertSequence));
+      storage.putMarker(getMarkerName(jobSequence, metadata.diversion()));
+    }
+    storedResetCount = metadata.resetCount();
+    return metadata.withCheckedDigest(checkedDigest).encodeText();
+  }
+
+  /** Returns the reset count after a successful claim, or 0 if the sink stores no metadata. */
+  int getResetCount() {
+    return storedResetCount;
+  }
+
+  /** Lowers {@code sequence} if it releases a chunk whose diverted records the store may lack. */
+  private long excludeLostDiversions(SinkProgress progress, long sequence) throws IOException {
+    long knownSequence = Math.max(check.minSequence(), check.confirmedSequence());
+    long offset = check.findPredecessor(progress).map(Predecessor::sequenceOffset).orElse(0L);
+    Diversion stored = ProgressMetadata.decodeText(progress.metadata()).diversion();
+    long completeSequence = stored.findLastCompleteChunk(knownSequence + offset) - offset;
+    if (check.ownership().status() == Status.ADDED
+        || sequence <= completeSequence
+        || !lacksMarker(progress.jobSequence(), stored)) {
+      return sequence;
+    }
+    if (!check.allowsRepetition()) {
+      throw check
+          .shard()
+          .createResetError(
+              ("records up to sequence=%d may have been diverted to another store, or after this"
+                      + " store's backup. Restore that store")
+                  .formatted(stored.lastSequence()));
+    }
+    return completeSequence;
+  }
+
+  private boolean lacksMarker(long jobSequence, Diversion subject) throws IOException {
+    return subject.revision() > 0 && !storage.hasMarker(getMarkerName(jobSequence, subject));
+  }
+
+  private String getMarkerName(long jobSequence, Diversion subject) {
+    return StoreLayout.getDiversionObject(
+        jobSequence,
+        check.shard().sinkId(),
+        check.shard().index(),
+        subject.lastSequence(),
+        subject.revision());
+  }
+}

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Versions that a source has held at a time jump keep their times and their order. */
@@ -207,9 +208,32 @@ final class HeldVersionsTest {
   }
 
   @Test
-  @ExpectedFailure("undecided-jump-delays-tombstones")
   void deletesAKeyAtTheLogTimeAfterAReleasedRun() {
     assertDeletionAfterMisdatedVersion(999);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "4, false", "4, true"})
+  void deletesManyKeysAtTheDecidedTime(int jumpCount, boolean refuted) {
+    Job job = TimeJobs.createJoinJob(false, TimeJobs.SOURCE_WITH_KEYS, EVENT_TIME);
+    List<String> keys = LongStream.range(0, 2_500).mapToObj(Long::toString).toList();
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      keys.forEach(key -> pipeVersion(driver, key, 0, "initial"));
+      LongStream.range(0, jumpCount).forEach(_ -> pipeVersion(driver, "jump", 240 * HOUR, ""));
+      for (String key : keys) {
+        driver.pipeTombstone("versions", 0, START, key.getBytes(UTF_8));
+      }
+      driver.updateJob(job, Map.of());
+      pipeVersion(driver, "other", refuted ? 1000 : 240 * HOUR, "");
+      for (long time : new long[] {START + MINUTE, START + 240 * HOUR}) {
+        keys.forEach(key -> driver.pipeInputAt("events", 0, time, new Event(key, time, "")));
+      }
+      driver.finishInput();
+      assertThat(driver.readOutput("results", String.class))
+          .hasSize(2 * keys.size())
+          .filteredOn("=none"::equals)
+          .hasSize(refuted ? 2 * keys.size() : keys.size());
+    }
   }
 
   @Test

@@ -126,7 +126,7 @@ public final class TestTasks {
   public static <T> T createStub(Class<T> type, Map<String, Object> resultsByName) {
     InvocationHandler handler =
         (proxy, method, arguments) -> {
-          if (method.isDefault()) {
+          if (method.isDefault() && !resultsByName.containsKey(method.getName())) {
             return InvocationHandler.invokeDefault(proxy, method, arguments);
           }
           if (method.getName().equals("hashCode")) {

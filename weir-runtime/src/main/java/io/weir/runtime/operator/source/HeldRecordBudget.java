@@ -34,13 +34,15 @@ final class HeldRecordBudget {
     }
     heapBytes = partitions.stream().mapToLong(HeldRecordBudget::sumHeapBytes).sum();
     if (heapBytes > limitBytes.getAsLong() / 2) {
-      for (SourcePartition holder : partitions) {
-        spillOutput.accept(holder.index, holder.jumps.listHeapRecords());
-        holder.jumps.replaceRecordsWithStubs();
-      }
+      partitions.forEach(this::spillRun);
       partitions.clear();
       heapBytes = 0;
     }
+  }
+
+  void spillRun(SourcePartition partition) {
+    spillOutput.accept(partition.index, partition.jumps.listHeapRecords());
+    partition.jumps.replaceRecordsWithStubs();
   }
 
   private static long sumHeapBytes(SourcePartition partition) {

@@ -86,7 +86,8 @@ final class InlinedSourceEmitter extends SourceEmitter {
     filterRecord(partition, record, extractTime(record, value), value, null);
   }
 
-  private long extractTime(SourceRecord record, Object value) {
+  @Override
+  long extractTime(SourceRecord record, Object value) {
     requireNonNull(value, "result is null");
     return logTimeFromValues && timestampFunction != null
         ? timestampFunction.applyAsLong(value)

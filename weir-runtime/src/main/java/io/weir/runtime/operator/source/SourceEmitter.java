@@ -92,6 +92,9 @@ abstract class SourceEmitter {
    */
   abstract void emitValue(SourceRecord record, Object value, long time, long logTime);
 
+  /** Returns the record's own contribution to the log time. */
+  abstract long extractTime(SourceRecord record, Object value);
+
   final void setFloor(TimestampFloor floor) {
     minTimestamp = floor.findMinSafeTimestamp();
     earlierWatermark = floor.minTimestamp();
@@ -150,7 +153,10 @@ abstract class SourceEmitter {
       byte[] decodedValue = value == null ? null : getValueCodec().toBytes(value);
       HeldRecord held = HeldRecord.copyRecord(partition, record, decodedValue, error);
       if (jumps.mustHoldRecord(time)) {
-        holdRecord(partition, held, time);
+        // An entry without a time can be compacted, and emitCopy takes the time from the value.
+        boolean omitsTime =
+            setup.read().eventTime().logTimeFromValues() && jumps.isLateBehindDeletion(time);
+        holdRecord(partition, held, omitsTime ? TimeJumpFilter.NO_TIME : time);
       } else {
         // It follows the decided records, and its log time must not depend on them.
         emitHeldRecord(
@@ -175,11 +181,13 @@ abstract class SourceEmitter {
   /** Emits the oldest spilled record that is decided. */
   final void emitSpilledRecord(IntFunction<SourcePartition> getPartition) {
     SpilledHeldRecords.DecidedRecord record = spilled.removeDecidedRecord();
-    emitCopy(
-        getPartition.apply(record.id().partition()),
-        spilled.removeRecord(record.id()),
-        record.time(),
-        record.logTime());
+    if (record != null) {
+      emitCopy(
+          getPartition.apply(record.id().partition()),
+          spilled.removeRecord(record.id()),
+          record.time(),
+          record.logTime());
+    }
   }
 
   private void holdRecord(SourcePartition partition, HeldRecord record, long time) {
@@ -190,12 +198,19 @@ abstract class SourceEmitter {
       partition.jumps.addRecord(new TimeJumpFilter.Entry(time, record), false);
       budget.addBytes(partition, record.getSizeBytes());
     }
+    if (partition.jumps.mustCompactRun()) {
+      budget.spillRun(partition);
+    }
   }
 
   private void emitCopy(SourcePartition partition, HeldRecord held, long time, long logTime) {
     Object value =
         held.decodedValue() == null ? null : getValueCodec().fromBytes(held.decodedValue());
-    emitDecoded(partition, held.toSourceRecord(partition), value, held.error(), time, logTime);
+    SourceRecord record = held.toSourceRecord(partition);
+    record.timestamp = time;
+    long ownTime =
+        value != null && time == TimeJumpFilter.NO_TIME ? extractTime(record, value) : time;
+    emitDecoded(partition, record, value, held.error(), ownTime, logTime);
   }
 
   private void emitDecoded(

@@ -13,10 +13,11 @@ import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ final class SpilledHeldRecords {
   /** Identifies a record by its ordered offset. A stored form. */
   record RecordId(int partition, long offset) {}
 
-  /** A record whose log time is decided. A stored form. */
+  /** The decision for the remaining records of a partition through {@code id}. A stored form. */
   record DecidedRecord(RecordId id, long time, long logTime) {}
 
   /** The first record of a blob that is not emitted yet. */
@@ -51,7 +52,9 @@ final class SpilledHeldRecords {
   private final Codec<Batch> codec = Codecs.forType(Batch.class);
 
   /** By the first record that is not emitted yet. A partition emits its records in offset order. */
-  private final Map<RecordId, Blob> blobs = new LinkedHashMap<>();
+  private final NavigableMap<RecordId, Blob> blobs =
+      new TreeMap<>(
+          Comparator.comparingInt(RecordId::partition).thenComparingLong(RecordId::offset));
 
   private final Queue<DecidedRecord> decided = new ArrayDeque<>();
 
@@ -93,8 +96,16 @@ final class SpilledHeldRecords {
     return !decided.isEmpty();
   }
 
-  DecidedRecord removeDecidedRecord() {
-    return decided.remove();
+  /** Returns the next record of the oldest decision, or null if a repair has discarded it. */
+  @Nullable DecidedRecord removeDecidedRecord() {
+    DecidedRecord decision = decided.element();
+    RecordId id = findFirstRecord(decision.id());
+    if (id.equals(decision.id())) {
+      decided.remove();
+    }
+    return blobs.containsKey(id)
+        ? new DecidedRecord(id, decision.time(), decision.logTime())
+        : null;
   }
 
   HeldRecord removeRecord(RecordId id) {
@@ -113,14 +124,12 @@ final class SpilledHeldRecords {
 
   /** Returns true if it has discarded the record with that ordered offset. */
   boolean discardRecord(int partition, long orderedOffset) {
-    var discardedId = new RecordId(partition, orderedOffset);
     for (RecordId id : List.copyOf(blobs.keySet())) {
       if (id.partition() == partition && id.offset() <= orderedOffset) {
         Queue<HeldRecord> records = readRecords(id, requireNonNull(blobs.get(id)));
         if (records.removeIf(record -> record.offset() == orderedOffset)) {
           requireNonNull(blobs.remove(id)).releaseBlob();
           spillRecords(partition, List.copyOf(records));
-          decided.removeIf(record -> record.id().equals(discardedId));
           return true;
         }
       }
@@ -133,7 +142,7 @@ final class SpilledHeldRecords {
       frontier.lowerOffset(
           Origins.createOrigin(
               Origins.computeSourceCode(context.vertex().id()), record.id().partition()),
-          record.id().offset());
+          findFirstRecord(record.id()).offset());
     }
   }
 
@@ -151,6 +160,12 @@ final class SpilledHeldRecords {
   void releaseBlobs() {
     blobs.values().forEach(Blob::releaseBlob);
     blobs.clear();
+  }
+
+  /** Returns the partition's first remaining record before {@code lastId}, or else that. */
+  private RecordId findFirstRecord(RecordId lastId) {
+    var earlierBlobs = blobs.subMap(new RecordId(lastId.partition(), Long.MIN_VALUE), lastId);
+    return earlierBlobs.isEmpty() ? lastId : earlierBlobs.firstKey();
   }
 
   private void restoreSections(String name, Function<byte[], List<HeldRecord>> decoder) {

@@ -116,6 +116,10 @@ final class StoredTimeJumps {
       for (int index = 0; run.partition() == partition && index < run.entries().size(); index++) {
         Entry entry = run.entries().get(index);
         if (entry.record() != null && entry.record().offset() == orderedOffset) {
+          if (entry.time() == TimeJumpFilter.NO_TIME && entry.record().isStub()) {
+            // It may also represent the spilled records before it.
+            return false;
+          }
           var entries = new ArrayList<>(run.entries());
           entries.set(index, new Entry(entry.time(), null));
           restoredRuns.set(runIndex, new Run(partition, entries));

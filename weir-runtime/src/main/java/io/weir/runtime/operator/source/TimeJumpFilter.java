@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,15 @@ final class TimeJumpFilter {
 
   /** True if the run has a record that is no jump, and is consistent with its first jump. */
   private boolean supported;
+
+  /** True if the run has a deletion without a time, whose log time only the decision gives. */
+  private boolean holdsDeletion;
+
+  /** The entries without a time since that deletion. {@link #MAX_RUN_LENGTH} excludes them. */
+  private int untimedCount;
+
+  /** Those of them that were added since the last {@link #replaceRecordsWithStubs}. */
+  private int uncompactedCount;
 
   /** The records of the run that contradict it, and that its jumps outnumber. */
   private int delayedCount;
@@ -158,6 +168,16 @@ final class TimeJumpFilter {
         && heldBytes + record.getSizeBytes() > MAX_HELD_BYTES;
   }
 
+  /** Returns true if the run must be spilled, so that it needs fewer entries. */
+  boolean mustCompactRun() {
+    return uncompactedCount >= MAX_RUN_LENGTH;
+  }
+
+  /** Returns true if the next record waits behind a deletion, and is late after any decision. */
+  boolean isLateBehindDeletion(long time) {
+    return holdsDeletion && isFarBehind(time, partition.logTime);
+  }
+
   List<HeldRecord> listHeapRecords() {
     return run.stream()
         .map(Entry::record)
@@ -175,6 +195,35 @@ final class TimeJumpFilter {
         run.set(index, new Entry(run.get(index).time(), stub));
       }
     }
+    compactRun();
+  }
+
+  /**
+   * Keeps only the first and the last of consecutive stubs that get the same log time. The last one
+   * also represents the spilled records between them.
+   */
+  private void compactRun() {
+    var removedIndexes = new BitSet();
+    boolean followsDeletion = false;
+    for (int index = 1; index < run.size() - 1; index++) {
+      Entry entry = run.get(index);
+      followsDeletion |= isUntimedDeletion(run.get(index - 1));
+      if (followsDeletion
+          && sharesLogTime(run.get(index - 1), entry)
+          && sharesLogTime(entry, run.get(index + 1))) {
+        removedIndexes.set(index);
+        heldBytes -= Objects.requireNonNull(entry.record()).getSizeBytes();
+        untimedCount--;
+      }
+    }
+    removeEntries(removedIndexes::get);
+    uncompactedCount = 0;
+  }
+
+  private boolean sharesLogTime(Entry first, Entry second) {
+    return first.time() == NO_TIME
+        && second.time() == NO_TIME
+        && needsLogTimeOrder(first) == needsLogTimeOrder(second);
   }
 
   /** Returns the offset of the first held record, or {@code Long.MAX_VALUE}. */
@@ -472,14 +521,19 @@ final class TimeJumpFilter {
   private void extendRun(Entry entry) {
     run.add(entry);
     heldBytes += entry.record() == null ? 0 : entry.record().getSizeBytes();
-    boolean full = run.size() >= MAX_RUN_LENGTH;
+    holdsDeletion |= isUntimedDeletion(entry);
+    if (holdsDeletion && entry.time() == NO_TIME) {
+      untimedCount++;
+      uncompactedCount++;
+    }
+    boolean full = run.size() - untimedCount >= MAX_RUN_LENGTH;
     boolean first = partition.logTime == Times.UNKNOWN;
     if ((jumpCount >= MIN_CONFIRMATION_COUNT
             && (full || first || maxJumpTime - minJumpTime >= MIN_CONFIRMATION_SPAN_MILLIS))
         || (first && (jumpCount > 1 || full) && isPlausible(minJumpTime))
         || (full && supported)) {
       confirmRun();
-    } else if (full) {
+    } else if (full && !holdsDeletion) {
       releaseRun();
     }
   }
@@ -496,18 +550,22 @@ final class TimeJumpFilter {
             findMaxOwnTime(partition.logTime)),
         partition.logTime,
         Times.END);
+    removeEntries(index -> isFarBehind(run.get(index).time(), partition.logTime));
+    run.replaceAll(entry -> new Entry(entry.time(), null));
+    heldBytes = 0;
+  }
+
+  private void removeEntries(IntPredicate isRemovedIndex) {
     var entries = new ArrayList<Entry>();
     var indexes = new BitSet();
     for (int index = 0; index < run.size(); index++) {
-      long time = run.get(index).time();
-      if (!isFarBehind(time, partition.logTime)) {
+      if (!isRemovedIndex.test(index)) {
         indexes.set(entries.size(), jumpIndexes.get(index));
-        entries.add(new Entry(time, null));
+        entries.add(run.get(index));
       }
     }
     run = entries;
     jumpIndexes = indexes;
-    heldBytes = 0;
   }
 
   /** Confirms the run's lowest time. The entries that are far ahead of it form the next run. */
@@ -604,9 +662,13 @@ final class TimeJumpFilter {
 
   /** A deletion reaches only joins, so its log time can be below those of earlier records. */
   private boolean needsLogTimeOrder(Entry entry) {
+    return settings.rules().keepsLogTimeOrder() && !isUntimedDeletion(entry);
+  }
+
+  private boolean isUntimedDeletion(Entry entry) {
     HeldRecord record = entry.record();
     boolean tombstone = record != null && record.valueLength() < 0;
-    return settings.rules().keepsLogTimeOrder() && !(tombstone && settings.rules().deletesKeys());
+    return tombstone && entry.time() == NO_TIME && settings.rules().deletesKeys();
   }
 
   private List<Entry> takeRun() {
@@ -618,6 +680,9 @@ final class TimeJumpFilter {
     maxJumpTime = Times.UNKNOWN;
     heldBytes = 0;
     supported = false;
+    holdsDeletion = false;
+    untimedCount = 0;
+    uncompactedCount = 0;
     delayedCount = 0;
     return entries;
   }

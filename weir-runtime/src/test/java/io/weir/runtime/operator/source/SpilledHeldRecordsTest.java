@@ -4,6 +4,8 @@ import static io.weir.runtime.TestTasks.createStub;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.EventTime;
+import io.weir.api.RejectedRecord;
+import io.weir.api.connector.KeyDecoder;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceRecord;
 import io.weir.api.graph.Operation;
@@ -19,6 +21,7 @@ import io.weir.state.Blob;
 import io.weir.state.TaskSnapshot;
 import io.weir.state.checkpoint.JobStorage;
 import java.lang.reflect.InvocationHandler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +78,61 @@ final class SpilledHeldRecordsTest {
     }
     assertThat(values)
         .isEqualTo(IntStream.range(0, 900 * partitionCount).mapToObj(Integer::toString).toList());
+  }
+
+  /** Offset 0 is a jump, odd offsets are tombstones, and the other values are late. */
+  @Test
+  void holdsManyDeletionsAndLateRecordsInFewEntries() {
+    long logTime = 3_600_000;
+    var rejects = new ArrayList<Object>();
+    var deletionTimes = new ArrayList<Long>();
+    var context = createSetup(List.of()).context();
+    @SuppressWarnings("unchecked")
+    Source<Object> source =
+        createStub(
+            Source.class,
+            Map.of(
+                "getRecordType",
+                Long.class,
+                "getKeyDecoder",
+                new KeyDecoder<>(String.class, (_, _, _) -> "key")));
+    var setup =
+        new SourceSetup(
+            context,
+            new Operation.Read<>(
+                source, EventTime.withBoundedDisorder(value -> (Long) value, Duration.ZERO)),
+            new SourceRules(300_000, true, false, true, List.of(), true, 0),
+            new Emitter.Targets("source", values::add, Map.of(RejectedRecord.TAG, rejects::add)),
+            _ -> deletionTimes.add(context.record().logTime));
+    SourceEmitter emitter = SourceEmitter.createEmitter(setup);
+    var partition =
+        new SourcePartition(
+            1,
+            new PartitionStart(
+                new SourcePartition.Position(0, 0, logTime, false), "", OffsetAdjustment.NONE),
+            JumpSettings.deriveSettings(setup, emitter::emitHeldRecord),
+            0);
+    var record = new SourceRecord();
+    record.array = new byte[1];
+    record.keyLength = 1;
+    for (; record.offset <= 20_000; record.offset++) {
+      record.valueLength = record.offset % 2 == 0 ? 1 : -1;
+      emitter.emitRecord(
+          partition, record, (_, _, _) -> record.offset == 0 ? 10 * logTime : record.offset);
+    }
+    assertThat(deletionTimes).isEmpty();
+    assertThat(partition.jumps.getRun()).hasSize(3);
+
+    assertThat(emitter.spilled.discardRecord(0, 20_000)).isTrue();
+    partition.jumps.confirmAllJumps();
+    while (emitter.spilled.hasDecidedRecords()) {
+      emitter.emitSpilledRecord(_ -> partition);
+    }
+    assertThat(deletionTimes).hasSize(10_000).containsOnly(10 * logTime);
+    assertThat(rejects)
+        .hasSize(9_999)
+        .map(RejectedRecord.class::cast)
+        .allMatch(reject -> reject.detail().startsWith("timestamp=" + reject.offset() + " "));
   }
 
   @Test

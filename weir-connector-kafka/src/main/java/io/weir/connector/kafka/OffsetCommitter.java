@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -97,19 +98,41 @@ final class OffsetCommitter {
   static long fetchCommittedOffset(
       BrokerClient client, String group, TopicPartition partition, boolean requiresMetadata)
       throws IOException {
+    return fetchCommit(client, group, partition)
+        .filter(each -> !requiresMetadata || matchMetadata(each).matches())
+        .map(OffsetFetchResponsePartitions::committedOffset)
+        .orElse(-1L);
+  }
+
+  /** The result is empty if {@code group} may not be read. */
+  static Optional<OffsetFetchResponsePartitions> fetchCommit(
+      BrokerClient client, String group, TopicPartition partition) throws IOException {
     try {
       OffsetFetchResponse response =
           client.sendRequest(
               client.findCoordinator(FindCoordinatorRequest.CoordinatorType.GROUP, group),
               createFetchRequest(group, partition.topic(), Set.of(partition.partition())));
-      return streamOffsets(response, group)
-          .filter(each -> !requiresMetadata || matchMetadata(each).matches())
-          .mapToLong(OffsetFetchResponsePartitions::committedOffset)
-          .findFirst()
-          .orElse(-1);
+      return streamOffsets(response, group).findFirst();
     } catch (IllegalStateException exception) {
       LOGGER.warn("cannot read the offsets of group={}: {}", group, exception.toString());
-      return -1;
+      return Optional.empty();
+    }
+  }
+
+  static OffsetCommitRequest.Builder createCommitRequest(
+      OffsetCommitRequestData commit,
+      String topic,
+      List<OffsetCommitRequestData.OffsetCommitRequestPartition> partitions) {
+    var topicOffsets =
+        new OffsetCommitRequestData.OffsetCommitRequestTopic()
+            .setName(topic)
+            .setPartitions(partitions);
+    return OffsetCommitRequest.Builder.forTopicNames(commit.setTopics(List.of(topicOffsets)));
+  }
+
+  static void checkCommit(OffsetCommitResponse response, String topic) throws IOException {
+    for (Errors error : response.errorCounts().keySet()) {
+      BrokerClient.checkError(error.code(), "commit the offsets of topic=" + topic);
     }
   }
 
@@ -273,19 +296,11 @@ final class OffsetCommitter {
     } else if (System.nanoTime() - startNanos > MAX_READ_AGE_NANOS) {
       throw new IOException("the read of the offsets is too old");
     } else {
-      var topicOffsets =
-          new OffsetCommitRequestData.OffsetCommitRequestTopic()
-              .setName(topic)
-              .setPartitions(partitions);
       startStep(
           client,
-          OffsetCommitRequest.Builder.forTopicNames(
-              membership.createCommit().setTopics(List.of(topicOffsets))),
+          createCommitRequest(membership.createCommit(), topic, partitions),
           outcome -> {
-            for (Errors error :
-                outcome.<OffsetCommitResponse>getResponse().errorCounts().keySet()) {
-              BrokerClient.checkError(error.code(), "commit the offsets of topic=" + topic);
-            }
+            checkCommit(outcome.getResponse(), topic);
             completeCommit(client, admitted);
           });
     }

@@ -63,7 +63,9 @@ final class PartitionCursor {
     this.partition = partition;
     this.offset = offset;
     this.identity = identity;
-    Optional.ofNullable(identity.endSample()).ifPresent(tombstoneExpiry::addSample);
+    if (identity.endSample() != null) {
+      tombstoneExpiry.restoreSample(identity.endSample(), offset);
+    }
   }
 
   /** Replicas compact separately, so a new leader may have batches that the index lacks. */

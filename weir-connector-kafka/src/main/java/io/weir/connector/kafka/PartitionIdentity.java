@@ -33,9 +33,14 @@ record PartitionIdentity(
 
   /**
    * The last stable offset was at most {@code offset} at the wall-clock {@code timeMillis}, and
-   * {@code delete.retention.ms} was {@code retentionMillis}.
+   * {@code delete.retention.ms} was {@code retentionMillis}. The start of a first read also counts
+   * as a sample.
    */
-  record EndSample(long offset, long timeMillis, long retentionMillis) {}
+  record EndSample(long offset, long timeMillis, long retentionMillis) {
+    EndSample withMaxRetention(long millis) {
+      return new EndSample(offset, timeMillis, Math.min(retentionMillis, millis));
+    }
+  }
 
   static PartitionIdentity parseText(String text) {
     String[] fields = text.split(" ", 9);

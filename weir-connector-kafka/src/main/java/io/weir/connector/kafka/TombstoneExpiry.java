@@ -21,15 +21,34 @@ import org.jspecify.annotations.Nullable;
  * Detects that compaction may have removed an unread tombstone from one partition. Kafka keeps one
  * for at least {@code delete.retention.ms} after the last stable offset has passed it. Producers
  * choose the timestamps, so only samples of that offset bound the age of a gap.
+ *
+ * <p>That period starts when compaction removes the earlier values of the key. So a tombstone whose
+ * key a first read has seen remains for that period after the start of the read.
  */
 final class TombstoneExpiry {
   private static final int MAX_SAMPLE_COUNT = 32;
 
-  /** In the order of their offsets. The offsets before the first sample predate the first read. */
+  private static final long UNKNOWN_TIME_MILLIS = 0;
+
+  /** In the order of their offsets. Each has the lowest retention that was seen since its time. */
   private final List<EndSample> samples = new ArrayList<>();
+
+  /** True until a restored position has fetched {@link #refusal}. */
+  private boolean mustFetchRefusal;
+
+  private @Nullable EndSample refusal;
+
+  /** A later sample must not replace {@code sample} while offsets before it are unread. */
+  void restoreSample(EndSample sample, long nextOffset) {
+    addSample(
+        new EndSample(
+            Math.min(sample.offset(), nextOffset), sample.timeMillis(), sample.retentionMillis()));
+    mustFetchRefusal = true;
+  }
 
   synchronized void addSample(EndSample sample) {
     samples.removeIf(each -> each.offset() >= sample.offset());
+    samples.replaceAll(each -> each.withMaxRetention(sample.retentionMillis()));
     samples.add(sample);
     if (samples.size() > MAX_SAMPLE_COUNT) {
       int densestIndex =
@@ -64,6 +83,10 @@ final class TombstoneExpiry {
       PartitionCursor cursor,
       FetchResponseData.PartitionData data)
       throws IOException {
+    if (getFirstSample() == null && cursor.identity.lastBatch() != null) {
+      // A position of release 0.2.0 can have any age.
+      addSample(new EndSample(cursor.offset, UNKNOWN_TIME_MILLIS, retention.fetchMillis(client)));
+    }
     String gap = describeFetchedGap(client, retention, cursor, data);
     if (gap != null) {
       throw new UncheckedIOException(
@@ -72,7 +95,11 @@ final class TombstoneExpiry {
     if (data.lastStableOffset() >= cursor.offset) {
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - cursor.requestNanos);
       long timeMillis = System.currentTimeMillis() - elapsedMillis;
-      addSample(new EndSample(data.lastStableOffset(), timeMillis, retention.fetchMillis(client)));
+      long retentionMillis = retention.fetchMillis(client);
+      if (getFirstSample() == null) {
+        addSample(new EndSample(cursor.offset, timeMillis, retentionMillis));
+      }
+      addSample(new EndSample(data.lastStableOffset(), timeMillis, retentionMillis));
     }
   }
 
@@ -95,6 +122,7 @@ final class TombstoneExpiry {
         : describeExpiry(
             client,
             retention,
+            cursor.partition,
             sample,
             "compaction may have removed unread records of topic=" + retention.topic);
   }
@@ -119,10 +147,10 @@ final class TombstoneExpiry {
         return describeExpiry(
             client,
             retention,
+            cursor.partition,
             sample,
             "compaction has removed unread records at or after offset=%d of topic=%s partition=%d"
-                .formatted(
-                    Math.max(nextOffset, sample.offset()), retention.topic, cursor.partition));
+                .formatted(nextOffset, retention.topic, cursor.partition));
       }
       nextOffset = Math.max(nextOffset, batch.nextOffset());
     }
@@ -140,7 +168,7 @@ final class TombstoneExpiry {
   /** Returns the sample that bounds the age of a range of offsets, or null if none is sampled. */
   synchronized @Nullable EndSample findSample(long startOffset, long endOffset) {
     EndSample result = getFirstSample();
-    if (result == null || Math.max(startOffset, result.offset()) >= endOffset) {
+    if (result == null || startOffset >= endOffset) {
       return null;
     }
     for (EndSample sample : samples) {
@@ -152,13 +180,34 @@ final class TombstoneExpiry {
   }
 
   private @Nullable String describeExpiry(
-      BrokerClient client, TombstoneRetention retention, EndSample sample, String gap)
+      BrokerClient client,
+      TombstoneRetention retention,
+      int partition,
+      EndSample sample,
+      String gap)
       throws IOException {
-    // The cleaner may have run under either setting.
+    // The cleaner may have run under any of the settings.
     long minRetentionMillis = Math.min(sample.retentionMillis(), retention.fetchMillis(client));
-    return System.currentTimeMillis() - sample.timeMillis() <= minRetentionMillis
-        ? null
-        : "%s. They may date from %s, more than delete.retention.ms=%d ago, so a tombstone among them may have expired"
-            .formatted(gap, Instant.ofEpochMilli(sample.timeMillis()), minRetentionMillis);
+    if (mustFetchRefusal) {
+      refusal = retention.refusals.fetchRefusal(client, partition);
+      mustFetchRefusal = false;
+    }
+    long refusedMillis = sample.timeMillis();
+    if (refusal != null && refusal.timeMillis() >= sample.timeMillis()) {
+      refusedMillis = refusal.timeMillis();
+      minRetentionMillis = Math.min(minRetentionMillis, refusal.retentionMillis());
+    }
+    if (System.currentTimeMillis() - sample.timeMillis() <= minRetentionMillis) {
+      return null;
+    }
+    retention.refusals.storeRefusal(
+        client, partition, new EndSample(sample.offset(), refusedMillis, minRetentionMillis));
+    return "%s. They may have been unread since %s, more than delete.retention.ms=%d ago, so a tombstone among them may have expired. That setting must exceed the job's first read, and its longest stop or lag"
+        .formatted(
+            gap,
+            sample.timeMillis() == UNKNOWN_TIME_MILLIS
+                ? "an unknown time"
+                : Instant.ofEpochMilli(sample.timeMillis()),
+            minRetentionMillis);
   }
 }

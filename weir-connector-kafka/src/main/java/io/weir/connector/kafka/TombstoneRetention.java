@@ -12,11 +12,13 @@ final class TombstoneRetention {
   private static final String DEFAULT_RETENTION_MILLIS = "86400000";
 
   final String topic;
+  final TombstoneRefusals refusals;
   private long retentionMillis;
   private long refreshNanos = System.nanoTime();
 
-  TombstoneRetention(String topic) {
+  TombstoneRetention(String topic, String group) {
     this.topic = topic;
+    refusals = new TombstoneRefusals(topic, group);
   }
 
   long fetchMillis(BrokerClient client) throws IOException {

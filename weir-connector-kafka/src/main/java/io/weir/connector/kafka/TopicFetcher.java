@@ -101,7 +101,7 @@ final class TopicFetcher {
     this.readsTombstones = readsTombstones;
     this.committer = new OffsetCommitter(topic, group, context, this::admitCommit);
     this.validator = new PositionValidator(topic, group);
-    this.retention = new TombstoneRetention(topic);
+    this.retention = new TombstoneRetention(topic, group);
     this.fetchBytes = Math.clamp(context.memoryBytes() / 3, MIN_FETCH_BYTES, MAX_FETCH_BYTES);
     this.maxDeferredBytes = context.memoryBytes();
     this.maxQueuedBytes = fetchBytes / 4 * 3L;

@@ -12,10 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.OffsetFetchResponseData;
-import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
-import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -23,9 +20,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.FetchRequest;
-import org.apache.kafka.common.requests.FindCoordinatorRequest;
-import org.apache.kafka.common.requests.FindCoordinatorResponse;
-import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -304,29 +298,13 @@ final class CompactedLogTest {
         ApiKeys.CONSUMER_GROUP_HEARTBEAT,
         request -> request.getErrorResponse(Errors.UNSUPPORTED_VERSION.exception()).data());
     broker.handlers.put(
-        ApiKeys.FIND_COORDINATOR,
-        request -> {
-          String key = ((FindCoordinatorRequest) request).data().coordinatorKeys().getFirst();
-          return FindCoordinatorResponse.prepareResponse(Errors.NONE, key, broker.node).data();
-        });
-    broker.handlers.put(
         ApiKeys.OFFSET_COMMIT,
         request -> request.getErrorResponse(Errors.REQUEST_TIMED_OUT.exception()).data());
-    broker.handlers.put(
-        ApiKeys.OFFSET_FETCH,
-        request -> {
-          String group = ((OffsetFetchRequest) request).groupIds().getFirst();
-          var partition =
-              new OffsetFetchResponsePartitions()
-                  .setCommittedOffset(group.equals(storedGroup) ? storedOffset : -1)
-                  .setMetadata(storedMetadata);
-          var topic =
-              new OffsetFetchResponseTopics().setName(TOPIC).setPartitions(List.of(partition));
-          return new OffsetFetchResponseData()
-              .setGroups(
-                  List.of(
-                      new OffsetFetchResponseGroup().setGroupId(group).setTopics(List.of(topic))));
-        });
+    broker.serveGroupOffsets(
+        group ->
+            new OffsetFetchResponsePartitions()
+                .setCommittedOffset(group.equals(storedGroup) ? storedOffset : -1)
+                .setMetadata(storedMetadata));
   }
 
   private void startLastEpochAt(long offset) {

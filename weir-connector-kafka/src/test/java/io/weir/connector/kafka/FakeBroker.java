@@ -33,6 +33,10 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -43,8 +47,11 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.utils.Utils;
@@ -124,6 +131,28 @@ final class FakeBroker implements AutoCloseable {
   void setRecordCount(long count) {
     endOffset = count;
     highWatermark = count;
+  }
+
+  /** Makes this broker the coordinator of all groups. */
+  void serveGroupOffsets(Function<String, OffsetFetchResponsePartitions> offsetsByGroup) {
+    handlers.put(
+        ApiKeys.FIND_COORDINATOR,
+        request -> {
+          String key = ((FindCoordinatorRequest) request).data().coordinatorKeys().getFirst();
+          return FindCoordinatorResponse.prepareResponse(Errors.NONE, key, node).data();
+        });
+    handlers.put(
+        ApiKeys.OFFSET_FETCH,
+        request -> {
+          String group = ((OffsetFetchRequest) request).groupIds().getFirst();
+          var partition = offsetsByGroup.apply(group);
+          var topic =
+              new OffsetFetchResponseTopics().setName(TOPIC).setPartitions(List.of(partition));
+          return new OffsetFetchResponseData()
+              .setGroups(
+                  List.of(
+                      new OffsetFetchResponseGroup().setGroupId(group).setTopics(List.of(topic))));
+        });
   }
 
   long countRequests(ApiKeys key) {

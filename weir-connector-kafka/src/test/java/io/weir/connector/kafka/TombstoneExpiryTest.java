@@ -8,16 +8,21 @@ import io.weir.api.connector.InvalidPositionException;
 import io.weir.connector.kafka.PartitionIdentity.EndSample;
 import io.weir.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,6 +40,16 @@ final class TombstoneExpiryTest {
   private PartitionIdentity identity;
 
   TombstoneExpiryTest() throws Exception {
+    var commit = new AtomicReference<>(new OffsetFetchResponsePartitions());
+    broker.serveGroupOffsets(_ -> commit.get());
+    broker.handlers.put(
+        ApiKeys.OFFSET_COMMIT,
+        request -> {
+          var offset =
+              ((OffsetCommitRequest) request).data().topics().getFirst().partitions().getFirst();
+          commit.set(new OffsetFetchResponsePartitions().setMetadata(offset.committedMetadata()));
+          return new OffsetCommitResponseData();
+        });
     setRetention(RETENTION_MILLIS);
     broker.setRecordCount(1);
     try (var reader = new TestReader(source, 0)) {
@@ -101,12 +116,31 @@ final class TombstoneExpiryTest {
   }
 
   @Test
-  @ExpectedFailure("tombstone-check-bypassed")
   void refusesAGapAfterTheRetentionWasLoweredAndRaised() {
     refusesAGapAfterTheRetentionWasLowered();
     setRetention(RETENTION_MILLIS);
 
     assertThatThrownBy(() -> readValues(source, 2)).isInstanceOf(InvalidPositionException.class);
+  }
+
+  /** Kafka's responses equal those in {@link #continuesAfterAShorterStop}. */
+  @Test
+  @ExpectedFailure("tombstone-check-bypassed")
+  void refusesAGapAfterTheRetentionWasLoweredAndRaisedDuringAStop() {
+    advanceTime(RETENTION_MILLIS / 2);
+    setRetention(1);
+    setRetention(RETENTION_MILLIS);
+
+    assertThatThrownBy(() -> readValues(source, 2)).isInstanceOf(InvalidPositionException.class);
+  }
+
+  @Test
+  void ignoresARefusalFromBeforeTheSample() throws Exception {
+    PartitionIdentity laterIdentity = identity;
+    refusesAGapAfterTheRetentionWasLoweredAndRaised();
+    identity = laterIdentity;
+
+    assertThat(readValues(source, 2)).containsExactly("1", "3");
   }
 
   @Test
@@ -155,16 +189,51 @@ final class TombstoneExpiryTest {
   @Test
   void continuesFromAnIdentityWithoutASample() throws Exception {
     identity = PartitionIdentity.parseText(FakeBroker.TOPIC_ID + " 0 0 0 1 0 0 0 weir-reader");
+    broker.batches = offset -> createBatch(offset, 0);
 
-    assertThat(readValues(source, 2)).containsExactly("1", "3");
+    assertThat(readValues(source, 3)).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void refusesAGapAfterAnIdentityWithoutASample() {
+    identity = identity.withEndSample(null);
+
+    assertRefusal();
   }
 
   @Test
   void readsACompactedTopicForTheFirstTime() throws Exception {
-    setRetention(0);
     try (var reader = new TestReader(source, 0)) {
       assertThat(reader.readValues(3)).containsExactly("0", "1", "3");
     }
+  }
+
+  @Test
+  void acceptsAGapBeforeTheFirstRecordWithAnyRetention() throws Exception {
+    setRetention(0);
+    broker.batches = offset -> offset < 2 ? null : createBatch(offset, 0);
+    try (var reader = new TestReader(source, 0)) {
+      assertThat(reader.readValues(2)).containsExactly("2", "3");
+    }
+  }
+
+  @Test
+  void refusesAGapOnceAFirstReadHasOutlastedTheRetention() throws Exception {
+    setRetention(1);
+    broker.fetchByteDelay = Duration.ofMillis(1);
+    try (var reader = new TestReader(source, 0)) {
+      assertThatThrownBy(() -> reader.readValues(3)).hasMessageContaining("delete.retention.ms=1 ");
+    }
+  }
+
+  @Test
+  void keepsTheLowestRetentionOfALag() {
+    var expiry = new TombstoneExpiry();
+    expiry.addSample(new EndSample(1, 10, RETENTION_MILLIS));
+    expiry.addSample(new EndSample(4, 20, 1));
+    expiry.addSample(new EndSample(4, 30, RETENTION_MILLIS));
+
+    assertThat(expiry.findSample(2, 3)).isEqualTo(new EndSample(1, 10, 1));
   }
 
   @Test
@@ -196,7 +265,6 @@ final class TombstoneExpiryTest {
 
   /** Offset 2 had a tombstone for the key of offset 0 when the first read began. */
   @Test
-  @ExpectedFailure("expired-tombstone-keeps-key")
   void refusesAGapThatAppearsDuringALongFirstRead() {
     identity =
         identity.withEndSample(

@@ -269,6 +269,16 @@ final class IdlePartitionTest {
     assertThat(closedStarts).containsExactly(24 * HOUR);
   }
 
+  @Test
+  @ExpectedFailure("recent-only-row-misdated")
+  void confirmsNoOnlyRecordThatIsMisdatedIntoTheLastHour() {
+    startBacklogJob(1, 1);
+    partitions.getFirst().add(240 * HOUR - 600_000);
+    runFor(8_000);
+    appendHours(0, 24, 48);
+    assertThat(closedStarts).hasSize(24 - 1);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void confirmsNoRecentFirstRecordAheadOfAnotherPartition(int parallelism) {
@@ -315,6 +325,16 @@ final class IdlePartitionTest {
   void confirmsNoMisdatedFirstRecordBeforeAJoin() {
     feedsJoin = true;
     confirmsNoMisdatedFirstRecordAtTheSubmission(1, false);
+  }
+
+  /** The input is a prefix of that of {@link #confirmsNoMisdatedFirstRecordBeforeAJoin}. */
+  @Test
+  void confirmsTheOnlyRecordOfALaterPartitionBeforeAJoin() {
+    feedsJoin = true;
+    startBacklogJob(2, 1);
+    partitions.get(1).add(192 * HOUR);
+    appendHours(0, 24, 48);
+    assertThat(closedStarts).hasSize(24);
   }
 
   @ParameterizedTest

@@ -143,13 +143,14 @@ final class HeldVersionsTest {
     }
   }
 
-  @Test
-  void keepsTheTimeOfAVersionBetweenAnOutageAndALateRecord() {
+  @ParameterizedTest
+  @ValueSource(longs = {HOUR, 24 * 365 * HOUR})
+  void keepsTheTimeOfAVersionBetweenAnOutageAndALateRecord(long outageMillis) {
     try (var driver = createDriver(EVENT_TIME)) {
       LongStream.range(0, 30).forEach(second -> pipeVersion(driver, "other", 1000 * second, ""));
-      pipeVersion(driver, "key", HOUR, "new");
+      pipeVersion(driver, "key", outageMillis, "new");
       pipeVersion(driver, "delayed", 29_000, "");
-      assertThat(lookUpVersions(driver, MINUTE, HOUR)).containsExactly("=initial", "=new");
+      assertThat(lookUpVersions(driver, MINUTE, outageMillis)).containsExactly("=initial", "=new");
     }
   }
 

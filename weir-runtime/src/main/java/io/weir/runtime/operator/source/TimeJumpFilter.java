@@ -30,9 +30,6 @@ final class TimeJumpFilter {
   /** A smaller record leaves the heap only in a batch, by the {@link HeldRecordBudget}. */
   private static final long MIN_SPILLED_BYTES = 1024;
 
-  /** A longer lead that a record refutes is taken for a wrong date, such as a wrong year. */
-  private static final long MAX_OUTAGE_MILLIS = TimeUnit.DAYS.toMillis(30);
-
   /** No outage explains a time that is further ahead of the wall clock. */
   private static final long MAX_CLOCK_SKEW_MILLIS = 5_000;
 
@@ -585,10 +582,7 @@ final class TimeJumpFilter {
     if (settings.rules().keepsLogTimeOrder()) {
       emitRun(logTime, logTime, logTime, refutingTime);
     } else {
-      long maxOutageTime =
-          Math.min(
-              Times.addMillis(findClockMillis(), MAX_CLOCK_SKEW_MILLIS),
-              Times.addMillis(logTime, MAX_OUTAGE_MILLIS));
+      long maxOutageTime = Times.addMillis(findClockMillis(), MAX_CLOCK_SKEW_MILLIS);
       emitRun(logTime, findMaxOwnTime(logTime), maxOutageTime, refutingTime);
     }
     BitSet jumps = jumpIndexes;

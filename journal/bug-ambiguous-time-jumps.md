@@ -7,13 +7,14 @@ Conversely, a misdated batch above 4 MiB whose date is in the past reached a key
 
 **Cause.** The first log also results from one record that is dated an hour ahead, and a refuted record got the log time. The second starts like a correct batch after a pause, and a source emitted what exceeded 4 MiB before the decision.
 
-**Fix.** A refuted record keeps its own time unless that is ahead of the wall clock, or more than 30 days ahead of the log time. A source spills a large run, and emits it after the decision, one record at a time (`SpilledHeldRecords`).
+**Fix.** A refuted record keeps its own time unless that is ahead of the wall clock. A source spills a large run, and emits it after the decision, one record at a time (`SpilledHeldRecords`).
 
 **Other attempts.** Emitting every large batch at the log time kept the order, and gave correct input wrong versions.
+The first fix took a lead above 30 days for a wrong date, which gave wrong versions after a longer outage.
 
 **Test.** `HeldVersionsTest.keepsTheTimeOfAVersionBetweenAnOutageAndALateRecord`, `joinsARecordBetweenAnOutageAndALateRecordAtItsOwnTime` and `keepsTheOrderOfALargeMisdatedBatchInABacklog`; `SpilledJumpTest`.
 
-**Cost.** A record in a backlog that is misdated by up to 30 days waits in the join until the versions reach its date or until a `reset-time`, and so does the ordered output behind it.
+**Cost.** A record in a backlog that is dated ahead, but in the past, waits in the join until the versions reach its date or until a `reset-time`, and so does the ordered output behind it. With a wrong year, that is a year of input.
 A replay joins it at its own time, where the live run used the log time. A large batch after a pause waits for its confirmation like a small one. Source snapshots have a new section, `time-jump-spills`.
 
 **Open.** Let the log be `…, t, T, t`, with `T` in the past and far beyond the lateness. Either `T` is correct and the last record late, or `T` is misdated and the last record correct.
@@ -23,6 +24,7 @@ Any finite continuation fits both: further records near `t` can be a gateway's d
   or the last record is late, which is wrong in the second. No output suits both, and waiting brings no evidence. `T` gets the log time, which loses no record.
   Stopping would let every misdated record in a backlog stop the job. `withoutJumpConfirmation()` selects the other result, and a function of its own for the join avoids the conflict.
 - The input of a version function behind [two shuffles](bug-misdated-version-overrides-successors.md) gets the log time too, since its sorter needs each partition's records in offset order to find the overtaken ones.
-- After an outage of more than 30 days, `T` gets the log time in any source. Without that limit, one wrong year in a backlog would hold a partition's ordered output for a year of input.
 
-`HeldVersionsTest.keepsTheTimeOfALoggedVersionBetweenAnOutageAndALateRecord` is expected to fail.
+`HeldVersionsTest.keepsTheTimeOfALoggedVersionBetweenAnOutageAndALateRecord` is expected to fail. An attempt let `T` keep its time in these sources too.
+That test passed, but the keyed sink got a misdated batch after its successor, and `keepsTheOrderOfALargeMisdatedBatchInABacklog` failed.
+The conflict is proven only for two records of one key. For different keys, a sink that restores the offset order behind the function could satisfy both. That has not been attempted.

@@ -12,11 +12,12 @@ A source with a key decoder fails at a gap, between batches or inside one, whose
 
 **Rejected.** The timestamps around a gap are the producer's, and would stop each first read of an old topic. The time at which the reader last reached the end would stop a job with a small, constant lag.
 
-**Still open.** Offsets before the first sample are exempt, also after a repair or an upgrade. A gap that appears there during a long read looks like one that was always there.
-Checking them would stop every first read that outlasts the retention, almost always without a lost tombstone.
-Telling them apart takes a second read of the topic, and a comparison of its keys with the join's.
+**Second fix.** The first one exempted the offsets that predate the first read, an upgrade or a repair, so a long first read still kept a deleted key. Now no offset is exempt.
+Kafka starts a tombstone's retention when it removes the key's earlier values. If a read has seen such a value, the tombstone outlasts the read's start by `delete.retention.ms`, so that start is the first sample.
+A position of 0.2.0 has no sample, and counts as expired. A repair accepts the log as it is, and starts a first read.
 
-**Test.** `TombstoneExpiryTest`. `refusesAGapThatAppearsDuringALongFirstRead` is the expected failure.
+**Test.** `TombstoneExpiryTest`; for the second fix, `refusesAGapOnceAFirstReadHasOutlastedTheRetention`, `refusesAGapThatAppearsDuringALongFirstRead` and `refusesAGapAfterAnIdentityWithoutASample`.
+Two earlier tests asserted the exemption, and now read within the retention or without a gap. With a real broker, a first read that was stopped until the expiry joined the deleted key before the fix, and fails after it.
 
 **Cost.** Two more numbers in such a source's identities, and one `DescribeConfigs` request for a fetch with a new gap.
-A stop or a lag above `delete.retention.ms` needs `accept-log` even if compaction has removed only overwritten values.
+A first read, a stop or a lag above `delete.retention.ms` needs `accept-log` even if compaction has removed only overwritten values. So does an upgrade from 0.2.0 with compacted, unread offsets.

@@ -14,4 +14,8 @@
 **Open: two files are idle with only misdated rows.** The later one confirms the earlier one's lower time. Until their next rows, this input equals a directory with one row per file, whose windows [must close](bug-misdated-last-row.md).
 The row counts of the files before them do not tell the two apart: [such files](bug-last-file-hides-later-start.md) can follow a full one too. The expected failure is `confirmsNoMisdatedFirstRecordByAnother`.
 
-**Open: the source feeds a temporal join.** It holds a file's only row at the submission, which may be the file's only version, and [confirms it after 1 s of silence](bug-trusted-early-jump.md). Waiting for a successor would stop a join on correct input. The expected failure is `confirmsNoMisdatedFirstRecordBeforeAJoin`.
+Requiring more files only moves the limit: if `n` correct files publish a window after a finite silence, so do `n` misdated files with the same rows, and their later rows cannot change it.
+
+**Open: the source feeds a temporal join.** It holds a file's only row at the submission, which may be the file's only version, and [confirms it after 1 s of silence](bug-trusted-early-jump.md). The expected failure is `confirmsNoMisdatedFirstRecordBeforeAJoin`.
+An attempt let that file follow the source's log time instead, as without a join. The test passed, but correct input never got its last output: `confirmsTheOnlyRecordOfALaterPartitionBeforeAJoin` failed.
+That input is a prefix of the misdated one. It needs all output before the row's time after a finite silence, while the misdated one adds rows to that output after a longer silence. So no rule is right for both.

@@ -15,4 +15,4 @@ In a sparse partition the refuting record is a jump too. Its confirmation advanc
 **Test.** `VersionRoutePropertyTest` and `HeldVersionsTest.deletesAKeyAtTheLogTimeAfterAMisdatedVersion`.
 
 **Cost.** A tombstone without a time between a correct jump and a delayed record that refutes it takes effect at the old log time, as it does directly after that record.
-If 1,000 held records bring no decision, the tombstones among them [still take the jump's time](bug-undecided-jump-delays-tombstones.md), since nothing has refuted it yet.
+A run of 1,000 held records needed [another fix](bug-undecided-jump-delays-tombstones.md).

@@ -7,8 +7,14 @@
 | Raising `delete.retention.ms` ended the error, and the join kept the key. | Only the present setting counted. | A sample stores the setting, and the smaller one applies. | `refusesAGapAfterTheRetentionWasRaised` |
 | After the group had expired too, the error advised `accept-log` and named no tombstone. | The position was checked first, and its repair discards the sample. | One error reports both. | `reportsAGapTogetherWithAnInvalidPosition` |
 | With two partitions, that error still named no tombstone. A test of the fix above (a model) found it. | Only the failed fetch was searched for a gap, and the repair can apply to all partitions. | The sample's age alone adds the tombstones to that error. | `reportsTheExpiryWithAnInvalidPositionWhoseFetchHasNoGap` |
+| The job failed under a lowered setting, and continued once that was raised again. | A failed attempt stores no checkpoint. | `TombstoneRefusals` stores the sample and the setting in a consumer group. They apply to all samples that are not newer. | `refusesAGapAfterTheRetentionWasLoweredAndRaised` |
+| The setting was lowered and raised while the job lagged. | Only new samples took the lower one. | All samples take it. | `keepsTheLowestRetentionOfALag` |
 
 **Cost.** One `DescribeConfigs` request for each partition every 5 s. A setting that is raised during a stop does not count, even in time. After a long stop, a position error names tombstones even if the topic is not compacted.
+After a restore, a partition's first gap waits for one `OffsetFetch` request.
 
-**Still open.** The smaller of the two settings misses one that is lowered and raised again during a stop.
-Kafka's API has no history of a setting, and a failed attempt stores no checkpoint. `refusesAGapAfterTheRetentionWasLoweredAndRaised` is the expected failure.
+**Still open.** The setting is lowered and raised while the source does not fetch, as during a stop. A refusal that the source may not commit is lost too.
+Compare that with a constant setting, under which compaction removes an overwritten value at the same offset. Kafka keeps no history of a setting and no trace of a removed record, so its responses from the position on are equal.
+The first job must stop, and the second must continue, or no compacted topic could be read after a stop. So no check of the position can be right for both.
+Only a second read of the whole topic after each gap, compared with the join's keys, could tell them apart. That has not been attempted.
+`refusesAGapAfterTheRetentionWasLoweredAndRaisedDuringAStop` is the expected failure, and `continuesAfterAShorterStop` the other case.

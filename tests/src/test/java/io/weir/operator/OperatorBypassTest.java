@@ -1,5 +1,6 @@
 package io.weir.operator;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.weir.api.DataStream;
@@ -26,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -111,6 +113,14 @@ final class OperatorBypassTest {
     for (JobPlan previous : listPlanFormats(createPlan(null, kind, branch))) {
       var _ = createPlan(previous, kind, "reduced-" + branch);
     }
+  }
+
+  @Test
+  void findsEqualEarlierPlansOnBothSidesOfABroadcastJoin() throws IOException {
+    List<JobPlan> before = listPlanFormats(createPlan(null, "broadcast", "input"));
+    List<JobPlan> behind = listPlanFormats(createPlan(null, "broadcast", "output"));
+    assertThat(before.getFirst()).isNotEqualTo(behind.getFirst());
+    assertThat(before.subList(1, 3)).isEqualTo(behind.subList(1, 3));
   }
 
   private void assertRefusal(JobPlan previous, String kind, String branches, String effect) {

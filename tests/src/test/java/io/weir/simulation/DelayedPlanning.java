@@ -60,6 +60,7 @@ final class DelayedPlanning {
     return new PlannedJob(
         planned.jobId(),
         planned.plan().withVertices(vertices).withOperators(List.of()),
-        planned.readParameterNames());
+        planned.readParameterNames(),
+        planned.declaredRegionNames());
   }
 }

@@ -5,8 +5,14 @@ import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.DataStream;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Retention;
+import io.weir.protocol.job.Savepoint;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
+import io.weir.store.MemoryStore;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -121,6 +127,47 @@ final class RetainedRecordsUpdateTest {
     assertThat(scenario.updateJob(Map.of("widened", "true")).exceptionNow())
         .hasMessageContaining("is failing");
     assertThat(scenario.updateJob(Map.of("fix", "1"))).isCompleted();
+  }
+
+  @SeededTest(seedCount = 3)
+  void refusesToMoveASinkAcrossABroadcastJoinInASavepointOfAKnownJob(long seed) throws IOException {
+    var scenario =
+        new UpdateScenario(
+            seed,
+            directory,
+            (_, graph) -> {
+              DataStream<Item> joined = graph.joinReadings(true);
+              graph.writeRows(joined, "joined", Item.class);
+              graph.writeRows(
+                  graph.isEnabled("bypass") ? graph.getReadings() : joined, "copy", Item.class);
+            });
+    String sinkId = List.of("", "joined", "copy").get(Math.floorMod(seed, 3));
+    var spec = new JobSpec("", 0, "job", "", Map.of(REGION_PARAMETER, sinkId), List.of(), 2);
+    scenario.cluster.planning.omitsDescriptions = true;
+    scenario.submitJob(spec.parameters());
+    scenario.cluster.planning.omitsDescriptions = false;
+    scenario.appendReading(0);
+    var store = new MemoryStore(() -> {});
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    assertThat(scenario.callLeader(leader -> leader.createSavepoint("job", store))).isCompleted();
+    assertThat(scenario.callLeader(leader -> leader.cancelJob("job", false))).isCompleted();
+    // An earlier release exported the plan as it was submitted.
+    for (var region : Savepoint.readRegions(store).entrySet()) {
+      JobPlan plan = region.getValue().plan().withOperators(List.of());
+      store.deleteObjects(List.of(Savepoint.getRegionId(region.getKey())));
+      region
+          .getValue()
+          .withPlan(
+              plan.withVertices(plan.vertices().stream().map(Retention::removeEntries).toList()))
+          .writeTo(store, region.getKey());
+    }
+
+    JobSpec moved = spec.withParameters(Map.of(REGION_PARAMETER, sinkId, "bypass", "true"));
+    assertThat(scenario.callLeader(leader -> leader.restoreJob(moved, store, null)).exceptionNow())
+        .hasMessageContaining("miss the records that wait in join");
+    assertThat(scenario.callLeader(leader -> leader.restoreJob(spec, store, null))).isCompleted();
+    scenario.releaseAllReadings();
+    List.of("joined", "copy").forEach(scenario::checkReadings);
   }
 
   private UpdateScenario startWideningJob(long seed) {

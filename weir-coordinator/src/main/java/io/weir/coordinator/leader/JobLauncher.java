@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -75,17 +76,27 @@ final class JobLauncher {
                 _ -> context.runInStore(() -> context.services.store().deleteState(jobId)));
   }
 
-  /** A savepoint of format version 1 can be described only in the cluster that knows its job. */
+  /** A savepoint of an earlier release can be described only in the cluster that knows its job. */
   private CompletableFuture<Map<String, Savepoint>> describeSavepoint(
       Map<String, Savepoint> regions) {
     Savepoint main = requireNonNull(regions.get(RegionRole.MAIN.name()));
-    JobSupervisor origin =
-        jobs.findRegion(JobTable.createJobId(main.jobName(), main.jobSequence()));
-    return origin == null || regions.size() > 1
-        ? CompletableFuture.completedFuture(regions)
-        : planning
-            .describePlan(main.plan(), origin.getRecord().deployment())
-            .thenApply(plan -> Map.of(RegionRole.MAIN.name(), main.withPlan(plan)));
+    String jobId = JobTable.createJobId(main.jobName(), main.jobSequence());
+    List<JobSupervisor> origins =
+        jobs.findRegion(jobId) == null ? List.of() : List.copyOf(jobs.findJob(jobId).listRegions());
+    var described = new TreeMap<>(regions);
+    var descriptions = new ArrayList<CompletableFuture<?>>();
+    for (JobSupervisor origin : origins) {
+      String name = origin.getRole().name();
+      Savepoint region = regions.get(name);
+      if (region != null) {
+        descriptions.add(
+            planning
+                .describePlan(region.plan(), origin.getRecord().deployment())
+                .thenAccept(plan -> described.put(name, region.withPlan(plan))));
+      }
+    }
+    return CompletableFuture.allOf(descriptions.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> described);
   }
 
   private CompletableFuture<PlannedJob> startFromSavepoint(

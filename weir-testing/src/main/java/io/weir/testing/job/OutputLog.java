@@ -8,19 +8,22 @@ import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The destination that replaces a job's sink. A record travels as its index in a list. */
 final class OutputLog {
+  private static final int MAX_SHARD_COUNT = 2;
+
   private final List<Object> encodedValues = new ArrayList<>();
   private final List<Object> unreadValues = new ArrayList<>();
-  private long publishedSequence;
+  private final long[] publishedSequences = new long[MAX_SHARD_COUNT];
 
   /** The shard count that the replaced sink declares, or 0. */
   private int declaredShardCount;
 
   long getPublishedSequence() {
-    return publishedSequence;
+    return Arrays.stream(publishedSequences).sum();
   }
 
   <T> List<T> takeValues(Class<T> type) {
@@ -30,12 +33,36 @@ final class OutputLog {
   }
 
   /**
-   * The replacement has one shard, and needs order only if {@code original} does. The encoder of
-   * that still runs, so that it can refuse a record.
+   * The replacement needs order only if {@code original} does. The encoder of that still runs, so
+   * that it can refuse a record.
    */
   <T> Sink<T> createSink(Sink<T> original) {
     checkShardCount(original);
+    return createSink(original, 1);
+  }
+
+  private <T> Sink<T> createSink(Sink<T> original, int shardCount) {
     return new Sink<>() {
+      /**
+       * The planner compares hash descriptions only for a sink with several shards. For a restored
+       * sink, {@code count} is the stored count, which must stay.
+       */
+      @Override
+      public Sink<T> withDefaultShardCount(int count) {
+        int maxCount =
+            count > MAX_SHARD_COUNT && describeHash().isEmpty()
+                ? 1
+                : Math.min(count, MAX_SHARD_COUNT);
+        return createSink(
+            original,
+            Math.clamp(original.withDefaultShardCount(count).getShardCount(), 1, maxCount));
+      }
+
+      @Override
+      public String describeHash() {
+        return original.describeHash();
+      }
+
       @Override
       public String getDestination() {
         return original.getDestination();
@@ -43,7 +70,7 @@ final class OutputLog {
 
       @Override
       public int getShardCount() {
-        return 1;
+        return shardCount;
       }
 
       @Override
@@ -74,7 +101,7 @@ final class OutputLog {
 
       @Override
       public SinkWriter openWriter(ConnectorContext context, int shard) {
-        return new Writer();
+        return new Writer(shard);
       }
     };
   }
@@ -94,9 +121,15 @@ final class OutputLog {
   }
 
   private final class Writer implements SinkWriter {
+    private final int shard;
+
+    Writer(int shard) {
+      this.shard = shard;
+    }
+
     @Override
     public long getPublishedSequence() {
-      return publishedSequence;
+      return publishedSequences[shard];
     }
 
     @Override
@@ -106,7 +139,7 @@ final class OutputLog {
           unreadValues.add(encodedValues.get(indexes.readInt()));
         }
       }
-      publishedSequence = lastSequence;
+      publishedSequences[shard] = lastSequence;
     }
 
     @Override

@@ -5,4 +5,4 @@
 - **Cause.** The resumption stored a plan with the lower partition count.
 - **Fix.** A plan keeps the previous count and digest while partitions are missing, as the checkpoint keeps their positions.
 - **Test.** `MissingPartitionTest.countsNoRestoredFileAsAdded`.
-- **Cost.** A count that an earlier release has lowered stays lowered.
+- **Cost.** A count that an earlier release has lowered [stays lowered](bug-earlier-release-lowered-partition-count.md).

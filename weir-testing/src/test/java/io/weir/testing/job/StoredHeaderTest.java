@@ -1,0 +1,45 @@
+package io.weir.testing.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.store.ObjectStore;
+import io.weir.store.MemoryStore;
+import io.weir.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Restores {@link HeaderOnlyJob#writeSavepoint} with an idle timeout. */
+final class StoredHeaderTest {
+  @Test
+  void countsNoHeaderAsARecord() throws IOException {
+    var store = new MemoryStore(() -> {});
+    HeaderOnlyJob.writeSavepoint(store);
+    checkClosedWindows(store);
+  }
+
+  @Test
+  @ExpectedFailure("earlier-release-header-counts-as-record")
+  void countsNoHeaderOfAnEarlierReleaseAsARecord() throws IOException {
+    checkClosedWindows(
+        StoredFormatTest.readFixture(Path.of("src/test/resources/headers-0.2.0.zip")));
+  }
+
+  private static void checkClosedWindows(ObjectStore savepoint) {
+    try (var driver =
+        new JobTestDriver(
+            new HeaderOnlyJob(true), Map.of(), HeaderOnlyJob.PARTITION_COUNTS, savepoint)) {
+      HeaderOnlyJob.pipeSavedInput(driver);
+      for (int partition = 1; partition <= 5; partition++) {
+        driver.pipeInputAt("input", partition, 0, (partition + 10) * HeaderOnlyJob.DAY_MILLIS);
+        for (int second = 0; second < 8; second++) {
+          driver.advanceClock(Duration.ofSeconds(1));
+        }
+      }
+      assertThat(driver.readOutput("output", String.class))
+          .contains("day 10", "day 11", "day 12", "day 13");
+    }
+  }
+}

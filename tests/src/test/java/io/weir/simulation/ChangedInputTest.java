@@ -84,19 +84,19 @@ final class ChangedInputTest {
     assertThat(queue.getMillis() - startMillis).isLessThan(1000);
   }
 
-  @Test
-  @ExpectedFailure("truncation-beyond-position")
-  void failsEachAttemptAfterATruncationBeforeTheFirstCheckpoint() throws IOException {
+  @SeededTest(seedCount = 3)
+  void failsEachAttemptAfterATruncationBeforeTheFirstCheckpoint(long seed) throws IOException {
     Path file = Files.writeString(inputDirectory.resolve("a.csv"), "id\n0\n1\n");
-    startJob(1, FileSource.readOnce(inputDirectory, FORMAT));
+    startJob(seed, FileSource.readOnce(inputDirectory, FORMAT));
     assertThat(snapshotCounts[0]).isZero();
     Files.writeString(file, "id\n0\n");
     waitUntil(() -> cluster.getLastRecord().deployment().attempt() > 2);
     assertThat(findFailure()).contains("was truncated from 7 to sizeBytes=5");
 
     var repair = new Repair(0, Repair.Action.ACCEPT_LOG, "files", null, null, null);
-    var _ = cluster.callLeader(leader -> leader.repairJob("job", repair));
+    var result = cluster.callLeader(leader -> leader.repairJob("job", repair));
     waitForRow(0);
+    waitUntil(result::isDone);
     assertThat(updateJob()).isTrue();
   }
 

@@ -8,6 +8,7 @@ import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.api.graph.RegionDeclaration;
 import io.weir.protocol.job.DestinationEntry;
+import io.weir.protocol.job.InitialIdentities;
 import io.weir.protocol.job.InputRules;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
@@ -114,7 +115,19 @@ public final class Planner {
       JoinPathRules.checkConsumers(
           previousPlan, InputCatalog.describeInputs(regions), job.parameters());
     }
-    return identifyDestinations(plan);
+    return identifyDestinations(identifyLogs(plan));
+  }
+
+  private JobPlan identifyLogs(JobPlan plan) throws IOException {
+    var vertices = new ArrayList<>(plan.vertices());
+    for (int index = 0; index < vertices.size(); index++) {
+      if (graph.getVertices().get(index).head().operation() instanceof Operation.Read<?> read) {
+        vertices.set(
+            index,
+            InitialIdentities.addIdentities(vertices.get(index), read.source(), previousPlan));
+      }
+    }
+    return plan.withVertices(vertices);
   }
 
   private JobPlan identifyDestinations(JobPlan plan) throws IOException {

@@ -3,6 +3,7 @@ package io.weir.runtime.operator.source;
 import io.weir.api.connector.InvalidPositionException;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceReader;
+import io.weir.protocol.job.InitialIdentities;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.record.Origins;
@@ -83,7 +84,11 @@ final class SourcePositions {
             repairs.applyRepairs(
                 new PartitionStart(
                     positions.getOrDefault(index, createFirstPosition(index, time)),
-                    logIdentities.getOrDefault(index, ""),
+                    logIdentities.getOrDefault(
+                        index,
+                        positions.containsKey(index)
+                            ? ""
+                            : InitialIdentities.readIdentity(context.vertex(), index)),
                     adjustments.getOrDefault(index, OffsetAdjustment.NONE)));
     addPartitions(partitionCount, startFunction);
     try {

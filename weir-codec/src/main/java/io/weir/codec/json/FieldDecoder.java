@@ -101,16 +101,7 @@ record FieldDecoder(
   }
 
   private static ValueReader createEnumReader(Class<?> type, JsonNaming naming) {
-    var constants = new TreeMap<String, Object>();
-    for (Object constant : type.getEnumConstants()) {
-      if (constants.put(naming.convertConstant(constant), constant) != null) {
-        throw new IllegalArgumentException(
-            "enum "
-                + type.getName()
-                + " has two constants with name="
-                + naming.convertConstant(constant));
-      }
-    }
+    var constants = new TreeMap<>(naming.mapConstants(type));
     return reader -> {
       Object constant = constants.get(reader.readString());
       if (constant == null) {

@@ -2,8 +2,10 @@ package io.weir.codec.json;
 
 import io.weir.codec.RecordType;
 import java.lang.reflect.RecordComponent;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 
 /** How components and enum constants are named in JSON. */
@@ -22,6 +24,20 @@ public enum JsonNaming {
       throw new IllegalArgumentException(
           "record " + record.type().getName() + " has a duplicate in fieldNames=" + names);
     }
+  }
+
+  /**
+   * Returns the constants of {@code type} in their order, by their text, which must be distinct.
+   */
+  Map<String, Object> mapConstants(Class<?> type) {
+    var constants = new LinkedHashMap<String, Object>();
+    for (Object constant : type.getEnumConstants()) {
+      if (constants.put(convertConstant(constant), constant) != null) {
+        throw new IllegalArgumentException(
+            "enum " + type.getName() + " has two constants with name=" + convertConstant(constant));
+      }
+    }
+    return constants;
   }
 
   /** Returns the name of the field or column that holds {@code component}. */

@@ -11,7 +11,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -58,10 +57,7 @@ final class JsonWriters {
           case STRING -> findMethod("writeString");
           case ENUM ->
               findMethod("writeEnum")
-                  .bindTo(
-                      Arrays.stream(raw.getEnumConstants())
-                          .map(naming::convertConstant)
-                          .toArray(String[]::new));
+                  .bindTo(naming.mapConstants(raw).keySet().toArray(String[]::new));
           case LIST ->
               findMethod("writeList")
                   .bindTo(

@@ -3,6 +3,7 @@ package io.weir.codec.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.codec.RandomValues;
@@ -118,6 +119,19 @@ class JsonEncoderTest {
                 new Text("\"\\" + (char) 0x1F + (char) 0xD800 + "é"),
                 JsonNaming.UNCHANGED))
         .isEqualTo("{\"value\":\"\\\"\\\\\\u001f\\ud800é\"}");
+  }
+
+  @Test
+  void refusesEnumConstantsWithTheSameName() {
+    enum Unit {
+      mW,
+      MW
+    }
+    record Power(Unit unit) {}
+    assertThatThrownBy(() -> Json.createEncoder(Power.class, JsonNaming.SNAKE_CASE))
+        .hasMessageContaining("two constants with name=mw");
+    assertThat(encodeText(Power.class, new Power(Unit.mW), JsonNaming.UNCHANGED))
+        .isEqualTo("{\"unit\":\"mW\"}");
   }
 
   @Test

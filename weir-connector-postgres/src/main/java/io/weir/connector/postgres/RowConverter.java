@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.connector.postgres.TableCatalog.DataType;
 import io.weir.connector.postgres.TableCatalog.Field;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.HashMap;
@@ -11,11 +13,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Converts or refuses the values that {@code json_to_recordset} would silently drop or misread. */
 final class RowConverter {
   /** PostgreSQL reads all but the last 4 digits as the year, also those of an epoch time. */
   private static final Pattern OVERLONG_DATE = Pattern.compile("[0-9]{9,}");
+
+  /** Enough decimals for a microsecond as a fraction of a year. */
+  private static final int MAX_SCALE = 20;
 
   /** No {@code int} has that many digits. */
   private static final Pattern LONG_NUMBER = Pattern.compile("-?[0-9]{11,18}");
@@ -25,10 +31,12 @@ final class RowConverter {
   private final Map<Long, DataType> typesById = new HashMap<>();
   private final JsonText jsonText = new JsonText();
   private final boolean requiresUnits;
+  private final @Nullable String moneySeparator;
 
   /** With {@code requiresUnits}, it refuses a number for an interval without a unit. */
   RowConverter(TableCatalog catalog, boolean requiresUnits) {
     this.requiresUnits = requiresUnits;
+    moneySeparator = catalog.moneySeparator();
     catalog.types().forEach(type -> typesById.put(type.id(), type));
   }
 
@@ -60,7 +68,11 @@ final class RowConverter {
   private boolean needsInspection(DataType type) {
     return type.elementId() != 0
         ? needsInspection(resolveType(type.elementId(), type.modifier()))
-        : type.isComposite() || type.isJson() || type.hasDate() || type.isUnitlessInterval();
+        : type.isComposite()
+            || type.isJson()
+            || type.hasDate()
+            || type.isInterval()
+            || type.isMoney();
   }
 
   /** A row without type tags can have a {@code long} for a component that is now an {@code int}. */
@@ -89,15 +101,30 @@ final class RowConverter {
               .formatted(path, json),
           "22008");
     }
-    if (requiresUnits
-        && type.isUnitlessInterval()
-        && (json.startsWith("-") || Character.isDigit(json.charAt(0)))) {
+    boolean number = json.startsWith("-") || Character.isDigit(json.charAt(0));
+    if (requiresUnits && type.isUnitlessInterval() && number) {
       throw new SQLException(
           "column=%s has no unit for value=%s from before an update: alter its type back until that row is published"
               .formatted(path, json),
           "22000");
     }
+    if (number && type.isInterval()) {
+      return formatDecimal(json, MAX_SCALE);
+    }
+    if (number && type.isMoney()) {
+      return moneySeparator == null
+          ? formatDecimal(json, 0)
+          : JsonText.quoteString(formatDecimal(json, MAX_SCALE).replace(".", moneySeparator));
+    }
     return type.isJson() && json.startsWith("\"") ? jsonText.unquoteDocument(json) : json;
+  }
+
+  /** Returns the number {@code json} without an exponent. */
+  private static String formatDecimal(String json, int scale) {
+    return new BigDecimal(json)
+        .setScale(scale, RoundingMode.HALF_UP)
+        .stripTrailingZeros()
+        .toPlainString();
   }
 
   /** In a JSON array, PostgreSQL would read a document that is an array as a further dimension. */

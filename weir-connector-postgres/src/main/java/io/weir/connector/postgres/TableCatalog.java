@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param customIndex true if a unique index may compare values otherwise than their columns do
  * @param lockable true if the role may run LOCK TABLE on it
  * @param partitioned true if its rows are in partitions
+ * @param moneySeparator the decimal separator of {@code lc_monetary}, or null if it has no
+ *     fractions
  * @param unloggedTable the table, one of its partitions or a view's table, if it is unlogged
  * @param foreignTable likewise, if it is foreign
  */
@@ -28,6 +30,7 @@ record TableCatalog(
     boolean customIndex,
     boolean lockable,
     boolean partitioned,
+    @Nullable String moneySeparator,
     @Nullable String unloggedTable,
     @Nullable String foreignTable) {
   /**
@@ -110,6 +113,7 @@ record TableCatalog(
             OR EXISTS (SELECT FROM pg_opclass c WHERE c.oid = ANY (i.indclass) AND NOT opcdefault)),
         'lockable', relkind IN ('r', 'p') AND has_table_privilege(target.oid, 'INSERT'),
         'partitioned', relkind = 'p',
+        'money_separator', substring(1.5::money::text, '1(.)5'),
         'unlogged_table',
         (SELECT min(oid)::regclass::text FROM walk WHERE relkind = 'r' AND relpersistence <> 'p'),
         'foreign_table', (SELECT min(oid)::regclass::text FROM walk WHERE relkind = 'f'))::text
@@ -151,7 +155,15 @@ record TableCatalog(
 
     /** An interval's modifier is -1, or has a mask of the units in its upper half. */
     boolean isUnitlessInterval() {
-      return outputFunction.equals("interval_out") && ((modifier >> 16) & 0x7FFF) == 0x7FFF;
+      return isInterval() && ((modifier >> 16) & 0x7FFF) == 0x7FFF;
+    }
+
+    boolean isInterval() {
+      return outputFunction.equals("interval_out");
+    }
+
+    boolean isMoney() {
+      return outputFunction.equals("cash_out");
     }
 
     boolean isComposite() {

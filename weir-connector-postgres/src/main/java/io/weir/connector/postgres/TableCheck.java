@@ -7,6 +7,8 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +70,13 @@ final class TableCheck {
             SELECT FROM types JOIN pg_type d USING (oid)
             WHERE format_type(d.typbasetype, d.typtypmod) ~ '^interval [a-z]')""";
 
+  private static final String FIND_MONEY =
+      WITH_NESTED_TYPES + "SELECT oid FROM types WHERE oid = 'money'::regtype";
+
+  private static final String LIST_LABELS =
+      WITH_NESTED_TYPES
+          + "SELECT enumlabel FROM types JOIN pg_enum ON enumtypid = types.oid ORDER BY enumsortorder";
+
   private static final String FIND_CATEGORY =
       "SELECT typcategory FROM pg_type WHERE oid = ?::regtype";
 
@@ -118,7 +127,7 @@ final class TableCheck {
     var columnTypes = new LinkedHashMap<String, String>();
     catalog.attributes().forEach(attribute -> columnTypes.put(attribute.name(), attribute.type()));
     List<String> defects =
-        catalog.types().stream().anyMatch(type -> type.outputFunction().equals("interval_out"))
+        catalog.types().stream().anyMatch(TableCatalog.DataType::isInterval)
             ? listUnitlessIntervals(session, "", columnTypes, mapping.type())
             : List.of();
     if (defects.size() > maxUnitlessCount) {
@@ -204,7 +213,12 @@ final class TableCheck {
   private static void checkSamples(
       Session session, String path, String sqlType, Type type, String relation, String key)
       throws SQLException {
+    checkLabels(session, path, sqlType, type);
     List<String> samples = createSamples(type);
+    if (!session.executeSql(FIND_MONEY, sqlType).isEmpty()) {
+      // RowConverter writes the decimal separator of the server's locale.
+      samples = samples.stream().map(sample -> sample.replace(".0", "")).toList();
+    }
     // An enum takes only its labels, and a range or geometric type only lists of its own length.
     if (samples.isEmpty()
         || session
@@ -231,6 +245,26 @@ final class TableCheck {
         "column=%s of type=%s cannot take a component of type=%s"
             .formatted(path, sqlType, type.getTypeName()),
         "42804");
+  }
+
+  /** Refuses an enum type that takes none of a Java enum's constants. */
+  private static void checkLabels(Session session, String path, String sqlType, Type type)
+      throws SQLException {
+    if (getElementType(type) instanceof Class<?> raw && raw.isEnum()) {
+      List<String> labels =
+          session.executeSql(LIST_LABELS, sqlType).stream().map(List::getFirst).toList();
+      List<String> values =
+          Arrays.stream(raw.getEnumConstants())
+              .map(TableMapping.NAMING::convertConstant)
+              .sorted()
+              .toList();
+      if (!labels.isEmpty() && Collections.disjoint(labels, values)) {
+        throw new SQLException(
+            "column=%s of type=%s has labels=%s, but the sink writes values=%s"
+                .formatted(path, sqlType, labels, values),
+            "42804");
+      }
+    }
   }
 
   /** PostgreSQL would silently drop a nested component that a composite type lacks. */

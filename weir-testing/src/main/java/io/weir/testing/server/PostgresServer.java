@@ -1,7 +1,10 @@
 package io.weir.testing.server;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -98,6 +101,17 @@ public final class PostgresServer implements AutoCloseable {
     }
   }
 
+  /** Compiles a locale such as {@code de_DE} for the server, and returns its name. */
+  public String createLocale(String language) throws IOException {
+    assumeTrue(
+        "true".equals(System.getenv("CI"))
+            || Files.exists(Path.of("/usr/share/i18n/locales", language)),
+        "no definition of locale=" + language);
+    String name = language + ".UTF-8";
+    runProgram(ServerProcess.findProgram("localedef"), "-i", language, "-f", "UTF-8", "./" + name);
+    return name;
+  }
+
   /** Stops the server without a shutdown checkpoint, and starts it through crash recovery. */
   public void crashAndRestart() throws IOException {
     stopServer();
@@ -113,6 +127,8 @@ public final class PostgresServer implements AutoCloseable {
 
   private void startServer() throws IOException {
     runProgram(
+        "env",
+        "LOCPATH=" + process.directory,
         pgCtl,
         "start",
         "-w",

@@ -1,0 +1,72 @@
+package io.weir.connector.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weir.api.connector.Sink;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Numbers and enum constants for types that PostgreSQL parses otherwise than JSON does. */
+class ScalarValueTest extends TableTest {
+  record Amount(double value, List<Double> elements) {}
+
+  enum Unit {
+    MILLIWATT,
+    MEGAWATT
+  }
+
+  record Units(Unit value, List<Unit> elements) {}
+
+  @ParameterizedTest
+  @CsvSource({"0.0005, 00:00:00.0005", "-31536000, -8760:00:00", "4.9E-324, 00:00:00"})
+  void storesADoubleOfAnyMagnitudeAsAnInterval(double value, String expected) throws Exception {
+    server.executeSql("CREATE TABLE target (value interval second, elements interval second[])");
+
+    publishRecords(createAppendSink(Amount.class), new Amount(value, List.of(value)));
+
+    assertThat(readRows()).containsExactly("(%s,{%1$s})".formatted(expected));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "en_US, 12500000.5, 12500000.50",
+    "de_DE, -12.5, -12.50",
+    "fi_FI, 12.5, 12.50",
+    "is_IS, 12.5, 13"
+  })
+  void storesADoubleAsMoneyInAnyLocale(String language, double value, String expected)
+      throws Exception {
+    server.executeSql("CREATE TABLE target (value money, elements money[])");
+    String url = server.getUrl() + "&options=-c%20lc_monetary=" + server.createLocale(language);
+    Sink<Amount> sink = PostgresSink.ofAppend(url, "target", Amount.class);
+
+    assertThat(sink.fetchPartitionCount()).isOne();
+    publishRecords(sink, new Amount(value, List.of(value)));
+
+    assertThat(server.executeSql("SELECT unnest(elements || value)::numeric FROM target"))
+        .containsExactly(expected, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"unit, text[]", "text, unit[]"})
+  void refusesAnEnumTypeWithoutTheLabelOfAnyConstant(String valueType, String elementsType)
+      throws Exception {
+    server.executeSql(
+        "CREATE TYPE unit AS ENUM ('MILLIWATT', 'MEGAWATT'); CREATE TABLE target (value %s, elements %s)"
+            .formatted(valueType, elementsType));
+
+    assertThatThrownBy(createAppendSink(Units.class)::fetchPartitionCount)
+        .hasMessageContainingAll("labels=[MILLIWATT, MEGAWATT]", "[megawatt, milliwatt]");
+  }
+
+  @Test
+  void acceptsAnEnumTypeWithTheLabelsOfSomeConstants() throws Exception {
+    server.executeSql(
+        "CREATE TYPE unit AS ENUM ('megawatt'); CREATE TABLE target (value unit, elements unit[])");
+
+    assertThat(createAppendSink(Units.class).fetchPartitionCount()).isOne();
+  }
+}

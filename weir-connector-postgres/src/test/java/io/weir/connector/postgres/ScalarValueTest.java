@@ -40,8 +40,9 @@ class ScalarValueTest extends TableTest {
   void storesADoubleAsMoneyInAnyLocale(String language, double value, String expected)
       throws Exception {
     server.executeSql("CREATE TABLE target (value money, elements money[])");
-    String url = server.getUrl() + "&options=-c%20lc_monetary=" + server.createLocale(language);
-    Sink<Amount> sink = PostgresSink.ofAppend(url, "target", Amount.class);
+    server.executeSql(
+        "ALTER DATABASE postgres SET lc_monetary = '" + server.createLocale(language) + "'");
+    Sink<Amount> sink = createAppendSink(Amount.class);
 
     assertThat(sink.fetchPartitionCount()).isOne();
     publishRecords(sink, new Amount(value, List.of(value)));

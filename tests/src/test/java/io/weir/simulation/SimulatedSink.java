@@ -38,12 +38,14 @@ final class SimulatedSink implements ClaimableSink<String> {
     int unclaimedEpoch;
 
     final Map<String, SinkProgress> progressByName = new HashMap<>();
-    final Map<Long, SinkProgress> progressByJob = new HashMap<>();
+
+    /** The key is {@code NAME@JOB_SEQUENCE}, since a claim reads only the history of its name. */
+    final Map<String, SinkProgress> progressByJob = new HashMap<>();
 
     void recordProgress(ConnectorContext context, long sequence, String metadata) {
       var progress = new SinkProgress(context.jobSequence(), context.attempt(), sequence, metadata);
       progressByName.put(context.jobName(), progress);
-      progressByJob.put(context.jobSequence(), progress);
+      progressByJob.put(context.jobName() + "@" + context.jobSequence(), progress);
     }
 
     /** Also ends the connection of the open writer. */
@@ -195,7 +197,8 @@ final class SimulatedSink implements ClaimableSink<String> {
     int epoch = ++shard.epoch;
     long publishedSequence =
         claim.resolveSequence(
-            shard.progressByName.get(context.jobName()), shard.progressByJob::get);
+            shard.progressByName.get(context.jobName()),
+            jobSequence -> shard.progressByJob.get(context.jobName() + "@" + jobSequence));
     String metadata = claim.createMetadata();
     shard.recordProgress(context, publishedSequence, metadata);
     SinkWriter writer =

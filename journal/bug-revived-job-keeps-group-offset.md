@@ -6,7 +6,13 @@
 
 **Cause.** `OffsetCommitter.isReplaced` holds for as long as the offset's metadata names a higher job sequence.
 
-**Still open.** No fix was attempted. Yielding to any higher offset would let a paused worker of a cancelled job overwrite its successor's offset, which the check of compacted topics relies on.
-The committer needs evidence that its job has committed after the other one ended.
+**Fix.** The committer replaces a later job's offsets once its own job has committed a record that it fetched after observing them (`SuccessorTracker`).
+If the later job commits again, it keeps the offsets for as long as it has a member in the group.
 
-**Test.** The expected failure `GroupOffsetsTest.commitsTheOffsetsOfAJobThatOutlivesItsSuccessor`.
+**Failed attempt.** With that condition on the first replacement too, the original case still failed. The member of a terminated worker remains until its session timeout.
+
+**Rejected.** Yielding to any higher offset would let a paused worker of a cancelled job overwrite its successor's offset, which the check of compacted topics relies on.
+
+**Tests.** `GroupOffsetsTest.commitsTheOffsetsOfAJobThatOutlivesItsSuccessor`, `keepsASuccessorsOffsetAfterDelayedAcknowledgments` and `keepsTheOffsetOfAMemberOnlyIfItIsRunning`.
+
+**Cost.** A task's offsets follow only after its next record. If two clusters run jobs of one name, each attempt of the earlier job overwrites the later one's offsets once, for up to 5 s. Before Kafka 4.0, which has those members, it does so repeatedly.

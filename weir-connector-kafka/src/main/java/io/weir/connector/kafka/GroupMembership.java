@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
-import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -103,16 +103,21 @@ final class GroupMembership {
 
   /** Regions count their attempts separately, so this can include running members, which rejoin. */
   List<String> listEarlierMemberIds(ConsumerGroupDescribeResponse response) throws IOException {
+    return matchMemberIds(response).filter(this::isEarlierAttempt).map(Matcher::group).toList();
+  }
+
+  boolean hasLaterJob(ConsumerGroupDescribeResponse response) throws IOException {
+    return matchMemberIds(response)
+        .anyMatch(writer -> Long.parseLong(writer.group(1)) > context.jobSequence());
+  }
+
+  private Stream<Matcher> matchMemberIds(ConsumerGroupDescribeResponse response)
+      throws IOException {
     var description = response.data().groups().getFirst();
     BrokerClient.checkError(description.errorCode(), "describe group=" + group);
     return description.members().stream()
-        .map(ConsumerGroupDescribeResponseData.Member::memberId)
-        .filter(
-            id -> {
-              Matcher writer = MEMBER_ID.matcher(id);
-              return writer.matches() && isEarlierAttempt(writer);
-            })
-        .toList();
+        .map(member -> MEMBER_ID.matcher(member.memberId()))
+        .filter(Matcher::matches);
   }
 
   ConsumerGroupHeartbeatRequest.Builder createRemoval(String id) {

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -71,6 +72,7 @@ final class OffsetCommitter {
   private final ConnectorContext context;
   private final CommitGuard guard;
   private final GroupMembership membership;
+  private final SuccessorTracker successors;
 
   /** The partitions for which no earlier attempt can still commit. */
   private final Set<Integer> fencedPartitions = new HashSet<>();
@@ -80,9 +82,16 @@ final class OffsetCommitter {
   private @Nullable Node coordinator;
   private long lastAttemptNanos = System.nanoTime();
   private boolean inFlight;
+  private boolean replacedSuccessor;
   private int failureCount;
 
-  OffsetCommitter(String topic, String group, ConnectorContext context, CommitGuard guard) {
+  OffsetCommitter(
+      String topic,
+      String group,
+      ConnectorContext context,
+      CommitGuard guard,
+      Supplier<Map<Integer, Long>> readOffsets) {
+    successors = new SuccessorTracker(context.jobSequence(), readOffsets);
     this.guard = guard;
     this.topic = topic;
     this.context = context;
@@ -272,11 +281,13 @@ final class OffsetCommitter {
         continue;
       }
       Matcher writer = matchMetadata(partition);
-      boolean current = writer.matches() && !membership.isEarlierAttempt(writer);
+      boolean active =
+          writer.matches() && successors.observeWriter(Long.parseLong(writer.group(1)));
+      boolean current = active && !membership.isEarlierAttempt(writer);
       if (current && followsRemoval) {
         fencedPartitions.add(partition.partitionIndex());
       }
-      if (!isReplaced(partition, offset)) {
+      if (!active || !isReplaced(partition, offset)) {
         // Another region's higher attempt stays, since it excludes that region's earlier ones.
         partitions.add(
             new OffsetCommitRequestData.OffsetCommitRequestPartition()
@@ -307,6 +318,34 @@ final class OffsetCommitter {
   }
 
   private void completeCommit(BrokerClient client, Map<Integer, Long> offsets) {
+    if (!successors.completeCommit(offsets)) {
+      fenceEarlierAttempts(client, offsets);
+    } else if (replacedSuccessor && membership.hasJoined()) {
+      // A later job that commits again may be running. Its member alone does not show that, since
+      // the member of a terminated worker remains until its session timeout.
+      startStep(
+          client,
+          membership.createMemberQuery(),
+          outcome -> {
+            if (membership.hasLaterJob(outcome.getResponse())) {
+              fenceEarlierAttempts(client, offsets);
+            } else {
+              replaceSuccessor(client);
+            }
+          });
+    } else {
+      replaceSuccessor(client);
+    }
+  }
+
+  private void replaceSuccessor(BrokerClient client) {
+    successors.markEnded();
+    replacedSuccessor = true;
+    fencedPartitions.clear();
+    startCommit(client, false);
+  }
+
+  private void fenceEarlierAttempts(BrokerClient client, Map<Integer, Long> offsets) {
     if (membership.hasJoined() && !fencedPartitions.containsAll(offsets.keySet())) {
       startStep(
           client,

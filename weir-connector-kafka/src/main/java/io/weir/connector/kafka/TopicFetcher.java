@@ -99,7 +99,8 @@ final class TopicFetcher {
     this.topic = topic;
     this.bounded = bounded;
     this.readsTombstones = readsTombstones;
-    this.committer = new OffsetCommitter(topic, group, context, this::admitCommit);
+    this.committer =
+        new OffsetCommitter(topic, group, context, this::admitCommit, this::getReadOffsets);
     this.validator = new PositionValidator(topic, group);
     this.retention = new TombstoneRetention(topic, group);
     this.fetchBytes = Math.clamp(context.memoryBytes() / 3, MIN_FETCH_BYTES, MAX_FETCH_BYTES);
@@ -237,6 +238,11 @@ final class TopicFetcher {
     }
     committer.finishCommits(client);
     client.awaitResponses();
+  }
+
+  private Map<Integer, Long> getReadOffsets() {
+    return cursors.stream()
+        .collect(Collectors.toMap(cursor -> cursor.partition, cursor -> cursor.offset, Math::max));
   }
 
   private boolean admitCommit(int partition, long storedOffset, long nextOffset) {

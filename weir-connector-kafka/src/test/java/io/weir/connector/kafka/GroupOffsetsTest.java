@@ -8,11 +8,11 @@ import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -55,7 +55,7 @@ final class GroupOffsetsTest {
   void keepsTheOffsetsThatALaterAttemptCommitsAfterTheRead() throws IOException {
     TestKafka.waitUntil("the first commit", () -> commitOffset(2, 1, 10) == 10);
     var context = new ConnectorContext(topic, "id", 2, 1, "source", 1 << 20);
-    var paused = new OffsetCommitter(topic, "weir-" + topic, context, (_, _, _) -> true);
+    var paused = new OffsetCommitter(topic, "weir-" + topic, context, (_, _, _) -> true, Map::of);
     paused.acknowledgeOffsets(Map.of(0, 10L));
     try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
       // The first commit connects, so that one poll sends the read of the second.
@@ -79,7 +79,7 @@ final class GroupOffsetsTest {
   void keepsTheOffsetsAfterAPauseAtEachRequest(int pollCount) throws IOException {
     TestKafka.waitUntil("the first commit", () -> commitOffset(1, 1, 5) == 5);
     var context = new ConnectorContext(topic, "id", 2, 1, "source", 1 << 20);
-    var paused = new OffsetCommitter(topic, "weir-" + topic, context, (_, _, _) -> true);
+    var paused = new OffsetCommitter(topic, "weir-" + topic, context, (_, _, _) -> true, Map::of);
     paused.acknowledgeOffsets(Map.of(0, 10L));
     try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
       paused.commitLatest(client);
@@ -106,20 +106,42 @@ final class GroupOffsetsTest {
 
   /** Job 2 has ended, and a restored backup has activated job 1, which keeps committing. */
   @Test
-  @ExpectedFailure("revived-job-keeps-group-offset")
   void commitsTheOffsetsOfAJobThatOutlivesItsSuccessor() throws IOException {
     TestKafka.waitUntil("the first commit", () -> commitOffset(2, 1, 50) == 50);
-    var context = new ConnectorContext(topic, "id", 1, 9, "source", 1 << 20);
-    var committer = new OffsetCommitter(topic, "weir-" + topic, context, (_, _, _) -> true);
-    try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
-      for (long offset = 51; offset <= 60; offset++) {
-        committer.acknowledgeOffsets(Map.of(0, offset));
-        committer.commitLatest(client);
-        client.awaitResponses();
-      }
-    }
+
+    commitEarlierJobOffsets(0, List.of());
 
     assertThat(fetchOffset(topic)).isEqualTo(60);
+  }
+
+  /** A paused worker of job 1 receives the acknowledgments of records that it had fetched. */
+  @Test
+  void keepsASuccessorsOffsetAfterDelayedAcknowledgments() throws IOException {
+    TestKafka.waitUntil("the first commit", () -> commitOffset(2, 1, 50) == 50);
+
+    commitEarlierJobOffsets(60, List.of());
+
+    assertThat(fetchOffset(topic)).isEqualTo(50);
+  }
+
+  /** Job 2 remains a member. If it is running, it repeats its commit before each one of job 1. */
+  @ParameterizedTest
+  @CsvSource({"true, 50", "false, 60"})
+  void keepsTheOffsetOfAMemberOnlyIfItIsRunning(boolean running, long expectedOffset)
+      throws IOException {
+    TestKafka.waitUntil("the first commit", () -> commitOffset(2, 1, 50) == 50);
+    var context = new ConnectorContext(topic, "id", 2, 1, "source", 1 << 20);
+    var successor =
+        new OffsetCommitter(topic, "weir-" + topic, context, (_, _, _) -> true, Map::of);
+    successor.acknowledgeOffsets(Map.of(0, 50L));
+    try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
+      successor.commitLatest(client);
+      client.awaitResponses();
+    }
+
+    commitEarlierJobOffsets(0, running ? List.of(successor) : List.of());
+
+    assertThat(fetchOffset(topic)).isEqualTo(expectedOffset);
   }
 
   @Test
@@ -165,10 +187,33 @@ final class GroupOffsetsTest {
     }
   }
 
+  /** Commits the offsets 51 to 60 as job 1, which has fetched at least to {@code minReadOffset}. */
+  private void commitEarlierJobOffsets(long minReadOffset, List<OffsetCommitter> successors)
+      throws IOException {
+    var context = new ConnectorContext(topic, "id", 1, 9, "source", 1 << 20);
+    var readOffset = new AtomicLong();
+    var committer =
+        new OffsetCommitter(
+            topic, "weir-" + topic, context, (_, _, _) -> true, () -> Map.of(0, readOffset.get()));
+    try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
+      for (long offset = 51; offset <= 60; offset++) {
+        for (OffsetCommitter successor : successors) {
+          successor.commitLatest(client);
+          client.awaitResponses();
+        }
+        readOffset.set(Math.max(minReadOffset, offset));
+        committer.acknowledgeOffsets(Map.of(0, offset));
+        committer.commitLatest(client);
+        client.awaitResponses();
+      }
+    }
+  }
+
   /** Makes one attempt, and returns the group's offset, or -1. */
   private long commitOffset(long jobSequence, int attempt, long offset) {
     var context = new ConnectorContext(topic, "id", jobSequence, attempt, "source", 1 << 20);
-    var committer = new OffsetCommitter(topic, "weir-" + topic, context, (_, _, _) -> true);
+    var committer =
+        new OffsetCommitter(topic, "weir-" + topic, context, (_, _, _) -> true, Map::of);
     committer.acknowledgeOffsets(Map.of(0, offset));
     try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
       committer.finishCommits(client);

@@ -1,22 +1,30 @@
 package io.weir.runtime.operator;
 
 import io.weir.api.graph.Node;
+import io.weir.api.graph.Operation;
 import io.weir.api.io.ByteWriter;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Retention;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.StreamProperties;
+import io.weir.runtime.plan.VersionOrder;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Stamp;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
- * Makes the stamps of restored records comparable after an update. The methods return the same
- * array if nothing changes.
+ * Makes the stamps of restored records comparable after an update. The rules return the same array
+ * if nothing changes.
  */
 public final class RestoredStamps {
+  private static final long LOG_TIME_TICK = 1;
+
+  /** A record that arrives without a stamp has waited upstream of those that a sorter held. */
+  private static final long OFFSET_TICK = 2;
+
   private RestoredStamps() {}
 
   /** Returns the function for the records that wait in {@code join}. */
@@ -26,9 +34,85 @@ public final class RestoredStamps {
       // After a later update, a record without a stamp would overtake an earlier one that kept its.
       return records -> Records.hasAnyStamp(records) ? Records.removeStamps(records) : records;
     }
+    if (followsRemovedSorter(deployment, graph, join)) {
+      return RestoredStamps::stampByLogTime;
+    }
     boolean lacksUpdates =
         graph.getInputProperties(join, 0).updates() == StreamProperties.Updates.NONE;
     return records -> replaceStamps(deployment, records, lacksUpdates);
+  }
+
+  /** Returns the function for the records in the reorder buffer of {@code node}. */
+  public static UnaryOperator<byte[]> selectBufferRule(
+      Deployment deployment, PhysicalGraph graph, Node node) {
+    return graph.receivesStamps(node)
+            && VersionOrder.listOperatorsBefore(node).stream()
+                .filter(upstream -> upstream.operation() instanceof Operation.TemporalJoin)
+                .anyMatch(join -> followsRemovedSorter(deployment, graph, join))
+        ? RestoredStamps::stampByLogTime
+        : records -> replaceStamps(deployment, records, false);
+  }
+
+  /**
+   * Returns a copy of {@code records} with provisional stamps in the order that a removed sorter
+   * would have given them. Their former stamps break ties.
+   */
+  public static byte[] stampByLogTime(byte[] records) {
+    var output = new ByteWriter(records.length);
+    for (int start = 0; start < records.length; start += Records.getLength(records, start)) {
+      int origin = Records.getOrigin(records, start);
+      Stamp former = Records.getStamp(records, start);
+      Stamp stamp =
+          Stamp.createProvisional(
+              LOG_TIME_TICK,
+              Records.getLogTime(records, start),
+              origin == Origins.NONE ? Long.MAX_VALUE : origin,
+              Records.getOffset(records, start),
+              former.getRound(),
+              former.getTick());
+      copyWithStamp(records, start, stamp, output);
+    }
+    return output.toByteArray();
+  }
+
+  /**
+   * Returns a copy of the record at {@code start} with a provisional stamp that orders it by its
+   * offset. All tasks thus agree on one order of the records of all partitions.
+   */
+  public static byte[] stampByOffset(byte[] array, int start) {
+    var output = new ByteWriter();
+    copyWithStamp(
+        array,
+        start,
+        Stamp.createProvisional(OFFSET_TICK, Records.getOffset(array, start)),
+        output);
+    return output.toByteArray();
+  }
+
+  /**
+   * A function with a sorter stamps its results by its own clock. Without the sorter, it derives
+   * their stamps from its input, so those that wait in {@code join} would follow later ones.
+   */
+  private static boolean followsRemovedSorter(
+      Deployment deployment, PhysicalGraph graph, Node join) {
+    Deployment.Base base = deployment.base();
+    if (base == null) {
+      return false;
+    }
+    List<String> functionIds =
+        VersionOrder.listFunctionsBefore(join).stream().map(Node::name).toList();
+    return base.plan().vertices().stream()
+        .anyMatch(
+            vertex ->
+                functionIds.contains(vertex.id())
+                    && Retention.findValues(vertex, Retention.SORTED_INPUT) != null
+                    && !VersionOrder.findSortedOperators(graph).contains(vertex.id()));
+  }
+
+  private static void copyWithStamp(byte[] array, int start, Stamp stamp, ByteWriter output) {
+    int copyStart = output.getPosition();
+    Records.copyWithoutStamp(array, start, output);
+    Records.finishStampedRecord(output, copyStart, stamp);
   }
 
   /**
@@ -36,7 +120,7 @@ public final class RestoredStamps {
    * stateful operator has emitted by their offsets, in a round between the rounds of those regions
    * and the rounds of this attempt. The others derive from earlier records, unless paths merge.
    */
-  public static byte[] replaceStamps(
+  private static byte[] replaceStamps(
       Deployment deployment, byte[] records, boolean includeUnstamped) {
     Deployment.Base base = deployment.base();
     if (base == null
@@ -52,10 +136,11 @@ public final class RestoredStamps {
           || (stamp.isNone() ? !includeUnstamped : stamp.isChild())) {
         Records.copyRecord(records, start, output);
       } else {
-        int copyStart = output.getPosition();
-        Records.copyWithoutStamp(records, start, output);
-        Records.finishStampedRecord(
-            output, copyStart, new Stamp(base.checkpointId(), Records.getOffset(records, start)));
+        copyWithStamp(
+            records,
+            start,
+            new Stamp(base.checkpointId(), Records.getOffset(records, start)),
+            output);
       }
     }
     return output.toByteArray();

@@ -30,7 +30,7 @@ public final class VersionOrder {
    * stateful functions that send versions. To keep the order of emission, each stateful function
    * before a sorted operator is sorted too, as is each operator behind one that depends on order.
    */
-  static Set<String> findSortedOperators(PhysicalGraph graph) {
+  public static Set<String> findSortedOperators(PhysicalGraph graph) {
     var names = new HashSet<String>();
     for (PhysicalGraph.Edge edge : graph.getEdges()) {
       Node producer = graph.getVertices().get(edge.sourceVertex()).head();
@@ -60,14 +60,18 @@ public final class VersionOrder {
   }
 
   /** Returns the stateful functions whose results reach {@code node} without an aggregation. */
-  private static List<Node> listFunctionsBefore(Node node) {
+  public static List<Node> listFunctionsBefore(Node node) {
+    return listOperatorsBefore(node).stream().filter(PhysicalGraph::isStatefulProcess).toList();
+  }
+
+  /** Returns the operators whose results reach port 0 of {@code node} without an aggregation. */
+  public static List<Node> listOperatorsBefore(Node node) {
     return UpstreamSources.listOperators(
             node,
             0,
             (consumer, input) ->
                 input.port() == 0 && !(consumer.operation() instanceof Operation.Combining))
         .stream()
-        .filter(PhysicalGraph::isStatefulProcess)
         .toList();
   }
 

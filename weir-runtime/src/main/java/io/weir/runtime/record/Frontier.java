@@ -56,8 +56,9 @@ public final class Frontier {
     getStamp().writeTo(output);
   }
 
+  /** Returns {@link Stamp#NONE} while a record without a regular stamp can appear. */
   public Stamp getStamp() {
-    return stamp == null ? Stamp.NONE : stamp;
+    return stamp == null || stamp.isNone() ? Stamp.NONE : stamp;
   }
 
   public void setStamp(Stamp stamp) {

@@ -19,6 +19,9 @@ public final class Stamp implements Comparable<Stamp> {
   /** The stamp of a record that was read before its job used stamps. It precedes all others. */
   public static final Stamp NONE = new Stamp(0, 0);
 
+  /** Follows {@link #NONE} and the provisional stamps, and no other. */
+  public static final Stamp MIN_REGULAR = new Stamp(1, Long.MIN_VALUE);
+
   private final long round;
   private final long tick;
 
@@ -39,6 +42,14 @@ public final class Stamp implements Comparable<Stamp> {
   /** Returns a key for sorting by the three values, which is no position in the order of stamps. */
   public static Stamp createSortKey(long first, long second, long third) {
     return new Stamp(first, second, new long[] {third});
+  }
+
+  /**
+   * Returns a provisional stamp, which has the round of {@link #NONE}. It orders the records that
+   * an update has left without a usable stamp, and their results, but no frontier.
+   */
+  public static Stamp createProvisional(long tick, long... indexes) {
+    return new Stamp(0, tick, indexes);
   }
 
   /** Reads the stamp that ends at the index {@code end}. */
@@ -73,8 +84,17 @@ public final class Stamp implements Comparable<Stamp> {
     return round;
   }
 
+  public long getTick() {
+    return tick;
+  }
+
+  /** Returns true for {@link #NONE} and for a provisional stamp. */
   public boolean isNone() {
     return round == 0;
+  }
+
+  public boolean isProvisional() {
+    return isNone() && isChild();
   }
 
   /** Returns true for the stamp of a stateful operator's result. */

@@ -175,7 +175,8 @@ final class OperatorChain {
             resets,
             !WaitCycles.canBlockAwaitedVersions(setup.graph(), head),
             !head.inputs().isEmpty()
-                && setup.graph().getInputProperties(head, 0).statefulDepth() > 0);
+                && setup.graph().getInputProperties(head, 0).statefulDepth() > 0,
+            RestoredStamps.selectBufferRule(context.deployment(), setup.graph(), head));
     if (setup.graph().needsStampOrder(head)) {
       return OrderedOperator.orderByStamp(
           context,

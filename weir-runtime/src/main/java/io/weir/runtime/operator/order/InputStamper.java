@@ -59,9 +59,7 @@ public final class InputStamper extends Stamper {
       Stamp inputStamp = current.getStamp();
       advanceToInput(inputStamp);
       current.setStamp(nextStamp);
-      if (!nextStamp.isNone()) {
-        nextStamp = nextStamp.createNextSibling();
-      }
+      nextStamp = nextStamp.createNextSibling();
       try {
         consumer.accept(value);
       } finally {
@@ -71,9 +69,7 @@ public final class InputStamper extends Stamper {
   }
 
   private void advanceToInput(Stamp inputStamp) {
-    if (!inputStamp.isNone()) {
-      advanceTo(inputStamp.createFirstChild(depth));
-    }
+    advanceTo(inputStamp.createFirstChild(depth));
   }
 
   private void advanceTo(Stamp stamp) {

@@ -5,6 +5,7 @@ import io.weir.protocol.job.CheckpointIds;
 import io.weir.runtime.operator.ChunkHeaders;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.RestoredStamps;
 import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.RecordCursor;
@@ -85,9 +86,9 @@ public final class LogTimeSorter implements Operator {
     return streamBlobs(context).findAny().isPresent();
   }
 
-  /** Returns the restored records without their sort keys. */
+  /** Returns the restored records with provisional stamps in the order of their sort keys. */
   static Stream<byte[]> readHeldRecords(OperatorContext context) {
-    return streamRecords(context).map(Records::removeStamps);
+    return streamRecords(context).map(RestoredStamps::stampByLogTime);
   }
 
   private static MergeBuffer createBuffer(OperatorContext context) {

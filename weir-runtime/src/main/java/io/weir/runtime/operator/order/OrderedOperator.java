@@ -10,6 +10,7 @@ import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.RestoredStamps;
 import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.record.Frontier;
+import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Stamp;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +48,14 @@ public final class OrderedOperator implements Operator {
    *
    * @param pausesInput false if only the disk may limit the buffer
    * @param followsStatefulFunction true if the input can have the results of a stateful function
+   * @param stampRule adapts the restored records
    */
-  public record Rules(TimeResets resets, boolean pausesInput, boolean followsStatefulFunction) {
-    public static final Rules DEFAULT = new Rules(TimeResets.NONE, true, true);
+  public record Rules(
+      TimeResets resets,
+      boolean pausesInput,
+      boolean followsStatefulFunction,
+      UnaryOperator<byte[]> stampRule) {
+    public static final Rules DEFAULT = new Rules(TimeResets.NONE, true, true, records -> records);
   }
 
   private final OperatorContext context;
@@ -99,7 +106,7 @@ public final class OrderedOperator implements Operator {
     this.awaitsOffsets = inputFrontier != null;
     this.inputFrontier =
         inputFrontier != null
-            ? inputFrontier
+            ? origin -> hasProvisionalRecords() ? 0 : inputFrontier.applyAsLong(origin)
             : _ -> requireNonNull(inputStamp).get().isNone() ? 0 : Long.MAX_VALUE;
     this.spilled = new SpilledRecords(context.storage(), getChunkBytes());
     this.released = new RecordCursor(context.record());
@@ -107,6 +114,9 @@ public final class OrderedOperator implements Operator {
       LogTimeSorter.readHeldRecords(context)
           .map(rules.resets()::limitLogTimes)
           .forEach(this::restoreRecords);
+      if (inputStamp == null) {
+        removeRestoredStamps();
+      }
     }
     var headers = new ChunkHeaders(context);
     for (RestoredState.Section<State> section :
@@ -116,7 +126,7 @@ public final class OrderedOperator implements Operator {
             rules
                 .resets()
                 .limitLogTimes(headers.markRecords(section.blobs().get(index).readBytes()));
-        restoreRecords(RestoredStamps.replaceStamps(context.deployment(), records, false));
+        restoreRecords(rules.stampRule().apply(records));
       }
     }
     if (inputStamp == null) {
@@ -129,8 +139,9 @@ public final class OrderedOperator implements Operator {
    * Orders by stamp. {@code inputStamp} returns the lowest stamp that can still arrive. If it omits
    * channels, records then also wait for {@code inputFrontier}, which is otherwise null.
    *
-   * <p>A checkpoint can hold records from before its job used stamps. Those leave first, in offset
-   * order, or at once if {@code forwardsBareRecords} declares that they have no header.
+   * <p>A checkpoint can hold records from before its job used stamps. Those leave first, once all
+   * have arrived, in the order of their provisional stamps as far as that agrees with their
+   * offsets. They leave at once if {@code forwardsBareRecords} declares that they have no header.
    */
   public static OrderedOperator orderByStamp(
       OperatorContext context,
@@ -317,8 +328,9 @@ public final class OrderedOperator implements Operator {
   private void releaseRecords() {
     var output = new ByteWriter(buffer.getHeldRecords().getPosition());
     releasedLogTime = getMinHeldLogTime();
-    if (inputStamp != null && awaitsOffsets) {
-      stamped.releaseRecords(inputStamp.get(), output);
+    Stamp moveLimit = getMoveLimit();
+    if (stamped.hasRecordBefore(moveLimit)) {
+      stamped.releaseRecords(moveLimit, output);
       for (int start = 0;
           start < output.getPosition();
           start += Records.getLength(output.getArray(), start)) {
@@ -327,7 +339,7 @@ public final class OrderedOperator implements Operator {
       output.setPosition(0);
     }
     // The frontier of the offsets may also have passed records that are still to be moved.
-    boolean moving = awaitsOffsets && canReleaseStampedRecords();
+    boolean moving = stamped.hasRecordBefore(moveLimit);
     if (!moving && canReleaseSpilledRecords()) {
       awaitedOrigins = spilled.releaseRecords(inputFrontier, buffer, output);
     }
@@ -342,6 +354,17 @@ public final class OrderedOperator implements Operator {
     spillIfFull();
     bytesAfterRelease = buffer.getHeldRecords().getPosition();
     updateDelegateTime();
+  }
+
+  /** Returns the stamp before which records move to the buffer that orders them by offset. */
+  private Stamp getMoveLimit() {
+    Stamp frontier = inputStamp == null ? Stamp.NONE : inputStamp.get();
+    return awaitsOffsets || frontier.isNone() ? frontier : Stamp.MIN_REGULAR;
+  }
+
+  /** No record without a stamp may overtake those, since they can have lower offsets. */
+  private boolean hasProvisionalRecords() {
+    return stamped.hasRecordBefore(Stamp.MIN_REGULAR);
   }
 
   /** Lets the results of windows and interval joins overtake records that wait for an offset. */
@@ -413,7 +436,7 @@ public final class OrderedOperator implements Operator {
       if (!context.restored().isRescaled()
           || context.getKeyGroups().containsHash(Records.computeKeyHash(records, start))) {
         Stamp stamp = Records.getStamp(records, start);
-        if (stamp.isNone()) {
+        if (stamp.isNone() && !stamp.isProvisional()) {
           addRecord(records, start, stamp);
         } else {
           stamped.addRecord(records, start, stamp);
@@ -444,10 +467,15 @@ public final class OrderedOperator implements Operator {
       Records.copyRecord(array, start, copy);
       Records.finishStampedRecord(copy, 0, Stamp.NONE);
       buffer.addRecord(copy.getArray(), 0);
-    } else if (inputStamp == null || stamp.isNone()) {
+    } else if (inputStamp != null && (!stamp.isNone() || stamp.isProvisional())) {
+      stamped.addRecord(array, start, stamp);
+    } else if (inputStamp == null
+        || followsStatefulFunction
+        || Records.getOrigin(array, start) == Origins.NONE) {
       buffer.addRecord(array, start);
     } else {
-      stamped.addRecord(array, start, stamp);
+      byte[] copy = RestoredStamps.stampByOffset(array, start);
+      stamped.addRecord(copy, 0, Records.getStamp(copy, 0));
     }
   }
 }

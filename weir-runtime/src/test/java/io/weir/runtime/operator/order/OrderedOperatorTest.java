@@ -177,7 +177,7 @@ final class OrderedOperatorTest {
             context,
             new RecordingOperator(),
             origin -> frontier[origin],
-            new OrderedOperator.Rules(TimeResets.NONE, true, false));
+            new OrderedOperator.Rules(TimeResets.NONE, true, false, records -> records));
     assertThat(drainOperator()).isEmpty();
     frontier[0] = 1;
     assertThat(drainOperator()).isEqualTo(expected);

@@ -1,0 +1,11 @@
+# After an update, a running count reached a keyed sink out of emission order
+
+- **Found by** an independent test of the core (a model).
+- **Symptom.** Counts such as 1, 2, 6, 7, 3 for the records that had waited during an update. It added a stateful function behind a temporal join, or removed the join that a function sent versions to.
+- **Cause.** Those records had no stamp, and `InputStamper` gave their results none. The sink then restored only each partition's offset order.
+  The author of the fix found a third trigger: results of the formerly sorted function that waited in another join kept their stamps, and so followed its later results.
+- **Fix.** Such records get provisional stamps, which precede all regular ones: by log time if a sorter would have ordered them, and otherwise by offset. Their results get child stamps.
+  A reorder buffer waits until all have arrived, sorts them by stamp, and then still restores the offset order, since provisional stamps of the two kinds need not agree with it.
+- **Limit.** If results waited in a join while their job used no stamps, no checkpoint has their emission order between partitions. The third trigger is recognized only in a plan of this release, which lists its sorters.
+- **Cost.** One more sort of those records, and up to 58 bytes for each.
+- **Test.** `UnstampedRecordsUpdateTest`. 18 of its 24 cases fail without the fix.

@@ -1,0 +1,104 @@
+package io.weir.simulation;
+
+import static io.weir.protocol.job.RuntimeParameters.ALLOW_DROPPED_STATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.DataStream;
+import io.weir.simulation.ScriptedLog.Item;
+import io.weir.simulation.UpdateScenario.Counted;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks the emission order of a count whose input an update has left without stamps. */
+final class UnstampedRecordsUpdateTest {
+  private static final Map<String, String> UPDATE =
+      Map.of("updated", "true", ALLOW_DROPPED_STATE, "true");
+
+  @TempDir Path directory;
+
+  @SeededTest(seedCount = 8)
+  void ordersTheResultsOfAFunctionAddedBehindAJoin(long seed) {
+    var scenario =
+        new UpdateScenario(
+            seed,
+            directory,
+            (_, graph) -> {
+              DataStream<Item> joined = graph.joinReadings(seed % 4 == 0);
+              graph.writeRows(joined, "joined", Item.class);
+              if (graph.isEnabled("updated")) {
+                graph.writeRows(
+                    shuffleRows(graph.countItems(joined, "count")), "rows", Counted.class);
+              }
+            });
+    scenario.submitJob(Map.of());
+    appendReadings(scenario);
+    checkUpdate(scenario);
+  }
+
+  @SeededTest(seedCount = 8)
+  void ordersTheResultsOfAFunctionThatLosesItsSorter(long seed) {
+    checkSorterRemoval(seed, false);
+  }
+
+  @SeededTest(seedCount = 8)
+  void ordersThoseResultsAfterEarlierOnesThatWaitInAJoin(long seed) {
+    checkSorterRemoval(seed, true);
+  }
+
+  private void checkSorterRemoval(long seed, boolean joinsResults) {
+    var scenario =
+        new UpdateScenario(
+            seed,
+            directory,
+            (self, graph) -> {
+              DataStream<Counted> counts = graph.countItems(graph.getReadings(), "count");
+              var keyedCounts = counts.keyBy(Integer.class, Counted::id);
+              var versions =
+                  graph.readLog("versions", self.versions).keyBy(Integer.class, Item::id);
+              graph.writeRows(
+                  joinsResults
+                      ? keyedCounts.<Item, Counted>joinTemporal(
+                          "join", versions, Counted.class, (row, _, output) -> output.emit(row))
+                      : shuffleRows(counts),
+                  "rows",
+                  Counted.class);
+              if (!graph.isEnabled("updated")) {
+                graph.writeRows(
+                    versions.joinTemporal("lookup", keyedCounts, Item.class, (_, _, _) -> {}),
+                    "lookups",
+                    Item.class);
+              }
+            });
+    scenario.readings.addPartition();
+    scenario.submitJob(Map.of());
+    appendReadings(scenario);
+    // The readings after this one wait in the sorter.
+    scenario.appendReading(2);
+    appendReadings(scenario);
+    checkUpdate(scenario);
+  }
+
+  private static DataStream<Counted> shuffleRows(DataStream<Counted> rows) {
+    return rows.keyBy(Integer.class, Counted::id)
+        .process("shuffle", Counted.class, (row, context) -> context.emit(row));
+  }
+
+  private static void appendReadings(UpdateScenario scenario) {
+    for (int index = 0; index < 10; index++) {
+      scenario.appendReading(scenario.queue.random.nextInt(2));
+    }
+  }
+
+  private static void checkUpdate(UpdateScenario scenario) {
+    assertThat(scenario.updateJob(UPDATE)).isCompleted();
+    if (scenario.queue.random.nextBoolean()) {
+      scenario.advanceClock(scenario.queue.random.nextInt(1000));
+      scenario.cluster.workerIds.forEach(id -> scenario.cluster.restartNode(id, 100));
+    }
+    appendReadings(scenario);
+    scenario.releaseAllReadings();
+    scenario.checkReadings("rows");
+    assertThat(scenario.readColumn("rows", "count")).isSorted();
+  }
+}

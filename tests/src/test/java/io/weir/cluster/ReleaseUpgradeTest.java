@@ -62,6 +62,8 @@ final class ReleaseUpgradeTest {
               "job submit %s --name saved --savepoint %s/savepoint --parallelism 3 --param destination=saved --param costs-directory=%2$s/costs/saved"
                   .formatted(usesRegions ? regionalJar : directory.resolve("job.jar"), directory));
       if (needsRepair) {
+        assertThat(submission.exitCode()).as("%s", submission).isEqualTo(1);
+        assertThat(submission.toString()).contains("keeps restarting", "belongs to topicId");
         acceptCopiedTopic(cluster, "saved");
       } else {
         submission.requireSuccess();

@@ -243,6 +243,15 @@ final class CheckpointLogSimulationTest {
     assertThat(cluster.raft.getLeaderId()).isNotEqualTo(leaderId);
   }
 
+  @SeededTest(seedCount = 3)
+  void finishesIfTheRegionsRootLacksTheLog(long seed) {
+    startJob(seed);
+    String rootId = getRegion().placement().workers().getFirst().id();
+    cluster.nodes.get(rootId).reachesCheckpointLogs = false;
+
+    finishJob();
+  }
+
   @Test
   void keepsItsLeaderWhileNoReplicaReachesTheLog() {
     startJob(1);

@@ -6,6 +6,7 @@ import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.Repair;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,6 +14,9 @@ import org.slf4j.LoggerFactory;
 final class RepairLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(RepairLog.class);
   private static final int MAX_ENTRY_COUNT = 100;
+
+  /** With the longest ids, these fit in the third of a record that {@link RecordSizes} leaves. */
+  private static final int MAX_PENDING_COUNT = 10_000;
 
   private final JobRecord record;
   private final List<Repair> pending;
@@ -23,7 +27,8 @@ final class RepairLog {
     pending = new ArrayList<>(record.deployment().repairs());
     entries = new ArrayList<>(record.repairs());
     // The repair of a trial has no entry.
-    pending.removeIf(repair -> entries.stream().noneMatch(entry -> entry.repair().equals(repair)));
+    pending.retainAll(
+        entries.stream().map(JobRecord.RepairEntry::repair).collect(Collectors.toSet()));
   }
 
   /** Marks the pending repairs as applied if the record's attempt wrote the checkpoint. */
@@ -43,6 +48,11 @@ final class RepairLog {
   /** Its id is the next attempt's number, which increases across savepoints too. */
   void addRepair(Repair repair, long epochMillis) {
     String jobName = record.deployment().job().name();
+    if (pending.size() >= MAX_PENDING_COUNT) {
+      throw new RefusalException(
+          "job %s has pendingRepairCount=%d, which is the limit: resume or update it so that it applies them, or submit its savepoint, which does not contain them"
+              .formatted(jobName, pending.size()));
+    }
     LOGGER.warn("job={} gets repair={}: {}", jobName, repair.id(), repair.formatCommand(jobName));
     pending.add(repair);
     entries.add(new JobRecord.RepairEntry(repair, epochMillis, JobRecord.RepairState.PENDING, ""));

@@ -1,11 +1,15 @@
 package io.weir.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.coordinator.Fixtures;
 import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.ReplicatedLog;
 import io.weir.protocol.job.Repair;
+import io.weir.protocol.job.StoredFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class RepairLogTest {
@@ -23,17 +27,46 @@ final class RepairLogTest {
     assertThat(log.listEntries()).hasSize(128).doesNotContain(applied);
   }
 
+  @Test
+  void refusesARepairBeforeTheRecordExceedsItsLimit() {
+    String operatorId = "r".repeat(32) + "/" + "s".repeat(64);
+    var repair = new Repair(0, Repair.Action.SET_POSITION, operatorId, 1 << 20, 1L << 50, null);
+    List<Repair> pending = IntStream.range(1, 10_000).mapToObj(repair::withId).toList();
+    RepairLog log =
+        createLog(
+            pending,
+            pending.stream()
+                .map(
+                    earlier ->
+                        new JobRecord.RepairEntry(
+                            earlier, 1L << 41, JobRecord.RepairState.PENDING, ""))
+                .toList());
+    log.addRepair(repair.withId(10_000), 0);
+
+    assertThatThrownBy(() -> log.addRepair(repair.withId(10_001), 0))
+        .isInstanceOf(RefusalException.class)
+        .hasMessageContaining("pendingRepairCount=10000");
+
+    JobRecord record = createRecord(log.listPending(), log.listEntries());
+    assertThat(StoredFormat.encodeValue(JobRecord.class, record).length)
+        .isLessThan(ReplicatedLog.MAX_RECORD_BYTES / 4);
+    assertThat(new RepairLog(record).listPending()).hasSize(10_000);
+  }
+
   private static Repair createRepair(int id) {
     return new Repair(id, Repair.Action.SET_POSITION, "source", id, 1L, null);
   }
 
   private static RepairLog createLog(List<Repair> pending, List<JobRecord.RepairEntry> entries) {
-    return new RepairLog(
-        new JobRecord(
-            1,
-            JobRecord.State.STOPPED,
-            Fixtures.createDeployment(1, 1).withRepairs(pending),
-            List.of(),
-            entries));
+    return new RepairLog(createRecord(pending, entries));
+  }
+
+  private static JobRecord createRecord(List<Repair> pending, List<JobRecord.RepairEntry> entries) {
+    return new JobRecord(
+        1,
+        JobRecord.State.STOPPED,
+        Fixtures.createDeployment(1, 1).withRepairs(pending),
+        List.of(),
+        entries);
   }
 }

@@ -15,9 +15,11 @@ import java.io.IOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -149,12 +151,12 @@ public record PinnedCheckpoints(List<PinnedCheckpoint> checkpoints) {
   public static void visitNames(ObjectStore store, String jobPrefix, Consumer<String> visitor)
       throws IOException {
     DamagedCheckpointException damage = null;
-    for (ObjectInfo reference : store.listObjects(REFERENCE_PREFIX + jobPrefix, "")) {
-      String savepointPrefix = parseSavepointPrefix(reference.name());
+    for (String reference : listReferences(store, jobPrefix)) {
+      String savepointPrefix = parseSavepointPrefix(reference);
       try {
         // A savepoint has at most one checkpoint under a job prefix.
         for (PinnedCheckpoint checkpoint :
-            readReferencedList(store, reference.name()).checkpoints()) {
+            readReferencedList(store, jobPrefix, reference).checkpoints()) {
           if (StoreLayout.getJobPrefix(checkpoint.jobId()).equals(jobPrefix)) {
             checkpoint.visitNames(store, savepointPrefix, visitor);
           }
@@ -208,21 +210,51 @@ public record PinnedCheckpoints(List<PinnedCheckpoint> checkpoints) {
     }
   }
 
-  private static PinnedCheckpoints readReferencedList(ObjectStore store, String reference)
+  /** Omits a reference without a checkpoint id if it has a copy with one. */
+  private static List<String> listReferences(ObjectStore store, String jobPrefix)
       throws IOException {
+    var names = new ArrayList<String>();
+    for (ObjectInfo reference : store.listObjects(REFERENCE_PREFIX + jobPrefix, "")) {
+      if (!names.isEmpty() && reference.name().startsWith(names.getLast() + "_")) {
+        names.removeLast();
+      }
+      names.add(reference.name());
+    }
+    return names;
+  }
+
+  private static PinnedCheckpoints readReferencedList(
+      ObjectStore store, String jobPrefix, String reference) throws IOException {
     try {
       return readFrom(store, parseSavepointPrefix(reference));
     } catch (IOException exception) {
       int separatorIndex = reference.indexOf('_', reference.lastIndexOf('.'));
-      if (separatorIndex < 0) {
-        // A reference of release 0.2.0 has no checkpoint id.
-        throw exception;
-      }
       throw new DamagedCheckpointException(
-          Long.parseLong(reference.substring(separatorIndex + 1)),
+          separatorIndex < 0
+              ? putBoundedReference(store, jobPrefix, reference)
+              : Long.parseLong(reference.substring(separatorIndex + 1)),
           String.valueOf(exception.getMessage()),
           exception);
     }
+  }
+
+  /**
+   * Copies a reference of release 0.2.0, which has no checkpoint id, to a name with the job's
+   * highest one, and returns that. The pinned objects precede their reference, so none has a higher
+   * id. The original remains, since a concurrent listing could otherwise miss both.
+   */
+  private static long putBoundedReference(ObjectStore store, String jobPrefix, String reference)
+      throws IOException {
+    var maxId = new AtomicLong();
+    store.scanObjects(
+        jobPrefix,
+        object -> {
+          if (StoreLayout.hasCheckpointId(object.name())) {
+            maxId.accumulateAndGet(StoreLayout.parseCheckpointId(object.name()), Math::max);
+          }
+        });
+    store.putObject(reference + "_" + maxId.get(), ObjectContent.wrapBytes(new byte[0]));
+    return maxId.get();
   }
 
   private static String parseSavepointPrefix(String reference) {

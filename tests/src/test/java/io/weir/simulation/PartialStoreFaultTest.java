@@ -6,7 +6,6 @@ import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.PinnedCheckpoints;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -23,13 +22,26 @@ final class PartialStoreFaultTest {
   }
 
   @Test
-  @ExpectedFailure("large-writes-fail-undetected")
   void finishesIfAWorkersWriteLimitIsAboveTheProbeSize() {
     finishWithWriteLimit(20 * 1024);
   }
 
+  @SeededTest(seedCount = 3)
+  void blamesNoWorkerIfTheStoreRefusesASizeFromAll(long seed) {
+    var scenario = new RescueScenario(seed, directory);
+    var nodes = scenario.cluster.nodes.values();
+    nodes.forEach(node -> node.maxObjectBytes = 20 * 1024);
+    scenario.stateValueBytes = 24 * 1024;
+    scenario.advanceClock(120_000);
+    assertThat(scenario.measureHealthyDelayMillis()).isGreaterThan(100_000);
+
+    nodes.forEach(node -> node.maxObjectBytes = Long.MAX_VALUE);
+    scenario.finishJob();
+
+    assertThat(scenario.getView().record().errors()).isEmpty();
+  }
+
   @Test
-  @ExpectedFailure("unreadable-pin-list-stops-collection")
   void collectsWhatIsNewerThanAnEarlierReleasesUnreadableSavepoint() throws IOException {
     var scenario = new RescueScenario(0, directory);
     var store = scenario.cluster.store;

@@ -198,7 +198,7 @@ final class SimulatedCluster {
     try {
       var backend =
           new StateBackend(
-              nodeStore,
+              session.getMonitoredStore(),
               getDisk(id).directory(),
               (16 * 1024) << random.nextInt(7),
               (1L << (5 * random.nextInt(6))) - 1,

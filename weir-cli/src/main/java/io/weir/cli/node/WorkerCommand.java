@@ -111,7 +111,8 @@ public final class WorkerCommand {
             threadCount,
             store);
     StateBackend backend =
-        createBackend(options.dataDirectory, store, plan, diskCacheGib, scheduler);
+        createBackend(
+            options.dataDirectory, session.getMonitoredStore(), plan, diskCacheGib, scheduler);
     MemoryGuard.startGuard(plan, backend.getMemory(), scheduler);
     CrashReporter.installHandlers(network, options);
     session.startSession(

@@ -112,8 +112,10 @@ public final class Coordinator {
       withLeader(current -> current.handleHeartbeat(sender, heartbeat));
     } else if (message instanceof ControlMessage.PlanResponse response) {
       withLeader(current -> current.handlePlanResponse(response));
-    } else if (message instanceof ControlMessage.StoreReached) {
-      withLeader(current -> current.handleStoreReached(sender));
+    } else if (message instanceof ControlMessage.StoreReached reply) {
+      withLeader(current -> current.handleStoreReached(sender, reply));
+    } else if (message instanceof ControlMessage.LargeWriteResult result) {
+      withLeader(current -> current.handleLargeWriteResult(sender, result));
     } else if (message instanceof ControlMessage.CrashReport report) {
       CrashHistory.Crash crash = workers.crashes.addCrash(sender, report);
       withLeader(current -> current.handleCrash(crash));

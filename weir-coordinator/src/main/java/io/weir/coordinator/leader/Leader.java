@@ -27,6 +27,7 @@ public final class Leader {
   private final Savepoints savepoints;
   private final JobPlanning planning;
   private final StoreProber prober;
+  private final LargeWriteProber largeWriteProber;
   private final JobTable jobs;
   private final JobLauncher launcher;
   private final RoutingUpgrade routingUpgrade;
@@ -38,6 +39,7 @@ public final class Leader {
     planning = new JobPlanning(context);
     savepoints = new Savepoints(context, planning);
     prober = new StoreProber(context);
+    largeWriteProber = new LargeWriteProber(context);
     jobs = new JobTable(context, planning);
     launcher = new JobLauncher(context, planning, savepoints, jobs);
     routingUpgrade = new RoutingUpgrade(context, planning);
@@ -154,8 +156,13 @@ public final class Leader {
     return ready;
   }
 
-  void handleStoreReached(NodeAddress sender) {
+  void handleStoreReached(NodeAddress sender, ControlMessage.StoreReached reply) {
     prober.handleReply(sender);
+    largeWriteProber.handleReport(sender, reply.stalledWriteBytes());
+  }
+
+  void handleLargeWriteResult(NodeAddress sender, ControlMessage.LargeWriteResult result) {
+    largeWriteProber.handleResult(sender, result);
   }
 
   void handleCrash(CrashHistory.Crash crash) {
@@ -172,6 +179,7 @@ public final class Leader {
                     .flatMap(job -> job.listRegions().stream())
                     .anyMatch(
                         region -> region.isStalled() || region.readReports().findStall() != null));
+    largeWriteProber.advanceRound();
     jobs.listJobs().forEach(RegionGroup::reconcileRegions);
     jobs.listJobs().forEach(routingUpgrade::checkJob);
   }

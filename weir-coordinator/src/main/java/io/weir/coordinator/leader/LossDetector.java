@@ -239,6 +239,13 @@ final class LossDetector {
           && !workers.listAvailable().isEmpty()) {
         return member.id() + " cannot write to the store";
       }
+      if (worker != null && worker.unwritableBytes > 0) {
+        List<Worker> available = workers.listAvailable();
+        if (!available.isEmpty() && !available.contains(worker)) {
+          return "%s cannot write sizeBytes=%d to the store"
+              .formatted(member.id(), worker.unwritableBytes);
+        }
+      }
     }
     return null;
   }

@@ -66,6 +66,9 @@ public final class WorkerTable {
     long quarantineEndMillis = Long.MIN_VALUE;
     long refutedEndMillis = Long.MIN_VALUE;
 
+    /** A size that another worker can write to the store and this one cannot, or 0. */
+    long unwritableBytes;
+
     /** The period in which this replica's messages have not reached it. */
     long unreachableSinceMillis;
 
@@ -208,6 +211,7 @@ public final class WorkerTable {
     List<Worker> preferred =
         filterByExclusion(reachable, Exclusion.NONE).stream()
             .filter(worker -> worker.starvationEndMillis < getMillis())
+            .filter(worker -> worker.unwritableBytes == 0)
             .toList();
     return preferred.isEmpty()
         ? reachable.stream()
@@ -346,6 +350,7 @@ public final class WorkerTable {
 
   void clearMissedProbes() {
     workers.values().forEach(worker -> worker.missedProbeCount = 0);
+    workers.values().forEach(worker -> worker.unwritableBytes = 0);
   }
 
   long getMillis() {

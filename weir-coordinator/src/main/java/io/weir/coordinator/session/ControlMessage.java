@@ -62,7 +62,13 @@ public sealed interface ControlMessage {
   /** Answered with {@link StoreReached} once a write to the store has succeeded. */
   record ProbeStore() implements ControlMessage {}
 
-  record StoreReached() implements ControlMessage {}
+  /** {@code stalledWriteBytes} is the size of a larger write that fails or is overdue, or 0. */
+  record StoreReached(long stalledWriteBytes) implements ControlMessage {}
+
+  /** Answered with {@link LargeWriteResult}, unless an earlier probe is in progress. */
+  record ProbeLargeWrite(long sizeBytes) implements ControlMessage {}
+
+  record LargeWriteResult(long sizeBytes, boolean stored) implements ControlMessage {}
 
   record Deploy(Deployment deployment) implements ControlMessage {}
 

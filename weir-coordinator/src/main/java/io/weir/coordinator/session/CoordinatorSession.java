@@ -64,7 +64,9 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
   private final List<NodeAddress> coordinators;
   private final int threadCount;
   private final ObjectStore store;
+  private final MonitoredStore monitoredStore;
   private final AtomicBoolean probing = new AtomicBoolean();
+  private final AtomicBoolean probingLargeWrite = new AtomicBoolean();
   private final Mailbox mailbox;
   private final StallMeter stallMeter;
   private final SilentPeers silentCoordinators;
@@ -99,6 +101,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
       int threadCount,
       ObjectStore store) {
     this.store = store;
+    this.monitoredStore = new MonitoredStore(store, scheduler::getNanoTime);
     this.scheduler = scheduler;
     this.network = network;
     this.coordinators = coordinators;
@@ -107,6 +110,11 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
     this.mailbox = new Mailbox(action -> mailboxScheduler.executeAction(action));
     this.stallMeter = new StallMeter(scheduler);
     this.silentCoordinators = new SilentPeers(scheduler::getNanoTime);
+  }
+
+  /** Returns the store for the worker's tasks, whose stalled writes this session reports. */
+  public ObjectStore getMonitoredStore() {
+    return monitoredStore;
   }
 
   public void startSession(JobHost jobHost) {
@@ -287,10 +295,12 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
                           new PlannedJob(
                               job.id(), new JobPlan(List.of(), List.of(), 0), List.of())));
       case ControlMessage.ProbeStore _ -> probeStore(sender);
+      case ControlMessage.ProbeLargeWrite(long sizeBytes) -> probeLargeWrite(sender, sizeBytes);
       case ControlMessage.CrashRecorded _ -> {}
       case ControlMessage.Heartbeat _,
           ControlMessage.CrashReport _,
           ControlMessage.PlanResponse _,
+          ControlMessage.LargeWriteResult _,
           ControlMessage.StoreReached _ ->
           throw new IllegalStateException(sender.id() + " sent a worker's message to a worker");
     }
@@ -327,12 +337,28 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
           () -> {
             try {
               var _ = StoreProbe.writeProbe(store, network.getLocalAddress().id());
-              sendReply(leader, new ControlMessage.StoreReached());
+              sendReply(
+                  leader, new ControlMessage.StoreReached(monitoredStore.getStalledWriteBytes()));
             } catch (IOException | UncheckedIOException _) {
               // The missing reply is the result.
             } finally {
               probing.set(false);
             }
+          });
+    }
+  }
+
+  private void probeLargeWrite(NodeAddress leader, long sizeBytes) {
+    if (probingLargeWrite.compareAndSet(false, true)) {
+      scheduler.executeBlocking(
+          () -> {
+            boolean stored;
+            try {
+              stored = StoreProbe.tryLargeProbe(store, network.getLocalAddress().id(), sizeBytes);
+            } finally {
+              probingLargeWrite.set(false);
+            }
+            sendReply(leader, new ControlMessage.LargeWriteResult(sizeBytes, stored));
           });
     }
   }

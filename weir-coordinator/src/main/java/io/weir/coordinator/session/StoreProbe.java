@@ -3,13 +3,34 @@ package io.weir.coordinator.session;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
+import java.util.List;
 
 /** The write by which a node shows that it can use the store. */
 public final class StoreProbe {
   private static final String PREFIX = "coordinator/probes/";
 
   /** Exceeds a jumbo frame, since a path that drops full packets still carries an empty object. */
-  private static final int SIZE_BYTES = 16 * 1024;
+  static final int SIZE_BYTES = 16 * 1024;
+
+  /** Zeros, without a buffer of that size. */
+  private record ZeroContent(long sizeBytes) implements ObjectContent {
+    @Override
+    public long getSizeBytes() {
+      return sizeBytes;
+    }
+
+    @Override
+    public void writeTo(WritableByteChannel channel) throws IOException {
+      var buffer = ByteBuffer.allocate(SIZE_BYTES);
+      for (long remainingBytes = sizeBytes; remainingBytes > 0; ) {
+        remainingBytes -=
+            channel.write(buffer.clear().limit((int) Math.min(SIZE_BYTES, remainingBytes)));
+      }
+    }
+  }
 
   private StoreProbe() {}
 
@@ -18,8 +39,26 @@ public final class StoreProbe {
    * name.
    */
   public static String writeProbe(ObjectStore store, String nodeId) throws IOException {
-    String name = PREFIX + Integer.toHexString(nodeId.hashCode());
+    String name = formatName(nodeId);
     store.putObject(name, ObjectContent.wrapBytes(new byte[SIZE_BYTES]));
     return name;
+  }
+
+  /** Writes an object of {@code sizeBytes}, and deletes it. Returns false if the write fails. */
+  static boolean tryLargeProbe(ObjectStore store, String nodeId, long sizeBytes) {
+    String name = formatName(nodeId) + "-large";
+    boolean stored = false;
+    try {
+      store.putObject(name, new ZeroContent(sizeBytes));
+      stored = true;
+      store.deleteObjects(List.of(name));
+    } catch (IOException | UncheckedIOException _) {
+      // The next probe replaces an object whose deletion has failed.
+    }
+    return stored;
+  }
+
+  private static String formatName(String nodeId) {
+    return PREFIX + Integer.toHexString(nodeId.hashCode());
   }
 }

@@ -54,6 +54,7 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   private final Map<Integer, Integer> startOffsets = new TreeMap<>();
   private String identity = "log";
   private int itemCount;
+  private int truncationOffset = -1;
 
   ScriptedLog(EventQueue queue) {
     this.queue = queue;
@@ -74,6 +75,12 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
     identity += "'";
     partitions.forEach(List::clear);
     startOffsets.clear();
+  }
+
+  /** A reader beyond the end of the partition then fails, and resumes at {@code offset}. */
+  void truncatePartition(int partition, int offset) {
+    truncationOffset = offset;
+    partitions.get(partition).subList(offset, partitions.get(partition).size()).clear();
   }
 
   void expireItems(int partition) {
@@ -225,6 +232,10 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
     private void checkPosition(int partition, int offset) throws InvalidPositionException {
       if (!identities.get(partition).equals(identity)) {
         throw new InvalidPositionException(partition, Reason.LOG_CHANGED, "injected replacement");
+      }
+      if (truncationOffset >= 0 && offset > partitions.get(partition).size()) {
+        throw new InvalidPositionException(
+            partition, Reason.LOG_CHANGED, truncationOffset, "injected truncation");
       }
       if (offset < getStartOffset(partition)) {
         throw new InvalidPositionException(partition, Reason.RECORDS_REMOVED, "injected retention");

@@ -205,7 +205,7 @@ public final class JobCommand {
               names = "--operator",
               required = true,
               paramLabel = "ID",
-              description = "The source or sink.")
+              description = "The source or sink. For set-position, REGION/ID selects one copy.")
           String operator,
       @Option(
               names = "--partition",

@@ -42,7 +42,7 @@ final class BlockReader {
   String describeWait(int partition) {
     return waitStartNanos == null || System.nanoTime() - waitStartNanos < QUOTE_WAIT_NANOS
         ? ""
-        : "file=%s line=%d has a quote that is not closed yet. The line is rejected once %d bytes follow it; to skip it now, run `weir job repair set-position` with --partition %d --offset %d"
+        : "file=%s line=%d has a quote that is not closed yet. The line is rejected once %d bytes follow it; to skip it now, run `weir job repair set-position` with --partition %d --offset %d, and with --operator REGION/ID if regions share the source"
             .formatted(
                 file.path,
                 file.findLineNumber(searchOffset),

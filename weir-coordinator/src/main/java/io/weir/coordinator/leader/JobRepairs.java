@@ -30,8 +30,17 @@ final class JobRepairs {
         job.listRegions().stream()
             .filter(
                 region ->
-                    region.getRecord().deployment().plan().findVertex(repair.operatorId()) >= 0)
+                    region.getRecord().deployment().plan().findVertex(repair.getVertexId()) >= 0)
             .toList();
+    List<JobSupervisor> selected =
+        copies.stream().filter(region -> repair.coversRegion(region.getRole())).toList();
+    if (selected.isEmpty()) {
+      throw new RefusalException(
+          "operator=\"%s\" names none of that source's regions %s"
+              .formatted(
+                  repair.operatorId(),
+                  copies.stream().map(region -> region.getRole().name()).toList()));
+    }
     // The log time decides which records are late, so all copies or none must reset it.
     boolean unanimous = copies.size() > 1 && repair.action() == Repair.Action.RESET_TIME;
     if (unanimous && copies.getFirst().getRecord().getTargetState() == JobRecord.State.STOPPED) {
@@ -45,7 +54,7 @@ final class JobRepairs {
             _ -> new HaltRequest.ApplyRepair(repair, unanimous),
             unanimous ? JointRequest.Cut.EQUAL_OFFSETS : JointRequest.Cut.UNUSED,
             JointRequest.RecordFactory.UNCHANGED_REGIONS)
-        .thenApply(_ -> combineResults(job, copies, repair));
+        .thenApply(_ -> combineResults(job, selected, repair));
   }
 
   /** A copy that is past the cause may refuse a repair that another copy needs. */

@@ -239,8 +239,8 @@ final class JobUpdate {
             .listPending()) {
       for (JobChange target : planned.regions()) {
         Deployment present = deployments.get(target.spec().region().name());
-        if (target.plan().findVertex(repair.operatorId()) >= 0
-            && (present == null || present.plan().findVertex(repair.operatorId()) < 0)) {
+        if (target.plan().findVertex(repair.getVertexId()) >= 0
+            && (present == null || present.plan().findVertex(repair.getVertexId()) < 0)) {
           throw createRepairRefusal();
         }
       }

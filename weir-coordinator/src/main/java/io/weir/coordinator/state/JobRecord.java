@@ -45,21 +45,31 @@ public record JobRecord(
     REFUSED
   }
 
-  /** A requested repair. {@code reason} is that of a refusal, or empty. */
-  public record RepairEntry(Repair repair, long epochMillis, RepairState state, String reason) {
+  /** The result of a repair in one or several regions. */
+  public record RepairResult(RepairState state, String reason) {
     /**
-     * Combines the entries of two regions: refused if both refuse, and pending if one is. It keeps
+     * Combines the results of two regions: refused if both refuse, and pending if one is. It keeps
      * the reason of a single refusal.
      */
-    public RepairEntry mergeWith(RepairEntry other) {
-      RepairEntry merged =
+    public RepairResult mergeWith(RepairResult other) {
+      RepairResult merged =
           state == RepairState.REFUSED || other.state == RepairState.PENDING ? other : this;
-      RepairEntry omitted = merged.equals(this) ? other : this;
+      RepairResult omitted = merged.equals(this) ? other : this;
       if (!merged.reason.isEmpty() || omitted.reason.isEmpty()) {
         return merged;
       }
       String prefix = omitted.state == RepairState.REFUSED ? "except in one region: " : "";
-      return new RepairEntry(repair, epochMillis, merged.state, prefix + omitted.reason);
+      return new RepairResult(merged.state, prefix + omitted.reason);
+    }
+  }
+
+  /** A requested repair. {@code reason} is that of a refusal, or empty. */
+  public record RepairEntry(Repair repair, long epochMillis, RepairState state, String reason) {
+    /** Combines the entries of two regions. */
+    public RepairEntry mergeWith(RepairEntry other) {
+      RepairResult merged =
+          new RepairResult(state, reason).mergeWith(new RepairResult(other.state, other.reason));
+      return new RepairEntry(repair, epochMillis, merged.state(), merged.reason());
     }
   }
 

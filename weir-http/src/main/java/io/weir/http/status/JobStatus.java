@@ -227,5 +227,12 @@ public record JobStatus(
           entry.state(),
           entry.reason());
     }
+
+    Repair mergeWith(Repair other) {
+      JobRecord.RepairResult merged =
+          new JobRecord.RepairResult(state, reason)
+              .mergeWith(new JobRecord.RepairResult(other.state, other.reason));
+      return new Repair(id, epochMillis, command, merged.state(), merged.reason());
+    }
   }
 }

@@ -88,6 +88,7 @@ final class JobSummary {
             .map(failure -> describeFailure(failure, mask))
             .toList(),
         view.record().repairs().reversed().stream()
+            .filter(entry -> entry.repair().coversRegion(deployment.job().region()))
             .map(entry -> JobStatus.Repair.describeEntry(entry, deployment.job().name()))
             .toList());
   }

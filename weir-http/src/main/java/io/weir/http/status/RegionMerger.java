@@ -122,15 +122,14 @@ final class RegionMerger {
   }
 
   private List<JobStatus.Repair> mergeRepairs() {
-    var repairsById = new TreeMap<Integer, JobStatus.Repair>(Comparator.reverseOrder());
+    var merged =
+        new TreeMap<JobStatus.Repair, JobStatus.Repair>(
+            Comparator.comparingInt(JobStatus.Repair::id)
+                .reversed()
+                .thenComparing(JobStatus.Repair::command));
     appendElements(job.repairs(), added.repairs().stream())
-        .forEach(
-            repair ->
-                repairsById.merge(
-                    repair.id(),
-                    repair,
-                    BinaryOperator.minBy(Comparator.comparing(JobStatus.Repair::state))));
-    return List.copyOf(repairsById.values());
+        .forEach(repair -> merged.merge(repair, repair, JobStatus.Repair::mergeWith));
+    return List.copyOf(merged.values());
   }
 
   private JobStatus.Region adaptRegion(JobStatus.Region region) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * restore, so their first snapshots contain it. See {@link Deployment#repairs}.
  *
  * @param id increases with each repair of a job, also after a savepoint
+ * @param operatorId for {@code set-position}, {@code REGION/ID} selects one copy of a shared source
  * @param partition null for all partitions
  * @param offset the next offset to read, one of the constants, or the offset of the record to skip
  */
@@ -87,6 +88,20 @@ public record Repair(
         : this;
   }
 
+  /** Returns {@code operatorId} without its region. */
+  public String getVertexId() {
+    return operatorId.substring(operatorId.indexOf('/') + 1);
+  }
+
+  public boolean coversRegion(RegionRole region) {
+    return !operatorId.contains("/") || operatorId.equals(formatCopyId(region, getVertexId()));
+  }
+
+  /** Returns the {@code operatorId} that selects only {@code region}'s copy of a source. */
+  public static String formatCopyId(RegionRole region, String vertexId) {
+    return region.name() + "/" + vertexId;
+  }
+
   public boolean coversPartition(int partitionIndex) {
     return partition == null || partition == partitionIndex;
   }
@@ -106,7 +121,7 @@ public record Repair(
             .filter(vertex -> vertex.kind() == action.getVertexKind())
             .map(JobPlan.Vertex::id)
             .toList();
-    if (!operatorIds.contains(operatorId)) {
+    if (!operatorIds.contains(action == Action.SET_POSITION ? getVertexId() : operatorId)) {
       throw new IllegalArgumentException(
           "operator=\"%s\" is none of the job's %ss %s"
               .formatted(

@@ -64,7 +64,7 @@ public record OperatorContext(
   /** Returns the repairs that the operator must apply to its restored state, oldest first. */
   public List<Repair> listRepairs() {
     return deployment.repairs().stream()
-        .filter(repair -> repair.operatorId().equals(vertex.id()))
+        .filter(repair -> repair.getVertexId().equals(vertex.id()))
         .toList();
   }
 

@@ -1,6 +1,7 @@
 package io.weir.runtime.operator.source;
 
 import io.weir.api.connector.InvalidPositionException;
+import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
 import io.weir.runtime.operator.OperatorContext;
 import java.io.IOException;
@@ -53,10 +54,28 @@ final class PositionErrors {
           ("To read the present log, run `%s`. If it has the same records at the same offsets, run `%s`."
                   + " Without --partition, `earliest` and accept-log apply to all partitions")
               .formatted(
-                  formatCommand(
-                      context, Repair.Action.SET_POSITION, partition, invalid.getResumeOffset()),
+                  formatResumeCommand(context, invalid),
                   formatCommand(context, Repair.Action.ACCEPT_LOG, partition, null));
     };
+  }
+
+  /** Another copy of the source may have a valid position before or after the resume offset. */
+  private static String formatResumeCommand(
+      OperatorContext context, InvalidPositionException invalid) {
+    JobSpec job = context.deployment().job();
+    String sourceId = context.vertex().id();
+    String operatorId =
+        job.region().sharedSourceIds().contains(sourceId)
+            ? Repair.formatCopyId(job.region(), sourceId)
+            : sourceId;
+    return new Repair(
+            0,
+            Repair.Action.SET_POSITION,
+            operatorId,
+            invalid.getPartition(),
+            invalid.getResumeOffset(),
+            null)
+        .formatCommand(job.name());
   }
 
   private static String formatCommand(

@@ -71,6 +71,7 @@ final class PositionRepairs {
         .anyMatch(
             repair ->
                 repair.coversPartition(partition)
+                    && coversOwnRegion(repair)
                     && repair.action() != Repair.Action.SKIP_RECORD
                     && repair.action() != Repair.Action.RESET_TIME
                     && !skipsRemovedRecords(repair));
@@ -116,6 +117,9 @@ final class PositionRepairs {
   }
 
   private PartitionStart applyRepair(Repair repair, PartitionStart start) {
+    if (!coversOwnRegion(repair)) {
+      return advanceOffsetBase(repair, start);
+    }
     Position position = start.position();
     if (position.finished()) {
       boolean requestsRecords =
@@ -145,6 +149,25 @@ final class PositionRepairs {
     return skipsRemovedRecords(repair) && offset == position.nextOffset()
         ? start
         : movePosition(repair, start, offset);
+  }
+
+  private boolean coversOwnRegion(Repair repair) {
+    return repair.coversRegion(context.deployment().job().region());
+  }
+
+  /** Keeps the position and the log identity, with the offset base of the copy that moves. */
+  private PartitionStart advanceOffsetBase(Repair repair, PartitionStart start) {
+    OffsetAdjustment adjustment = start.adjustment();
+    if (start.position().finished()
+        || !mayRewindAnotherCopy(repair)
+        || !OrderedOffsets.canRewind(adjustment.offsetBase(), start.position().nextOffset())) {
+      return start;
+    }
+    return new PartitionStart(
+        start.position(),
+        start.logIdentity(),
+        new OffsetAdjustment(
+            OrderedOffsets.computeNextBase(adjustment.offsetBase()), adjustment.skippedOffsets()));
   }
 
   private static boolean skipsBacklog(Repair repair) {

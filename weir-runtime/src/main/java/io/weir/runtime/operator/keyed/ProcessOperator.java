@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class ProcessOperator extends TimerOperator {
   private static final String SECTION = "process";
 
+  /** Far enough above {@link Times#UNKNOWN}, the first watermark, for all windows of a result. */
+  private static final long MIN_RESULT_TIMESTAMP = Long.MIN_VALUE / 2;
+
   /** The stored form. */
   record State(long outputTime) {}
 
@@ -108,7 +111,7 @@ public final class ProcessOperator extends TimerOperator {
   public void handleTimer(StateKey key, long timestamp) {
     long resultTimestamp =
         Math.max(
-            Math.max(timestamp, floor.minTimestamp()),
+            Math.max(Math.max(timestamp, MIN_RESULT_TIMESTAMP), floor.minTimestamp()),
             Times.subtractMillis(Math.min(outputTime, Times.END - 1), latenessMillis));
     current.setDerived(resultTimestamp, Times.addMillis(resultTimestamp, latenessMillis));
     if (sorted) {

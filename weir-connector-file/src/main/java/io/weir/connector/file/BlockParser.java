@@ -13,6 +13,13 @@ interface BlockParser<T> {
   int getHeaderLength();
 
   /**
+   * Returns true if the rows within {@link #getHeaderLength} are no title, and must be reported.
+   */
+  default boolean hasRecordsAboveHeader() {
+    return false;
+  }
+
+  /**
    * Adds the complete records of {@code block} to {@code rows}, and returns the consumed length.
    */
   int parseBlock(Block block, Collection<Row<T>> rows) throws IOException;

@@ -175,6 +175,17 @@ record CsvHeader(
   }
 
   /**
+   * Returns true if {@code row} names two columns, or one of only two, and has another name in the
+   * position of a column.
+   */
+  boolean isPartlyRenamedBy(CsvRows.Row row) {
+    CsvHeader other =
+        matchColumns(
+            delimiter, row.end(), List.of(row.cells()).subList(0, row.countUsedCells()), columns);
+    return other.countMatches() >= (columns.size() == 2 ? 1 : 2) && isContradictedBy(other);
+  }
+
+  /**
    * Returns true if {@code row} is a further header with another delimiter, and the lines after it
    * could pass as records of one cell.
    */
@@ -226,6 +237,13 @@ record CsvHeader(
   List<CsvRows.Row> listSampleRows(Block head) throws IOException {
     return CsvRows.splitBlock(head, delimiter, 2 * MAX_ROW_COUNT).getRows().stream()
         .filter(row -> row.start() >= end && row.countUsedCells() > 0 && !isRepeatedIn(row))
+        .toList();
+  }
+
+  /** Returns the rows of {@code head} above this header that are not empty. */
+  List<CsvRows.Row> listPrecedingRows(Block head) throws IOException {
+    return CsvRows.splitBlock(head, delimiter, MAX_ROW_COUNT).getRows().stream()
+        .filter(row -> row.end() < end && row.countUsedCells() > 0)
         .toList();
   }
 

@@ -23,6 +23,7 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   private final Decoder<T> jsonDecoder;
   private final CsvHeader header;
   private final int maxCellCount;
+  private final boolean recordsAboveHeader;
   private final CellParser cellParser;
   private final List<String> fieldPrefixes;
 
@@ -35,11 +36,10 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
     this.header = header;
     List<CsvRows.Row> sampleRows = header.listSampleRows(head);
     this.cellParser = cellParser.adaptToFile(header, sampleRows);
-    List<CsvColumn> required =
-        header.columns().stream().filter(column -> !column.nullable()).limit(1).toList();
     this.headerProbes =
-        (required.isEmpty() ? header.columns() : required)
-            .stream().map(column -> CsvColumn.normalizeName(column.name())).toArray(String[]::new);
+        header.columns().stream()
+            .map(column -> CsvColumn.normalizeName(column.name()))
+            .toArray(String[]::new);
     this.fieldPrefixes =
         header.columns().stream()
             .map(column -> CellParser.quoteJson(CsvRows.encodeCell(column.name())) + ":")
@@ -47,6 +47,17 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
     this.maxCellCount =
         new TrailingCells(header, row -> isRecord(row, Integer.MAX_VALUE))
             .findMaxCellCount(head, sampleRows);
+    List<CsvRows.Row> precedingRows = header.listPrecedingRows(head);
+    long recordCount =
+        precedingRows.stream()
+            .filter(row -> row.cells().length >= header.cells().size() && isRecordWithNumber(row))
+            .count();
+    this.recordsAboveHeader = 2 * recordCount > precedingRows.size();
+  }
+
+  @Override
+  public boolean hasRecordsAboveHeader() {
+    return recordsAboveHeader;
   }
 
   @Override
@@ -60,6 +71,7 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
     for (CsvRows.Row row : split.getRows()) {
       CsvHeader further = findFurtherHeader(row);
       if ((further != null && header.isContradictedBy(further))
+          || isIncompleteHeader(row)
           || header.isDelimiterChangedBy(row, block)) {
         if (row.start() > 0) {
           // The rows before it are emitted first.
@@ -115,6 +127,14 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
     return further == null || isRecordWithNumber(row) ? null : further;
   }
 
+  /** Returns true for a header that lacks a required column, whose rows would pass as records. */
+  private boolean isIncompleteHeader(CsvRows.Row row) {
+    return mayBeHeader(row)
+        && !hasNumber(row)
+        && header.isPartlyRenamedBy(row)
+        && !isRecord(row, maxCellCount);
+  }
+
   /** A quick test, since it runs for each row. */
   private boolean mayBeHeader(CsvRows.Row row) {
     for (String cell : row.cells()) {
@@ -127,11 +147,14 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
     return false;
   }
 
-  /** A number, date or time is no column name, unless the file's header has such a name too. */
   private boolean isRecordWithNumber(CsvRows.Row row) {
+    return hasNumber(row) && isRecord(row, maxCellCount);
+  }
+
+  /** A number, date or time is no column name, unless the file's header has such a name too. */
+  private boolean hasNumber(CsvRows.Row row) {
     return Arrays.stream(row.cells()).anyMatch(NUMBER.asMatchPredicate())
-        && header.cells().stream().noneMatch(NUMBER.asMatchPredicate())
-        && isRecord(row, maxCellCount);
+        && header.cells().stream().noneMatch(NUMBER.asMatchPredicate());
   }
 
   private boolean isRecord(CsvRows.Row row, int cellLimit) {

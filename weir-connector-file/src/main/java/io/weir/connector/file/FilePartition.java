@@ -26,6 +26,7 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   /** True if rows can still be appended to the block from which the parser infers the layout. */
   private boolean headIncomplete;
 
+  private long headerEndOffset;
   private long blockOffset;
   private long nextBlockOffset;
   private long sizeBytes = -1;
@@ -151,6 +152,10 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   @Override
   public T decodeValue(byte[] array, int offset, int length) throws MalformedRecordException {
     try {
+      if (record.offset < headerEndOffset) {
+        throw new MalformedRecordException(
+            "the row is above the header, so its columns are unknown");
+      }
       return rows.getFirst().decoder().decodeValue(array, offset, length);
     } catch (MalformedRecordException exception) {
       throw new MalformedRecordException(
@@ -204,7 +209,9 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     }
     parser = format.createParser(head);
     headIncomplete = file.following && head.array().length < BLOCK_BYTES;
-    nextBlockOffset = Math.max(nextBlockOffset, (long) textStart + parser.getHeaderLength());
+    headerEndOffset = (long) textStart + parser.getHeaderLength();
+    nextBlockOffset =
+        Math.max(nextBlockOffset, parser.hasRecordsAboveHeader() ? textStart : headerEndOffset);
   }
 
   private IOException addFileName(IOException exception) {

@@ -377,6 +377,8 @@ class AmbiguousCsvTest {
         "Shop,Amount,Other",
         "shop,amount,other,note",
         "Note:,[Amount],_Shop",
+        "shop,discount,note",
+        "city,amount,note",
         "«note»,«amount»,«shop»"
       })
   void failsAtAFurtherHeaderWithOtherPositions(String header) throws IOException {
@@ -394,6 +396,34 @@ class AmbiguousCsvTest {
     assertThat(output.listValues()).containsExactly(new Order("Oslo", 1, "paid"));
     assertThatThrownBy(() -> reader.pollRecords(output))
         .hasMessageContainingAll("line=3", "a further header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"shop", "shop,,paid", "note,1.5.1,shop"})
+  void continuesAfterAMalformedRowThatIsNoOtherHeader(String row) throws IOException {
+    RecordingOutput<Order> output =
+        readText("shop,amount,note\n" + row + "\nOslo,1,\n", Order.class);
+
+    assertThat(output.listValues()).containsExactly(new Order("Oslo", 1, null));
+    assertThat(output.errors).hasSize(1);
+  }
+
+  @Test
+  void rejectsRecordsAboveTheHeader() throws IOException {
+    RecordingOutput<Order> output =
+        readText("aid\nOslo,1,paid\nOslo,2,\nshop,amount,note\nTurku,3,\n", Order.class);
+
+    assertThat(output.listValues()).containsExactly(new Order("Turku", 3, null));
+    assertThat(output.errors).hasSize(3).allMatch(error -> error.contains("above the header"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Year,2027\n", "Sales,,\nRegion,north,\nYear,2027,\n"})
+  void skipsATitleThatResemblesARecord(String title) throws IOException {
+    RecordingOutput<Order> output = readText(title + "shop,amount,note\nTurku,3,\n", Order.class);
+
+    assertThat(output.listValues()).containsExactly(new Order("Turku", 3, null));
+    assertThat(output.errors).isEmpty();
   }
 
   private <T extends Record> RecordingOutput<T> readText(String text, Class<T> type)

@@ -1,0 +1,9 @@
+# Valid CSV rows above the first header vanished
+
+- **Found by** an independent test of the connectors (a model).
+- **Symptom.** A rotated file began with 90 rows and then had a header. The job finished without those rows, and without a reject.
+- **Cause.** Everything above the header counted as a title.
+- **Fix.** If most of those rows have the header's cell count and are valid records with a number, all of them are rejects.
+- **Rejected.** Reading them as records: their columns may have another order.
+- **Test.** `AmbiguousCsvTest.rejectsRecordsAboveTheHeader`.
+- **Cost.** A title that is such a record is a reject too. Rows of only text still cannot be told from a title.

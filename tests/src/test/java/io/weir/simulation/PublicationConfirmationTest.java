@@ -2,6 +2,7 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.DataStream;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
 import io.weir.api.connector.ChunkBuilder;
@@ -9,25 +10,40 @@ import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkEncoder;
+import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
+import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.store.MemoryStore;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A job neither finishes nor stops with output that its destination has not made visible. */
 final class PublicationConfirmationTest {
+  private static final String UNAVAILABLE_SINK_PARAMETER = "unavailable-sink";
+
   /** Makes a shard's publications visible only at a confirmation, as after a skipped marker. */
-  private static final class DeferringSink implements ClaimableSink<String> {
+  private static class DeferringSink implements ClaimableSink<String> {
     final Set<Integer> unconfirmedShards = new HashSet<>();
     int publicationCount;
+
+    /** The claims that found a publication which the runtime considers unconfirmed. */
+    int unconfirmedClaimCount;
+
+    private final Map<Integer, SinkProgress> progressByShard = new HashMap<>();
     boolean confirmationFails;
     private final SimulatedSink delegate;
 
@@ -58,6 +74,10 @@ final class PublicationConfirmationTest {
     @Override
     public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim)
         throws IOException {
+      SinkProgress progress = progressByShard.get(shard);
+      if (progress != null && claim.isPublicationUnconfirmed(progress)) {
+        unconfirmedClaimCount++;
+      }
       SinkWriter writer = delegate.claimShard(context, shard, claim);
       return new SinkWriter() {
         @Override
@@ -69,6 +89,8 @@ final class PublicationConfirmationTest {
         public void publishChunks(List<byte[]> chunks, long lastSequence) throws IOException {
           writer.publishChunks(chunks, lastSequence);
           publicationCount++;
+          progressByShard.put(
+              shard, new SinkProgress(context.jobSequence(), context.attempt(), lastSequence));
           unconfirmedShards.add(shard);
         }
 
@@ -90,9 +112,11 @@ final class PublicationConfirmationTest {
 
   private static final class CopyJob extends CheckedJob {
     final DeferringSink sink;
+    private final CommitHistory commits;
     private final SimulatedSource<String> source;
 
     CopyJob(EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector faults) {
+      this.commits = commits;
       var nextId = new AtomicLong();
       source =
           new SimulatedSource<>(
@@ -107,7 +131,21 @@ final class PublicationConfirmationTest {
 
     @Override
     public void buildGraph(Graph graph, Parameters parameters) {
-      graph.readFrom("source0", source).writeTo("sink", sink);
+      DataStream<String> lines = graph.readFrom("source0", source);
+      lines.writeTo("sink", sink);
+      if (parameters.asMap().containsKey(UNAVAILABLE_SINK_PARAMETER)) {
+        lines.writeTo(
+            "unavailable",
+            new DeferringSink(sink.delegate) {
+              @Override
+              public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim)
+                  throws IOException {
+                // The check of a restore passes, since it withdraws the claim in this call.
+                var _ = claim.resolveSequence(null, _ -> null);
+                throw new IOException("injected outage");
+              }
+            });
+      }
     }
   }
 
@@ -157,12 +195,68 @@ final class PublicationConfirmationTest {
     assertConfirmedIn(JobRecord.State.FINISHED);
   }
 
+  @SeededTest(seedCount = 8)
+  void keepsAConfirmationIfTheJobStopsWhileAnotherSinkIsDown(long seed) {
+    startJob(seed, Map.of(UNAVAILABLE_SINK_PARAMETER, "true"));
+    callLeader(leader -> leader.stopJob("job"));
+    assertConfirmedIn(JobRecord.State.STOPPED);
+
+    if (seed % 2 == 0) {
+      callLeader(leader -> leader.updateJob("job", spec -> spec));
+    } else {
+      var savepoint = new MemoryStore(() -> {});
+      callLeader(leader -> leader.createSavepoint("job", savepoint));
+      Deployment stopped = cluster.getLastRecord().deployment();
+      callLeader(leader -> leader.cancelJob("job", true));
+      assertConfirmedIn(JobRecord.State.CANCELLED);
+      queue.runUntil(2000, () -> false);
+      var job = (CopyJob) cluster.job;
+      job.source.clearAcknowledgments();
+      job.commits.restartAfter(stopped.base().checkpointId());
+      callLeader(
+          leader -> leader.restoreJob(createSpec(stopped.job().parameters()), savepoint, null));
+    }
+
+    assertNoUnconfirmedClaim();
+  }
+
+  /** A worker ends at SIGTERM as in a crash, so `cluster stop` equals this restart. */
+  @Test
+  @ExpectedFailure("shutdown-records-no-confirmation")
+  void confirmsTheOutputAtAShutdown() {
+    startJob(0);
+
+    cluster.workerIds.forEach(id -> cluster.restartNode(id, 100));
+
+    assertNoUnconfirmedClaim();
+  }
+
+  private void assertNoUnconfirmedClaim() {
+    int expectedCount = ((CopyJob) cluster.job).source.listEntries().size();
+    assertThat(queue.runUntil(60_000, () -> sink.delegate.lineCount == expectedCount)).isTrue();
+    assertThat(sink.unconfirmedClaimCount).isZero();
+  }
+
+  private <T> void callLeader(Function<Leader, CompletableFuture<T>> operation) {
+    CompletableFuture<?> result = cluster.callLeader(operation);
+    assertThat(queue.runUntil(120_000, result::isDone)).isTrue();
+    result.join();
+  }
+
+  private static JobSpec createSpec(Map<String, String> parameters) {
+    return new JobSpec("", 0, "job", "", parameters, List.of(), 2);
+  }
+
   private void startJob(long seed) {
+    startJob(seed, Map.of());
+  }
+
+  private void startJob(long seed, Map<String, String> parameters) {
     queue = new EventQueue(seed);
     cluster = new SimulatedCluster(queue, directory, CopyJob::new);
     sink = ((CopyJob) cluster.job).sink;
     queue.runUntil(600, () -> false);
-    var spec = new JobSpec("", 0, "job", "", Map.of(), List.of(), 2);
+    JobSpec spec = createSpec(parameters);
     var _ = cluster.callLeader(leader -> leader.submitJob(spec));
     assertThat(queue.runUntil(60_000, () -> sink.publicationCount > 1)).isTrue();
   }

@@ -72,6 +72,7 @@ final class SimulatedSink implements ClaimableSink<String> {
   String hashDescription = "";
   List<String> fields = List.of();
   List<String> missingFields = List.of();
+  int partitionCount = 1;
   long lineCount;
 
   /** A line that the destination refuses, or null. */
@@ -156,7 +157,7 @@ final class SimulatedSink implements ClaimableSink<String> {
 
   @Override
   public int fetchPartitionCount() {
-    return 1;
+    return partitionCount;
   }
 
   @Override

@@ -216,6 +216,85 @@ final class SinkProgressSimulationTest {
     assertExactOutput();
   }
 
+  @ParameterizedTest
+  @CsvSource({"log=output, 1", "log=moved, 8"})
+  void keepsASavepointsPartitionCountOnlyForItsDestination(String name, int expectedCount) {
+    startJob(0, true);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    job.sink.destination = name;
+    job.sink.partitionCount = 8;
+
+    restoreJob("job", savepoint);
+
+    Deployment deployment = cluster.getLastRecord().deployment();
+    JobPlan plan = deployment.plan();
+    assertThat(plan.vertices().get(plan.findVertex("sink")).partitionCount())
+        .isEqualTo(expectedCount);
+    assertThat(deployment.job().parameters()).isEmpty();
+  }
+
+  @Test
+  void refusesATrialsSavepointAtTheDestinationOfTheOriginalJob() {
+    startJob(0, true);
+    MemoryStore original = stopWithSavepoint();
+    updateJob(Map.of());
+    runFor(1000);
+    cancelJob("job");
+    Runnable selectProduction = job.sink.createBackup();
+    deleteProgress.run();
+    job.sink.destination = "log=staging";
+    parameters = Map.of(NO_OUTPUT_PARAMETER, "true");
+    restoreJob("job", original);
+    runFor(2000);
+    MemoryStore trial = stopWithSavepoint();
+    cancelJob("job");
+    selectProduction.run();
+    job.sink.destination = destination;
+    parameters = Map.of();
+
+    assertRefused(trial, "which the savepoint does not continue", "--allow-repeated-output");
+  }
+
+  @SeededTest(seedCount = 6)
+  void repeatsNoInheritedChunkInTheSavepointOfARestoredJob(long seed) {
+    inputScale = 4;
+    startJob(seed, false);
+    startOutage(job.sink, false);
+    MemoryStore first = stopWithSavepoint();
+    job.sink.available = true;
+    callLeader(leader -> leader.cancelJob("job", false));
+    long lineCount = job.sink.lineCount;
+    parameters = Map.of(NO_OUTPUT_PARAMETER, "true");
+    restoreJob("job", first);
+    // The restored job opens its writer only with an even seed.
+    job.sink.available = seed % 2 == 0;
+    runFor(1500);
+    MemoryStore second = stopWithSavepoint();
+    cancelJob("job");
+    job.sink.available = true;
+
+    restoreJob("job", second);
+
+    waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    assertThat(job.sink.lineCount).isEqualTo(lineCount);
+  }
+
+  @SeededTest(seedCount = 4)
+  void publishesInheritedChunksAfterARestartThatFollowsTheFirstOpening(long seed) {
+    startJob(seed, false);
+    job.sink.refusedLine = CopyJob.formatLine(400);
+    waitForError("divert-record");
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    restoreJob("job", savepoint);
+    waitForError("divert-record");
+
+    job.sink.refusedLine = null;
+
+    assertExactOutput();
+  }
+
   @SeededTest(seedCount = 10)
   void repeatsNothingInASecondRestore(long seed) {
     startJob(seed, seed % 2 == 0);

@@ -124,6 +124,13 @@ final class JobLauncher {
             .orElse(null);
     var parameters = new LinkedHashMap<>(request.parameters());
     parameters.put(RuntimeParameters.IDENTIFY_DESTINATIONS, "true");
+    for (Savepoint region : regions.values()) {
+      region
+          .collectDestinations()
+          .forEach(
+              (sinkId, name) ->
+                  parameters.put(RuntimeParameters.SAVED_DESTINATION_PREFIX + sinkId, name));
+    }
     return planJob(
             applyChannelDefaults(request.withParameters(parameters), channels), restore.getPlans())
         .thenApply(restore::adaptRegions)

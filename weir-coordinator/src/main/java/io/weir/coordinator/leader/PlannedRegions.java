@@ -76,6 +76,9 @@ record PlannedRegions(List<JobChange> regions, List<String> readParameterNames) 
     var parameters = new LinkedHashMap<>(spec.parameters());
     parameters.remove(RuntimeParameters.UNCHANGED_SINKS);
     parameters.remove(RuntimeParameters.IDENTIFY_DESTINATIONS);
+    parameters
+        .keySet()
+        .removeIf(name -> name.startsWith(RuntimeParameters.SAVED_DESTINATION_PREFIX));
     var regions = new ArrayList<JobChange>();
     plans.forEach(
         (name, result) -> {

@@ -10,7 +10,8 @@ import java.util.List;
  * The publication limits that a job had removed when its savepoint was taken. A checkpoint does not
  * show a removal that followed it. The savepoint and each job that starts from it have a copy.
  *
- * @param markerNames values of {@link StoreLayout#getClaimObject}
+ * @param markerNames values of {@link StoreLayout#getClaimObject} and {@link
+ *     StoreLayout#getConfirmationObject}
  */
 public record LimitRemovals(List<String> markerNames) {
   /** Reads those of a job, or of a savepoint if {@code jobId} is {@link Savepoint#JOB_ID}. */

@@ -72,6 +72,12 @@ public final class RuntimeParameters {
   /** Only the leader sets it, to plan a restore. Each sink then gets a {@link DestinationEntry}. */
   public static final String IDENTIFY_DESTINATIONS = "weir.identify-destinations";
 
+  /**
+   * Only the leader sets it, to plan a restore. With a sink id appended, it names that sink's
+   * destination in the savepoint.
+   */
+  public static final String SAVED_DESTINATION_PREFIX = "weir.saved-destination.";
+
   private static final List<String> NAMES =
       List.of(
           ALLOW_DROPPED_OUTPUT,

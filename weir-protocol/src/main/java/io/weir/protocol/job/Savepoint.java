@@ -145,12 +145,18 @@ public record Savepoint(
             ? origin
             : new Deployment.Origin(
                 jobName, jobSequence, CheckpointIds.getAttempt(checkpointId), true);
-    var destinations = new TreeMap<String, String>();
+    return job == null ? null : job.addDestinations(collectDestinations());
+  }
+
+  /** Returns the names of the destinations by sink id, where known. */
+  public Map<String, String> collectDestinations() {
+    var destinations =
+        new TreeMap<String, String>(origin == null ? Map.of() : origin.destinationBySinkId());
     for (OperatorDescription operator : plan.operators()) {
       if (operator instanceof OperatorDescription.Sink sink && !sink.destination().isEmpty()) {
         destinations.put(sink.id(), sink.destination());
       }
     }
-    return job == null ? null : job.addDestinations(destinations);
+    return destinations;
   }
 }

@@ -73,6 +73,16 @@ public final class StoreLayout {
     return getClaimObject(jobId, sinkId, shard, attempt) + "-reset";
   }
 
+  /** Returns the empty object that confirms a checkpoint's output, up to {@code lastSequence}. */
+  public static String getConfirmationObject(
+      String jobId, String sinkId, int shard, long checkpointId, long lastSequence) {
+    return "%s-confirmed-%s-%s"
+        .formatted(
+            getClaimObject(jobId, sinkId, shard, CheckpointIds.getAttempt(checkpointId)),
+            checkpointId,
+            lastSequence);
+  }
+
   /**
    * Returns the prefix of the empty objects that keep earlier attempts from removing a publication
    * limit. Each name ends with "-" and the first attempt that still may. They outlast the job, as a
@@ -85,6 +95,12 @@ public final class StoreLayout {
   /** Returns an empty object that ends a savepoint's publication limit. It outlasts the job. */
   public static String getCheckedChunksObject(String jobId, UUID digest) {
     return "restores/checked-chunks/" + jobId + "/" + digest;
+  }
+
+  /** Returns the object with the sink progress that a job has displaced. It outlasts the job. */
+  public static String getDisplacedProgressObject(String jobId, String shardKey) {
+    return "restores/displaced-progress/%s/%s"
+        .formatted(jobId, UUID.nameUUIDFromBytes(shardKey.getBytes(StandardCharsets.UTF_8)));
   }
 
   /** Returns the empty object that precedes a shard's diversions. It outlasts the job. */

@@ -233,10 +233,13 @@ public final class Planner {
       unavailableSinkIds.add(id);
       return kept.partitionCount();
     }
+    String previousDestination =
+        previousPlan != null
+                && previousPlan.findOperator(id) instanceof OperatorDescription.Sink previous
+            ? previous.destination()
+            : job.parameters().get(RuntimeParameters.SAVED_DESTINATION_PREFIX + id);
     if (repartitions
-        || (previousPlan != null
-            && previousPlan.findOperator(id) instanceof OperatorDescription.Sink previous
-            && !previous.destination().equals(sink.getDestination()))) {
+        || (previousDestination != null && !previousDestination.equals(sink.getDestination()))) {
       return currentCount;
     }
     return findPreviousVertex(id)

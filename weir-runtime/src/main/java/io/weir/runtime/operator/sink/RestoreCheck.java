@@ -30,7 +30,16 @@ public final class RestoreCheck {
     }
     var claimer = new ShardClaimer(context, sink, ownership.progressName());
     try {
-      claimer.checkShard(new ProgressCheck(shard, ownership, 0, state.getLastSequence(), 0));
+      claimer.checkShard(
+          new ProgressCheck(
+              shard,
+              ownership,
+              0,
+              state.getLastSequence(),
+              ConfirmedOutput.readConfirmedSequence(context, state)));
+      if (ShardState.hasNewDestination(context)) {
+        claimer.checkNewDestination(ownership);
+      }
     } catch (ProgressConflictException conflict) {
       if (!imported && claimer.importCheckedChunks(ownership.predecessors().getLast())) {
         return findRepetition(context, sink, true);

@@ -86,6 +86,22 @@ final class ShardClaimer {
   }
 
   /**
+   * Refuses a destination other than the savepoint's if {@link #checkShard} has found the progress
+   * of a job there that is no predecessor. Its output may end before or after the savepoint.
+   */
+  void checkNewDestination(ShardOwnership ownership) {
+    SinkProgress owner = checkedProgress;
+    if (owner != null
+        && ownership.predecessors().stream()
+            .noneMatch(job -> job.jobSequence() == owner.jobSequence())) {
+      throw new ProgressConflictException(
+          ("%s has the progress of job %s-%d, which the savepoint does not continue, so this job may repeat or omit output there."
+                  + " Use that job's savepoint, or --allow-repeated-output")
+              .formatted(sink.getDestination(), ownership.progressName(), owner.jobSequence()));
+    }
+  }
+
+  /**
    * Copies the record of {@link CheckedChunks} from the progress that {@link #checkShard} has read
    * to the store. Returns false if that progress has none of {@code job}.
    */
@@ -233,6 +249,12 @@ final class ShardClaimer {
     boolean inherited = !check.ownership().listContinuedPredecessors().isEmpty();
     // A refusal must precede the opening, which displaces the predecessor.
     SinkProgress former = inherited ? checkPredecessor(check) : null;
+    if (former != null && check.minSequence() == 0) {
+      Predecessor job = check.ownership().predecessors().getLast();
+      if (job.sequenceOffset() < job.lastSequence()) {
+        locateDisplacedProgress(check, context.jobId()).writeProgress(former);
+      }
+    }
     opened = true;
     SinkWriter writer = sink.openWriter(context, shard);
     try {
@@ -284,16 +306,11 @@ final class ShardClaimer {
       return new SinkProgress(job.jobSequence(), job.attempt(), sequence);
     }
     boolean permitted = check.ownership().permission() != Permission.NONE;
-    ConnectorContext formerContext =
-        createContext(
-            context.jobName(),
-            job.jobId(),
-            job.jobSequence(),
-            permitted ? Integer.MAX_VALUE : job.attempt());
-    try (SinkWriter writer = sink.openWriter(formerContext, check.shard().index())) {
-      long sequence = writer.getPublishedSequence();
-      if (sequence > 0 || job.sequenceOffset() == 0) {
-        predecessorProgress = new SinkProgress(job.jobSequence(), job.attempt(), sequence);
+    try {
+      SinkProgress progress =
+          readPredecessorProgress(check, check.ownership().listContinuedPredecessors());
+      if (progress != null) {
+        predecessorProgress = progress;
       }
       var _ = check.resolveSequence(predecessorProgress, _ -> null);
     } catch (FencedException _) {
@@ -305,7 +322,58 @@ final class ShardClaimer {
         // This job has replaced the progress after checking it, and inherits no chunk.
         return new SinkProgress(job.jobSequence(), job.attempt(), job.lastSequence());
       }
+      if (predecessorProgress == null) {
+        predecessorProgress = locateDisplacedProgress(check, context.jobId()).readProgress();
+      }
     }
     return predecessorProgress;
+  }
+
+  /**
+   * Opens the sink as the last of {@code jobs}. Until that job has published, only the progress of
+   * the earlier ones shows which of its inherited chunks the destination holds.
+   */
+  private @Nullable SinkProgress readPredecessorProgress(
+      ProgressCheck check, List<Predecessor> jobs) throws IOException {
+    Predecessor job = jobs.getLast();
+    List<Predecessor> earlierJobs = jobs.subList(0, jobs.size() - 1);
+    SinkProgress inherited =
+        job.sequenceOffset() == 0 ? new SinkProgress(job.jobSequence(), job.attempt(), 0) : null;
+    if (!earlierJobs.isEmpty() && job.inheritsChunksOf(earlierJobs.getLast())) {
+      DisplacedProgress displaced = locateDisplacedProgress(check, job.jobId());
+      try {
+        inherited = readPredecessorProgress(check, earlierJobs);
+        if (inherited != null) {
+          displaced.writeProgress(inherited);
+        }
+      } catch (FencedException _) {
+        inherited = displaced.readProgress();
+      }
+    }
+    boolean permitted = check.ownership().permission() != Permission.NONE;
+    ConnectorContext formerContext =
+        createContext(
+            context.jobName(),
+            job.jobId(),
+            job.jobSequence(),
+            permitted ? Integer.MAX_VALUE : job.attempt());
+    try (SinkWriter writer = sink.openWriter(formerContext, check.shard().index())) {
+      long sequence = writer.getPublishedSequence();
+      return sequence > 0
+          ? new SinkProgress(job.jobSequence(), job.attempt(), sequence)
+          : inherited;
+    }
+  }
+
+  private DisplacedProgress locateDisplacedProgress(ProgressCheck check, String jobId)
+      throws IOException {
+    String shardKey =
+        "%s/%s/%s/%s"
+            .formatted(
+                context.operatorId(),
+                check.shard().index(),
+                sink.getDestination(),
+                sink.fetchDestinationIdentity().serverId());
+    return new DisplacedProgress(storage.getObjectStore(), jobId, shardKey);
   }
 }

@@ -68,6 +68,11 @@ record ShardOwnership(
       return lastSequence == CHECK_ONLY;
     }
 
+    /** Returns true if this job started with chunks that {@code earlier} may have published. */
+    boolean inheritsChunksOf(Predecessor earlier) {
+      return earlier.sequenceOffset - sequenceOffset < earlier.lastSequence;
+    }
+
     Predecessor toCheckOnly() {
       return new Predecessor(
           jobId, jobSequence, attempt, sequenceOffset, CHECK_ONLY, progressName, resetCount);

@@ -9,7 +9,6 @@ import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.Backoff;
 import io.weir.protocol.concurrent.Mailbox;
-import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.SecretMask;
 import io.weir.protocol.job.StoreLayout;
@@ -44,7 +43,10 @@ final class ShardPublisher {
   private final long divertSequence;
 
   /** The last restored chunk if the previous attempt has published all of them, and otherwise 0. */
-  private final long confirmedBaseSequence;
+  private long confirmedBaseSequence;
+
+  /** The restored state, until {@link #confirmedBaseSequence} has been read for it. */
+  private @Nullable ShardState restoredState;
 
   private final ObjLongConsumer<ShardOwnership> listener;
   private final Runnable confirmationListener;
@@ -88,9 +90,7 @@ final class ShardPublisher {
     attemptedSequence = state.getLastSequence();
     limit = new PublicationLimit(context, state);
     divertSequence = state.divertSequence();
-    Deployment.Base base = context.deployment().base();
-    confirmedBaseSequence =
-        base == null || base.savepoint() || base.unpublished() ? 0 : state.getLastSequence();
+    restoredState = state;
     claimer = new ShardClaimer(context, sink, ownership.progressName());
     mailbox = new Mailbox(context.scheduler()::executeBlocking);
   }
@@ -125,6 +125,35 @@ final class ShardPublisher {
   /** Confirms the publications so far without the usual delay. */
   void confirmPublication() {
     executeCall(this::attemptConfirmation);
+  }
+
+  /**
+   * Records a {@link ConfirmedOutput} if the store is available, and then runs {@code
+   * completionListener} in the task.
+   */
+  void recordConfirmation(long checkpointId, long lastSequence, Runnable completionListener) {
+    mailbox.execute(
+        () -> {
+          try {
+            if (!closed) {
+              ConfirmedOutput.recordConfirmation(context, checkpointId, lastSequence);
+            }
+          } catch (IOException | UncheckedIOException exception) {
+            LOGGER.warn(
+                "{} cannot record the confirmation of checkpointId={}: {}",
+                shard,
+                checkpointId,
+                exception.toString());
+          }
+          context.taskExecutor().execute(completionListener);
+        });
+  }
+
+  /**
+   * Like {@link #recordConfirmation}, unless the attempt ends or publishes again within a delay.
+   */
+  void scheduleConfirmationRecord(long checkpointId, long lastSequence) {
+    scheduleIfIdle(lastSequence, () -> recordConfirmation(checkpointId, lastSequence, () -> {}));
   }
 
   /** Returns the last chunk that this attempt knows to be visible, or 0. */
@@ -257,13 +286,17 @@ final class ShardPublisher {
 
   /** A later publication makes the confirmation unnecessary. */
   private void scheduleConfirmation(long sequence) {
+    scheduleIfIdle(sequence, () -> executeCall(this::attemptConfirmation));
+  }
+
+  private void scheduleIfIdle(long sequence, Runnable action) {
     context
         .scheduler()
         .scheduleAction(
             CONFIRMATION_DELAY_NANOS,
             () -> {
               if (!closed && publishedSequence == sequence) {
-                executeCall(this::attemptConfirmation);
+                action.run();
               }
             });
   }
@@ -317,7 +350,11 @@ final class ShardPublisher {
     return writer;
   }
 
-  private ProgressCheck createCheck() {
+  private ProgressCheck createCheck() throws IOException {
+    if (restoredState != null) {
+      confirmedBaseSequence = ConfirmedOutput.readConfirmedSequence(context, restoredState);
+      restoredState = null;
+    }
     return new ProgressCheck(
         shard,
         ownership,

@@ -140,7 +140,7 @@ record ShardState(
                 : ownership.resetCount()));
     predecessors.replaceAll(predecessor -> predecessor.skipChunks(offset));
     String progressName = repeating ? job.name() : ownership.progressName();
-    if (!hasNewDestination(context, origin)) {
+    if (!hasNewDestination(context)) {
       // These entries outlast repairs and further savepoints, until a claim has passed the check.
       if (repeating) {
         predecessors.addAll(0, predecessors.stream().map(Predecessor::toCheckOnly).toList());
@@ -148,7 +148,7 @@ record ShardState(
       predecessors.addAll(0, ownership.listCheckOnlyPredecessors());
     }
     boolean recorded =
-        (unpublished || (!repeating && !hasNewDestination(context, origin)))
+        (unpublished || (!repeating && !hasNewDestination(context)))
             && (offset > 0 || ownership.status() == Status.RECORDED);
     return new ShardState(
         0,
@@ -168,9 +168,10 @@ record ShardState(
   }
 
   /** Only another name tells a new destination from one whose progress was deleted. */
-  private static boolean hasNewDestination(OperatorContext context, Deployment.Origin origin) {
+  static boolean hasNewDestination(OperatorContext context) {
+    Deployment.Origin origin = requireNonNull(context.deployment().base()).origin();
     String sinkId = context.vertex().id();
-    String savedDestination = origin.destinationBySinkId().get(sinkId);
+    String savedDestination = origin == null ? null : origin.destinationBySinkId().get(sinkId);
     return savedDestination != null
         && context.deployment().plan().findOperator(sinkId) instanceof OperatorDescription.Sink sink
         && !savedDestination.equals(sink.destination());

@@ -59,6 +59,7 @@ public final class SinkOperator implements Operator {
   private @Nullable ShardState snapshotState;
   private boolean snapshotUnconfirmed;
   private long committedSequence;
+  private long committedCheckpointId;
 
   /** The last chunk of the latest publication. */
   private long publicationSequence;
@@ -111,6 +112,8 @@ public final class SinkOperator implements Operator {
     publisher =
         new ShardPublisher(context, sink, state, this::handlePublication, this::runBacklogListener);
     committedSequence = staged.getLastSequence();
+    Deployment.Base base = context.deployment().base();
+    committedCheckpointId = base == null ? 0 : base.checkpointId();
     backlogBytes = staged.getByteCount();
     claimDeferred =
         context.deployment().startsFromSavepoint()
@@ -216,6 +219,7 @@ public final class SinkOperator implements Operator {
     if (checkpointId >= conflictCheckpointId) {
       throw createConflictError();
     }
+    committedCheckpointId = Math.max(committedCheckpointId, checkpointId);
     NavigableMap<Long, Long> covered = sequenceByCheckpoint.headMap(checkpointId, true);
     if (!covered.isEmpty()) {
       committedSequence = Math.max(committedSequence, covered.lastEntry().getValue());
@@ -230,11 +234,12 @@ public final class SinkOperator implements Operator {
   /** Runs {@code listener} once all that has been committed so far is published and confirmed. */
   public void notifyWhenPublished(Runnable listener) {
     long sequence = committedSequence;
+    long checkpointId = committedCheckpointId;
     backlogListener =
         () -> {
           if (sequence <= restoredSequence || isVisible(sequence)) {
             backlogListener = null;
-            listener.run();
+            reportConfirmation(checkpointId, sequence, listener);
           } else {
             requestConfirmation(sequence);
           }
@@ -373,6 +378,20 @@ public final class SinkOperator implements Operator {
     continuePublication();
     confirmAtEnd();
     runBacklogListener();
+  }
+
+  /** Another shard may never confirm the checkpoint, so this one keeps its own record. */
+  private void reportConfirmation(long checkpointId, long sequence, Runnable listener) {
+    if (sequence <= restoredSequence
+        || (snapshotState != null && snapshotState.packs().isEmpty())) {
+      listener.run();
+    } else if (context.deployment().mode().isPublishing()) {
+      // The listener ends this task.
+      publisher.recordConfirmation(checkpointId, sequence, listener);
+    } else {
+      publisher.scheduleConfirmationRecord(checkpointId, sequence);
+      listener.run();
+    }
   }
 
   private void runBacklogListener() {

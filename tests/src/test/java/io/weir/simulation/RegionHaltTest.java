@@ -3,6 +3,7 @@ package io.weir.simulation;
 import static io.weir.protocol.job.RuntimeParameters.ALLOW_UNEQUAL_OFFSETS;
 import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.Repair;
@@ -143,6 +144,36 @@ final class RegionHaltTest {
     scenario.appendReading(0);
     scenario.checkReadings("alerts");
     scenario.checkReadings("counted");
+  }
+
+  @SeededTest(seedCount = 2)
+  void readsOnUntilACopyThatSkippedARecordHasTheSameLogTime(long seed) {
+    UpdateScenario scenario = createScenario(seed);
+    scenario.submitJob(REGIONS);
+    scenario.appendReading(0);
+    scenario.checkReadings("counted");
+    scenario.pausedRegionName = "main";
+    scenario.appendReading(0);
+    scenario.checkReadings("alerts");
+    var repair = new Repair(0, Repair.Action.SKIP_RECORD, "readings", 0, 1L, null);
+    assertThat(scenario.callLeader(leader -> leader.repairJob("job", repair))).isCompleted();
+    scenario.pausedRegionName = "";
+    var parameters = Map.of(REGION_PARAMETER, "alerts", "limit", "1");
+    assertThatThrownBy(scenario.updateJob(parameters)::join).hasMessageContaining("unequal log times");
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    assertThat(scenario.updateJob(REGIONS)).isCompleted();
+
+    CompletableFuture<?> update =
+        scenario.cluster.callLeader(leader -> leader.updateJob("job", spec -> spec.withParameters(parameters)));
+    scenario.advanceClock(10_000);
+    assertThat(update).isNotDone();
+    scenario.appendReading(0);
+    scenario.waitUntil(update::isDone);
+
+    assertThat(update).isCompleted();
+    scenario.checkReadings("alerts");
+    scenario.waitUntil(() -> scenario.readRows("counted").size() > 1);
+    assertThat(scenario.readColumn("counted", "id")).containsExactly(0, 2);
   }
 
   @SeededTest(seedCount = 2)

@@ -2,6 +2,7 @@ package io.weir.coordinator.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.protocol.job.AttemptReport.PartitionReport;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import java.util.ArrayList;
@@ -50,6 +51,8 @@ final class CutSearch {
   /** When the regions reached equal offsets, or {@link Long#MAX_VALUE}. */
   private long equalOffsetsMillis = Long.MAX_VALUE;
 
+  private boolean awaitsRecords;
+
   CutSearch(List<JobSupervisor> regions, boolean requiresEqualTimes) {
     this.requiresEqualTimes = requiresEqualTimes;
     this.regions =
@@ -65,6 +68,11 @@ final class CutSearch {
     return state == State.CATCHING_UP || state == State.ALIGNING || state == State.SUSPENDED;
   }
 
+  /** Returns true while the sources read on, since only a further record can equalize log times. */
+  boolean isAwaitingRecords() {
+    return awaitsRecords;
+  }
+
   void abandonSearch() {
     state = isSearching() ? State.ABANDONED : state;
   }
@@ -76,6 +84,7 @@ final class CutSearch {
   void restartSearch() {
     state = State.CATCHING_UP;
     offsetLimits = Map.of();
+    equalOffsetsMillis = Long.MAX_VALUE;
   }
 
   /** Returns the limits by source id, or null if the sources read freely. */
@@ -85,9 +94,10 @@ final class CutSearch {
 
   /** Takes the steps that are possible now. */
   void advanceSearch(long nowMillis) {
+    awaitsRecords = awaitsRecords && hasDivergentLogTimes();
     if (regions.stream().anyMatch(JobSupervisor::isStoppedOrFailing)) {
       abandonSearch();
-    } else if (state == State.CATCHING_UP && hasCaughtUp(nowMillis)) {
+    } else if (state == State.CATCHING_UP && !awaitsRecords && hasCaughtUp(nowMillis)) {
       state = State.ALIGNING;
     } else if (state == State.ALIGNING
         && regions.stream().allMatch(region -> region.findAligned() != null)) {
@@ -113,19 +123,36 @@ final class CutSearch {
     var sources = new SharedSources(regions.stream().map(JobSupervisor::describeCopy).toList());
     boolean equalOffsets = sources.hasEqualOffsets();
     equalOffsetsMillis = equalOffsets ? Math.min(equalOffsetsMillis, nowMillis) : Long.MAX_VALUE;
+    boolean timedOut = equalOffsets && nowMillis - equalOffsetsMillis > TIME_CONVERGENCE_MILLIS;
     if (equalOffsets
         && ((sources.hasEqualTimes() && sources.hasEqualLogTimes())
-            || (!requiresEqualTimes && nowMillis - equalOffsetsMillis > TIME_CONVERGENCE_MILLIS))) {
+            || (!requiresEqualTimes && timedOut))) {
       state = State.REACHED;
       for (JobSupervisor region : regions) {
         CommitProposal.Aligned aligned = requireNonNull(region.findAligned());
         checkpointIds.put(region, aligned.checkpointId());
         region.halts.handleAligned(aligned);
       }
+    } else if (timedOut && !sources.hasEqualLogTimes() && hasDivergentLogTimes()) {
+      awaitsRecords = true;
+      restartSearch();
     } else {
       offsetLimits = sources.findMaxOffsets();
       regions.forEach(region -> region.halts.notifyRoot());
     }
+  }
+
+  /** Returns true if two copies of a partition report different log times at the same offset. */
+  private boolean hasDivergentLogTimes() {
+    return regions.stream()
+        .flatMap(region -> readPartitions(region.readReports()).entrySet().stream())
+        .collect(
+            Collectors.groupingBy(
+                partition -> Map.entry(partition.getKey(), partition.getValue().nextOffset()),
+                Collectors.mapping(partition -> partition.getValue().logTime(), Collectors.toSet())))
+        .values()
+        .stream()
+        .anyMatch(logTimes -> logTimes.size() > 1);
   }
 
   private boolean hasCaughtUp(long nowMillis) {
@@ -152,7 +179,12 @@ final class CutSearch {
   }
 
   private static Map<PartitionId, Long> readOffsets(TaskReports reports) {
-    var offsets = new HashMap<PartitionId, Long>();
+    return readPartitions(reports).entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().nextOffset()));
+  }
+
+  private static Map<PartitionId, PartitionReport> readPartitions(TaskReports reports) {
+    var partitions = new HashMap<PartitionId, PartitionReport>();
     reports
         .streamTasks()
         .forEach(
@@ -160,10 +192,10 @@ final class CutSearch {
                 task.partitions()
                     .forEach(
                         partition ->
-                            offsets.put(
+                            partitions.put(
                                 new PartitionId(
                                     reports.getVertex(task).id(), partition.partition()),
-                                partition.nextOffset())));
-    return offsets;
+                                partition)));
+    return partitions;
   }
 }

@@ -83,6 +83,15 @@ public interface Source<T> {
   }
 
   /**
+   * Returns a log identity with which a partition at {@link SourceReader#EARLIEST_OFFSET} starts at
+   * {@code startOffset}, and fails if retention has passed that, or "" if the log has no retention.
+   * An added partition is restored with the result for 0. Performs no I/O.
+   */
+  default String createStartIdentity(long startOffset) {
+    return "";
+  }
+
+  /**
    * Returns this source, adapted to the {@code otherSources} of its job. Two that read one log must
    * not overwrite each other's acknowledgments. Performs no I/O.
    */

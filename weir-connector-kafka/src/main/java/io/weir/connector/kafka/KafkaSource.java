@@ -8,7 +8,9 @@ import io.weir.api.connector.SourceReader;
 import io.weir.api.io.Decoder;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +125,24 @@ public final class KafkaSource<T> implements Source<T> {
       }
       return Optional.of(TopicMonitor.fetchOffsetRange(client, layout, partition));
     }
+  }
+
+  /** A partition whose leader does not answer starts at 0, so that no removal goes undetected. */
+  @Override
+  public List<String> fetchInitialIdentities() throws IOException {
+    try (var client = new BrokerClient(settings)) {
+      TopicLayout layout = client.fetchLayout(topic);
+      Map<Integer, Long> offsets = TopicMonitor.fetchStartOffsets(client, layout);
+      PartitionIdentity identity = PartitionIdentity.UNKNOWN.withTopicId(layout.topicId());
+      return IntStream.range(0, layout.leaders().size())
+          .mapToObj(index -> identity.withStartOffset(offsets.getOrDefault(index, 0L)).formatText())
+          .toList();
+    }
+  }
+
+  @Override
+  public String createStartIdentity(long startOffset) {
+    return PartitionIdentity.UNKNOWN.withStartOffset(startOffset).formatText();
   }
 
   @Override

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Identifies the log of a partition up to a position. Checkpoints store its text.
  *
  * @param topicId zero if unknown
+ * @param startOffset where a first read starts, or -1 for the log start at that time
  * @param lastBatch the batch that has the offset before the position, if known
  * @param bound null in the text of release 0.2.0
  * @param group the consumer group that gets the position, or null in the text of release 0.2.0
@@ -18,13 +19,14 @@ import org.jspecify.annotations.Nullable;
  */
 record PartitionIdentity(
     Uuid topicId,
+    long startOffset,
     @Nullable BatchSignature lastBatch,
     @Nullable TimestampBound bound,
     @Nullable String group,
     long groupOffset,
     @Nullable EndSample endSample) {
   static final PartitionIdentity UNKNOWN =
-      new PartitionIdentity(Uuid.ZERO_UUID, null, null, null, -1, null);
+      new PartitionIdentity(Uuid.ZERO_UUID, -1, null, null, null, -1, null);
 
   /**
    * No batch from {@code startOffset} to the position had a timestamp above {@code maxTimestamp}.
@@ -46,8 +48,10 @@ record PartitionIdentity(
     String[] fields = text.split(" ", 9);
     // The group's name may have any character, so later additions extend the first field.
     String[] header = fields[0].split(",", -1);
+    String[] start = header[0].split("@", -1);
     return new PartitionIdentity(
-        Uuid.fromString(header[0]),
+        Uuid.fromString(start[0]),
+        start.length < 2 ? -1 : Long.parseLong(start[1]),
         fields.length == 1
             ? null
             : new BatchSignature(
@@ -68,29 +72,34 @@ record PartitionIdentity(
   }
 
   PartitionIdentity withTopicId(Uuid id) {
-    return new PartitionIdentity(id, lastBatch, bound, group, groupOffset, endSample);
+    return new PartitionIdentity(id, startOffset, lastBatch, bound, group, groupOffset, endSample);
+  }
+
+  PartitionIdentity withStartOffset(long offset) {
+    return new PartitionIdentity(topicId, offset, lastBatch, bound, group, groupOffset, endSample);
   }
 
   PartitionIdentity withGroup(String name) {
-    return new PartitionIdentity(topicId, lastBatch, bound, name, -1, endSample);
+    return new PartitionIdentity(topicId, startOffset, lastBatch, bound, name, -1, endSample);
   }
 
   PartitionIdentity withGroupOffset(long offset) {
-    return new PartitionIdentity(topicId, lastBatch, bound, group, offset, endSample);
+    return new PartitionIdentity(topicId, startOffset, lastBatch, bound, group, offset, endSample);
   }
 
   PartitionIdentity withEndSample(@Nullable EndSample sample) {
-    return new PartitionIdentity(topicId, lastBatch, bound, group, groupOffset, sample);
+    return new PartitionIdentity(topicId, startOffset, lastBatch, bound, group, groupOffset, sample);
   }
 
   PartitionIdentity withLastBatch(@Nullable BatchSignature batch) {
-    return new PartitionIdentity(topicId, batch, bound, group, groupOffset, endSample);
+    return new PartitionIdentity(topicId, startOffset, batch, bound, group, groupOffset, endSample);
   }
 
   /** Returns the identity after the batches from {@code startOffset} through {@code batch}. */
   PartitionIdentity addBatches(long startOffset, long maxTimestamp, BatchSignature batch) {
     return new PartitionIdentity(
         topicId,
+        startOffset,
         batch,
         bound == null
             ? new TimestampBound(startOffset, maxTimestamp)
@@ -102,7 +111,7 @@ record PartitionIdentity(
 
   String formatText() {
     return lastBatch == null
-        ? topicId.toString()
+        ? topicId + (startOffset < 0 ? "" : "@" + startOffset)
         : Stream.of(
                     topicId
                         + ","

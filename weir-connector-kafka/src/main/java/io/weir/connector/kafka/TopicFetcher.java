@@ -414,7 +414,8 @@ final class TopicFetcher {
   private void resolveOffset(BrokerClient client, Node leader, PartitionCursor cursor)
       throws IOException {
     if (cursor.offset == SourceReader.EARLIEST_OFFSET) {
-      cursor.offset = fetchOffset(client, leader, cursor, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+      long startOffset = cursor.identity.startOffset();
+      cursor.offset = startOffset >= 0 ? startOffset : fetchOffset(client, leader, cursor, ListOffsetsRequest.EARLIEST_TIMESTAMP);
       cursor.validation = PartitionCursor.Validation.DONE;
       queue.add(
           new FetchedBatches(

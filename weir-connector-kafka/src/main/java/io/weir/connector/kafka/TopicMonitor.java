@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +33,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
  * connections from its first request, so that it neither waits for a fetch nor delays one.
  */
 final class TopicMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TopicMonitor.class);
   private static final long PARTITION_COUNT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long END_OFFSET_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -65,6 +68,31 @@ final class TopicMonitor {
     return new OffsetRange(
         LogRequests.fetchOffset(client, leader, name, ListOffsetsRequest.EARLIEST_TIMESTAMP),
         LogRequests.fetchOffset(client, leader, name, ListOffsetsRequest.LATEST_TIMESTAMP));
+  }
+
+  /** Returns the log start offsets by partition, without those of leaders that fail to answer. */
+  static Map<Integer, Long> fetchStartOffsets(BrokerClient client, TopicLayout layout) {
+    var timestampsByLeader = new HashMap<Node, Map<Integer, Long>>();
+    for (int partition = 0; partition < layout.leaders().size(); partition++) {
+      timestampsByLeader
+          .computeIfAbsent(layout.leaders().get(partition), _ -> new HashMap<>())
+          .put(partition, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    }
+    timestampsByLeader.remove(Node.noNode());
+    var offsets = new HashMap<Integer, Long>();
+    timestampsByLeader.forEach(
+        (leader, timestamps) -> {
+          try {
+            offsets.putAll(
+                LogRequests.getOffsets(
+                    client.sendRequest(leader, LogRequests.createListOffsets(layout.topic(), timestamps))));
+          } catch (IOException exception) {
+            LOGGER.warn(
+                "cannot fetch the start offsets of topic={} partitions={}: {}",
+                layout.topic(), timestamps.keySet(), exception.getMessage());
+          }
+        });
+    return offsets;
   }
 
   /**

@@ -233,6 +233,28 @@ final class KafkaSourceTest {
   }
 
   @Test
+  void detectsRetentionBeforeTheFirstRead() throws Exception {
+    String topic = kafka.createTopic(1);
+    writeValues(topic, 0, "a", "b", "c");
+    kafka.deleteRecords(topic, 0, 1);
+    KafkaSource<String> source = createSource(topic);
+    String storedIdentity;
+    try (var reader = restoreReader(topic, EARLIEST_OFFSET, source.fetchInitialIdentities().getFirst())) {
+      storedIdentity = reader.reader.getLogIdentity(0);
+      assertThat(reader.readValues(2)).containsExactly("b", "c");
+    }
+    kafka.deleteRecords(topic, 0, 2);
+
+    for (String identity : List.of(storedIdentity, source.createStartIdentity(0))) {
+      try (var reader = restoreReader(topic, EARLIEST_OFFSET, identity)) {
+        assertThatThrownBy(() -> reader.readValues(1))
+            .isInstanceOf(InvalidPositionException.class)
+            .hasMessageContaining("removed unread records");
+      }
+    }
+  }
+
+  @Test
   void continuesAfterABrokerRestartOnlyIfNoReadRecordWasLost() throws Exception {
     String topic = kafka.createTopic(1);
     writeValues(topic, 0, "a");
@@ -272,6 +294,7 @@ final class KafkaSourceTest {
     var identity =
         new PartitionIdentity(
             PartitionIdentity.parseText(readIdentity(topic, 2)).topicId(),
+            -1,
             PartitionIdentity.parseText(readIdentity(original, 1)).lastBatch(),
             null,
             null,

@@ -27,9 +27,14 @@ public final class InitialIdentities {
     return vertex.withStates(states);
   }
 
-  /** Returns the log identity of {@code partition} at the source's first planning, or "". */
-  public static String readIdentity(JobPlan.Vertex vertex, int partition) {
+  /**
+   * Returns the log identity of {@code partition} at the source's first planning, "" if that is unknown, or null if the partition was added later.
+   */
+  public static @Nullable String readIdentity(JobPlan.Vertex vertex, int partition) {
     List<String> identities = Retention.findValues(vertex, NAME);
-    return identities != null && partition < identities.size() ? identities.get(partition) : "";
+    if (identities == null) {
+      return partition < vertex.partitionCount() ? "" : null;
+    }
+    return partition < identities.size() ? identities.get(partition) : null;
   }
 }

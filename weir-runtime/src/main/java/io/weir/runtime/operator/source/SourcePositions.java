@@ -43,6 +43,9 @@ final class SourcePositions {
   /** The log identities of the partitions that had finished before the restore. */
   private final Map<Integer, String> finishedIdentities = new HashMap<>();
 
+  /** The log identity of a partition that was added after the source's first planning. */
+  private String addedIdentity = "";
+
   /** Each partition that this object opens is appended to {@code partitions}. */
   SourcePositions(
       OperatorContext context,
@@ -65,6 +68,7 @@ final class SourcePositions {
 
   /** A partition without a stored position starts at the log time {@code time}. */
   void restorePartitions(Source<?> source, long time, PositionRepairs.HeldRecords heldRecords) {
+    addedIdentity = source.createStartIdentity(0);
     var positions = new HashMap<Integer, SourcePartition.Position>();
     readStates()
         .forEach(
@@ -88,7 +92,7 @@ final class SourcePositions {
                         index,
                         positions.containsKey(index)
                             ? ""
-                            : InitialIdentities.readIdentity(context.vertex(), index)),
+                            : findFirstIdentity(index)),
                     adjustments.getOrDefault(index, OffsetAdjustment.NONE)));
     addPartitions(partitionCount, startFunction);
     try {
@@ -136,7 +140,7 @@ final class SourcePositions {
   void openNewPartitions(int partitionCount, long time) {
     addDiscoveredPartitions(
         partitionCount,
-        index -> new PartitionStart(createFirstPosition(index, time), "", OffsetAdjustment.NONE));
+        index -> new PartitionStart(createFirstPosition(index, time), addedIdentity, OffsetAdjustment.NONE));
   }
 
   private void addDiscoveredPartitions(
@@ -178,6 +182,15 @@ final class SourcePositions {
     return context.restored().readSections(SECTION, State.class).stream()
         .map(RestoredState.Section::value)
         .toList();
+  }
+
+  /** Returns the log identity of a partition without a stored position. */
+  private String findFirstIdentity(int partition) {
+    String identity = InitialIdentities.readIdentity(context.vertex(), partition);
+    // A plan of an earlier release has no identities, but its checkpoint has the first partitions.
+    return identity == null || (identity.isEmpty() && !context.restored().getSnapshots().isEmpty())
+        ? addedIdentity
+        : identity;
   }
 
   private static SourcePartition.Position createFirstPosition(int partition, long time) {

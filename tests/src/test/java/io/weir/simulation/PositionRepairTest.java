@@ -64,6 +64,57 @@ final class PositionRepairTest {
   }
 
   @SeededTest(seedCount = 4)
+  void detectsRetentionInAnAddedPartition(long seed) {
+    run = new ScriptedLogRun(seed, directory, time -> time);
+    run.log.checksStartOffsets = true;
+    checkOutputAfterRestart();
+    boolean stopsJob = seed % 2 == 0;
+    if (stopsJob) {
+      run.waitUntil(run.cluster.callLeader(leader -> leader.stopJob("job"))::isDone);
+    }
+    run.log.addPartition();
+    run.log.appendItem(2);
+    run.log.expireItems(2);
+    run.appendToAll(5);
+    if (stopsJob) {
+      run.waitUntil(
+          run.cluster.callLeader(leader -> leader.updateJob("job", spec -> spec))::isDone);
+    }
+    assertThat(run.waitForFailure()).contains("skip-removed");
+
+    run.repairSource(SET_POSITION, null, Repair.SKIP_REMOVED_OFFSET).join();
+    checkOutputAfterRestart();
+  }
+
+  @SeededTest(seedCount = 2)
+  void detectsRetentionAfterARepairToTheEarliestOffset(long seed) {
+    startJob(seed);
+    run.log.checksStartOffsets = true;
+    run.log.reachable = false;
+    run.repairSource(SET_POSITION, 0, Repair.EARLIEST_OFFSET).join();
+    run.log.expireItems(0);
+    restartWorkers();
+    run.runFor(20_000);
+    run.log.reachable = true;
+
+    assertThat(run.waitForFailure()).contains("skip-removed");
+  }
+
+  @SeededTest(seedCount = 2)
+  void keepsASkippedOffsetWhenItSkipsRemovedRecords(long seed) {
+    startJob(seed);
+    run.log.reachable = false;
+    run.log.appendItem(0);
+    run.log.expireItems(0);
+    run.poisonId = run.log.appendItem(0).id();
+
+    run.repairSource(SKIP_RECORD, 0, 11L).join();
+    run.repairSource(SET_POSITION, null, Repair.SKIP_REMOVED_OFFSET).join();
+    run.log.reachable = true;
+    checkOutputAfterRestart();
+  }
+
+  @SeededTest(seedCount = 4)
   void movesToAnOffsetAndToTheEnd(long seed) {
     startJob(seed);
     run.log.reachable = false;

@@ -159,12 +159,14 @@ final class RegionHaltTest {
     assertThat(scenario.callLeader(leader -> leader.repairJob("job", repair))).isCompleted();
     scenario.pausedRegionName = "";
     var parameters = Map.of(REGION_PARAMETER, "alerts", "limit", "1");
-    assertThatThrownBy(scenario.updateJob(parameters)::join).hasMessageContaining("unequal log times");
+    assertThatThrownBy(scenario.updateJob(parameters)::join)
+        .hasMessageContaining("unequal log times");
     assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
     assertThat(scenario.updateJob(REGIONS)).isCompleted();
 
     CompletableFuture<?> update =
-        scenario.cluster.callLeader(leader -> leader.updateJob("job", spec -> spec.withParameters(parameters)));
+        scenario.cluster.callLeader(
+            leader -> leader.updateJob("job", spec -> spec.withParameters(parameters)));
     scenario.advanceClock(10_000);
     assertThat(update).isNotDone();
     scenario.appendReading(0);

@@ -37,6 +37,9 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   /** If true, only the partition names are available, as for a directory with a nested file. */
   boolean refusesSubmission;
 
+  /** True if retention before a partition's first read is detected, as with Kafka. */
+  boolean checksStartOffsets;
+
   long clockOffsetMillis;
   int valueBytes = 1;
 
@@ -116,6 +119,11 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   }
 
   @Override
+  public String createStartIdentity(long startOffset) {
+    return checksStartOffsets ? "@" + startOffset : "";
+  }
+
+  @Override
   public SourceReader<Item> createReader(ConnectorContext context, Runnable wakeUp) {
     return new Reader(wakeUp);
   }
@@ -144,6 +152,7 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
     private final Runnable wakeUp;
     private final Map<Integer, Integer> offsets = new TreeMap<>();
     private final Map<Integer, String> identities = new TreeMap<>();
+    private final Map<Integer, String> startIdentities = new TreeMap<>();
     private final List<CompletableFuture<?>> responses = new ArrayList<>();
     private boolean closed;
 
@@ -159,13 +168,18 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
 
     @Override
     public void restorePartition(int partition, long startOffset, String logIdentity) {
+      if (logIdentity.startsWith("@")) {
+        addPartition(partition, Long.parseLong(logIdentity.substring(1)));
+        startIdentities.put(partition, logIdentity);
+        return;
+      }
       offsets.put(partition, startOffset < 0 ? getStartOffset(partition) : (int) startOffset);
       identities.put(partition, logIdentity);
     }
 
     @Override
     public String getLogIdentity(int partition) {
-      return identities.get(partition);
+      return startIdentities.getOrDefault(partition, identities.get(partition));
     }
 
     @Override
@@ -192,6 +206,7 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
         List<Item> items = partitions.get(position.getKey());
         while (position.getValue() < items.size()) {
           Item item = items.get(position.getValue());
+          startIdentities.remove(position.getKey());
           var record = new SourceRecord();
           record.partition = position.getKey();
           record.offset = position.setValue(position.getValue() + 1);

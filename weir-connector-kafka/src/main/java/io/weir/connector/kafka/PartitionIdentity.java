@@ -88,7 +88,8 @@ record PartitionIdentity(
   }
 
   PartitionIdentity withEndSample(@Nullable EndSample sample) {
-    return new PartitionIdentity(topicId, startOffset, lastBatch, bound, group, groupOffset, sample);
+    return new PartitionIdentity(
+        topicId, startOffset, lastBatch, bound, group, groupOffset, sample);
   }
 
   PartitionIdentity withLastBatch(@Nullable BatchSignature batch) {

@@ -415,7 +415,10 @@ final class TopicFetcher {
       throws IOException {
     if (cursor.offset == SourceReader.EARLIEST_OFFSET) {
       long startOffset = cursor.identity.startOffset();
-      cursor.offset = startOffset >= 0 ? startOffset : fetchOffset(client, leader, cursor, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+      cursor.offset =
+          startOffset >= 0
+              ? startOffset
+              : fetchOffset(client, leader, cursor, ListOffsetsRequest.EARLIEST_TIMESTAMP);
       cursor.validation = PartitionCursor.Validation.DONE;
       queue.add(
           new FetchedBatches(

@@ -7,8 +7,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +25,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fetches a topic's partition count and end offsets on demand. Each has its own thread and
@@ -85,11 +85,14 @@ final class TopicMonitor {
           try {
             offsets.putAll(
                 LogRequests.getOffsets(
-                    client.sendRequest(leader, LogRequests.createListOffsets(layout.topic(), timestamps))));
+                    client.sendRequest(
+                        leader, LogRequests.createListOffsets(layout.topic(), timestamps))));
           } catch (IOException exception) {
             LOGGER.warn(
                 "cannot fetch the start offsets of topic={} partitions={}: {}",
-                layout.topic(), timestamps.keySet(), exception.getMessage());
+                layout.topic(),
+                timestamps.keySet(),
+                exception.getMessage());
           }
         });
     return offsets;

@@ -239,7 +239,8 @@ final class KafkaSourceTest {
     kafka.deleteRecords(topic, 0, 1);
     KafkaSource<String> source = createSource(topic);
     String storedIdentity;
-    try (var reader = restoreReader(topic, EARLIEST_OFFSET, source.fetchInitialIdentities().getFirst())) {
+    try (var reader =
+        restoreReader(topic, EARLIEST_OFFSET, source.fetchInitialIdentities().getFirst())) {
       storedIdentity = reader.reader.getLogIdentity(0);
       assertThat(reader.readValues(2)).containsExactly("b", "c");
     }

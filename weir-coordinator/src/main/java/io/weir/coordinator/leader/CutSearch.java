@@ -149,7 +149,8 @@ final class CutSearch {
         .collect(
             Collectors.groupingBy(
                 partition -> Map.entry(partition.getKey(), partition.getValue().nextOffset()),
-                Collectors.mapping(partition -> partition.getValue().logTime(), Collectors.toSet())))
+                Collectors.mapping(
+                    partition -> partition.getValue().logTime(), Collectors.toSet())))
         .values()
         .stream()
         .anyMatch(logTimes -> logTimes.size() > 1);

@@ -244,7 +244,9 @@ final class JointRequest {
         ? new RefusalException(
             "the regions of job "
                 + job.getName()
-                + (search.isAwaitingRecords() ? " have unequal log times in a partition, as after skip-record in one of them, so they would apply the change to different records: repeat the command once that partition has a later record" : " are at unequal offsets, since one is stopped, failing or far behind, so they would apply the change to different records: repeat the command once they run and have caught up")
+                + (search.isAwaitingRecords()
+                    ? " have unequal log times in a partition, as after skip-record in one of them, so they would apply the change to different records: repeat the command once that partition has a later record"
+                    : " are at unequal offsets, since one is stopped, failing or far behind, so they would apply the change to different records: repeat the command once they run and have caught up")
                 + (isUpdate() ? ", or use job update with --allow-unequal-offsets" : ""))
         : null;
   }

@@ -28,7 +28,8 @@ public final class InitialIdentities {
   }
 
   /**
-   * Returns the log identity of {@code partition} at the source's first planning, "" if that is unknown, or null if the partition was added later.
+   * Returns the log identity of {@code partition} at the source's first planning, "" if that is
+   * unknown, or null if the partition was added later.
    */
   public static @Nullable String readIdentity(JobPlan.Vertex vertex, int partition) {
     List<String> identities = Retention.findValues(vertex, NAME);

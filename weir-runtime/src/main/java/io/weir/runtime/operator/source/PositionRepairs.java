@@ -96,15 +96,17 @@ final class PositionRepairs {
   }
 
   private int fetchPartitionCount(int knownCount) {
+    boolean checksStart = !source.createStartIdentity(0).isEmpty();
     boolean affectsAddedPartition =
         repairs.stream()
             .anyMatch(
                 repair ->
                     repair.partition() == null
-                        ? repair.offset() != null && (repair.offset() >= 0 || skipsBacklog(repair))
+                        ? repair.offset() != null
+                            && (repair.offset() >= 0 || skipsBacklog(repair) || checksStart)
                         : repair.partition() >= knownCount
                             && context.ownsPartition(repair.partition()));
-    if (source.isBounded() || !affectsAddedPartition) {
+    if ((source.isBounded() && !source.hasVariableEnd()) || !affectsAddedPartition) {
       return knownCount;
     }
     try {
@@ -144,7 +146,8 @@ final class PositionRepairs {
     long offset = resolveOffset(repair, position);
     if (repair.action() == Repair.Action.ACCEPT_LOG) {
       // The log has the same records at the same offsets, so the skipped ones stay skipped.
-      return new PartitionStart(position, "", start.adjustment());
+      String identity = offset < 0 ? source.createStartIdentity(0) : "";
+      return new PartitionStart(position, identity, start.adjustment());
     }
     return skipsRemovedRecords(repair) && offset == position.nextOffset()
         ? start
@@ -216,11 +219,10 @@ final class PositionRepairs {
 
   private long resolveOffset(Repair repair, Position position) {
     long requested = Objects.requireNonNullElse(repair.offset(), position.nextOffset());
-    OffsetRange range = fetchOffsetRange(position.partition()).orElse(null);
     if (requested == Repair.EARLIEST_OFFSET) {
-      // The reader resolves it, after any further retention.
       return SourceReader.EARLIEST_OFFSET;
     }
+    OffsetRange range = fetchOffsetRange(position.partition()).orElse(null);
     if (range == null) {
       if (requested < 0) {
         throw new RepairException(
@@ -263,7 +265,13 @@ final class PositionRepairs {
         "cannot fetch " + subject + " for a pending repair: " + cause.getMessage(), cause);
   }
 
-  /** The identity and the skipped offsets belong to the previous log, so it drops them. */
+  private String fetchStartIdentity(int partition) {
+    return fetchOffsetRange(partition)
+        .map(range -> source.createStartIdentity(range.startOffset()))
+        .orElse("");
+  }
+
+  /** Drops the identity, and the skipped offsets if {@code repair} may lead to another log. */
   private PartitionStart movePosition(Repair repair, PartitionStart start, long offset) {
     Position position = start.position();
     long offsetBase = start.adjustment().offsetBase();
@@ -284,7 +292,9 @@ final class PositionRepairs {
     }
     return new PartitionStart(
         new Position(position.partition(), offset, position.logTime(), false),
-        "",
-        new OffsetAdjustment(offsetBase, List.of()));
+        offset < 0 ? fetchStartIdentity(position.partition()) : "",
+        new OffsetAdjustment(
+            offsetBase,
+            skipsRemovedRecords(repair) ? start.adjustment().skippedOffsets() : List.of()));
   }
 }

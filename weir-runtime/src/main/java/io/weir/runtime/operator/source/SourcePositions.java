@@ -89,10 +89,7 @@ final class SourcePositions {
                 new PartitionStart(
                     positions.getOrDefault(index, createFirstPosition(index, time)),
                     logIdentities.getOrDefault(
-                        index,
-                        positions.containsKey(index)
-                            ? ""
-                            : findFirstIdentity(index)),
+                        index, positions.containsKey(index) ? "" : findFirstIdentity(index)),
                     adjustments.getOrDefault(index, OffsetAdjustment.NONE)));
     addPartitions(partitionCount, startFunction);
     try {
@@ -140,7 +137,9 @@ final class SourcePositions {
   void openNewPartitions(int partitionCount, long time) {
     addDiscoveredPartitions(
         partitionCount,
-        index -> new PartitionStart(createFirstPosition(index, time), addedIdentity, OffsetAdjustment.NONE));
+        index ->
+            new PartitionStart(
+                createFirstPosition(index, time), addedIdentity, OffsetAdjustment.NONE));
   }
 
   private void addDiscoveredPartitions(

@@ -1,0 +1,8 @@
+# Retention of a partition's first records was not detected
+
+- **Found by** an independent test of operations (a model).
+- **Symptom.** A function failed on a partition's first record. Once Kafka had removed 6 records, the region continued without them and was healthy.
+- **Cause.** Checkpoints kept `EARLIEST_OFFSET` until a poll, and each attempt resolved it anew. The same held after `set-position --offset earliest`.
+- **Fix.** The log identity of an unread Kafka partition has its start offset. It comes from the planning (`fetchInitialIdentities`) or from the repair (`Source.createStartIdentity`). Where it is unknown, since a leader does not answer at the planning or `accept-log` has discarded it, it is 0, which cannot hide a removal.
+- **Test.** `KafkaSourceTest.detectsRetentionBeforeTheFirstRead` and `PositionRepairTest.detectsRetentionAfterARepairToTheEarliestOffset`.
+- **Cost.** The planning asks each leader once, and waits up to the request timeout for a silent one. If that one's log starts above 0, the job needs `skip-removed`. The plan grows by about 30 bytes for each partition. An earlier release has stored no start, so its unread partitions still resolve it.

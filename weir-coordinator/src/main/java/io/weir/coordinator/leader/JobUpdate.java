@@ -77,13 +77,12 @@ final class JobUpdate {
 
   private CompletableFuture<RegionPlans> describeStatePlans() {
     var plans = new HashMap<String, JobPlan>();
-    var unstartedPlans = new HashMap<String, JobPlan>();
+    var deployedPlans = new HashMap<String, JobPlan>();
     var descriptions = new ArrayList<CompletableFuture<?>>();
     for (JobSupervisor region : job.listRegions()) {
       JobPlan plan = region.getStatePlan();
-      if (plan == null) {
-        unstartedPlans.put(region.getRole().name(), region.getRecord().deployment().plan());
-      } else {
+      deployedPlans.put(region.getRole().name(), region.getRecord().deployment().plan());
+      if (plan != null) {
         descriptions.add(
             planning
                 .describePlan(plan, region.getRecord().deployment())
@@ -91,7 +90,7 @@ final class JobUpdate {
       }
     }
     return CompletableFuture.allOf(descriptions.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> new RegionPlans(plans, unstartedPlans));
+        .thenApply(_ -> new RegionPlans(plans, deployedPlans));
   }
 
   private String getRegionId(String name) {

@@ -26,6 +26,9 @@ final class RegionPlans {
 
   private final Map<String, JobPlan> plans;
 
+  /** These differ from {@code plans} in the regions that have not committed since an update. */
+  private final Map<String, JobPlan> deployedPlans;
+
   /**
    * The deployed plans of the regions that have no checkpoint. Unlike an added region, such a
    * region has yet to read its sources from their start.
@@ -37,9 +40,11 @@ final class RegionPlans {
   }
 
   /** A region without state has no entry in {@code plans}. */
-  RegionPlans(Map<String, JobPlan> plans, Map<String, JobPlan> unstartedPlans) {
+  RegionPlans(Map<String, JobPlan> plans, Map<String, JobPlan> deployedPlans) {
     this.plans = new TreeMap<>(plans);
-    this.unstartedPlans = new TreeMap<>(unstartedPlans);
+    this.deployedPlans = Map.copyOf(deployedPlans);
+    unstartedPlans = new TreeMap<>(deployedPlans);
+    unstartedPlans.keySet().removeAll(plans.keySet());
   }
 
   @Nullable JobPlan findPlan(String regionName) {
@@ -59,6 +64,13 @@ final class RegionPlans {
       plan.vertices()
           .forEach(vertex -> vertices.merge(vertex.id(), vertex, RegionPlans::mergeStates));
       plan.operators().forEach(operator -> operators.putIfAbsent(operator.id(), operator));
+    }
+    // A plan also describes the operators of other regions, which may have state of an older one.
+    for (JobPlan plan : ordered.reversed()) {
+      Set<String> ownIds = plan.listOperatorIds();
+      plan.operators().stream()
+          .filter(operator -> ownIds.contains(operator.id()))
+          .forEach(operator -> operators.put(operator.id(), operator));
     }
     // These miss no record, so the rules for a new operator on a running source do not apply.
     unstartedPlans.values().stream()
@@ -83,9 +95,12 @@ final class RegionPlans {
               .anyMatch(id -> hasState(id) && !unstarted.listOperatorIds().contains(id));
     }
     Set<String> ownIds = own.listOperatorIds();
+    // An operator that is deployed but not in the region's checkpoint starts empty again.
+    Set<String> deployedIds = deployedPlans.getOrDefault(name, own).listOperatorIds();
     return allTargets.stream()
         .flatMap(other -> other.plan().listOperatorIds().stream())
         .filter(this::hasState)
+        .filter(id -> ownIds.contains(id) || !deployedIds.contains(id))
         .anyMatch(id -> ownIds.contains(id) != targetIds.contains(id));
   }
 
@@ -108,6 +123,21 @@ final class RegionPlans {
                         .formatted(name, ids.stream().filter(id -> !hasState(id)).toList()));
               }
             });
+      }
+    }
+  }
+
+  /** Refuses to return a source to a region that has dropped its positions, if another has not. */
+  void checkRemovedSources(List<JobChange> targets) {
+    for (JobChange target : targets) {
+      String name = target.spec().region().name();
+      for (String id : target.plan().listOperatorIds()) {
+        if (plans.getOrDefault(name, EMPTY_PLAN).findOperator(id)
+            instanceof OperatorDescription.RemovedSource) {
+          throw new RefusalException(
+              "an earlier update removed source %s and its positions, and region %s has committed since: correct that update instead, or choose another id, which reads the log from the start"
+                  .formatted(id, name));
+        }
       }
     }
   }

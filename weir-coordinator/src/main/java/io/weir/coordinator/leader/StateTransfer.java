@@ -43,6 +43,27 @@ final class StateTransfer {
 
   /** Returns the new bases by region name. The result completes in the mailbox. */
   CompletableFuture<Map<String, Deployment.Base>> transferState(List<JobChange> targets) {
+    plans.checkRemovedSources(targets);
+    var switches = new ArrayList<BroadcastSwitch>();
+    for (Donor donor : donors.values()) {
+      targets.forEach(
+          target -> switches.addAll(BroadcastSwitch.listSwitches(donor, target.plan())));
+    }
+    if (switches.isEmpty()) {
+      return assembleBases(targets);
+    }
+    return context
+        .runInStore(
+            () -> {
+              for (BroadcastSwitch broadcastSwitch : switches) {
+                broadcastSwitch.checkBuffer();
+              }
+            })
+        .thenComposeAsync(_ -> assembleBases(targets), context)
+        .whenCompleteAsync((_, _) -> {}, context);
+  }
+
+  private CompletableFuture<Map<String, Deployment.Base>> assembleBases(List<JobChange> targets) {
     var bases = new HashMap<String, Deployment.Base>();
 
     List<JobChange> changed =

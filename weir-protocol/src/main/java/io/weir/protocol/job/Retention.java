@@ -20,6 +20,9 @@ public final class Retention {
   /** Marks a vertex that holds its input to sort it by log time. */
   public static final String SORTED_INPUT = "sorted-input";
 
+  /** Marks a vertex with a reorder buffer. */
+  public static final String REORDERED_INPUT = "reordered-input";
+
   /** Marks a vertex that receives stamps, and may have the value {@link #MERGED_PATHS}. */
   public static final String STAMPS = "stamps";
 

@@ -81,6 +81,9 @@ public final class RetentionCatalog {
     if (sortedIds.contains(planned.id())) {
       states.add(Retention.createEntry(Retention.SORTED_INPUT, List.of()));
     }
+    if (graph.needsOffsetOrder(head) || graph.needsStampOrder(head)) {
+      states.add(Retention.createEntry(Retention.REORDERED_INPUT, List.of()));
+    }
     if (vertex.nodes().stream().anyMatch(graph::receivesStamps)) {
       states.add(Retention.createEntry(Retention.STAMPS, stampValues));
     }

@@ -1,8 +1,8 @@
 package io.weir.runtime.snapshot;
 
-import io.weir.api.io.ByteReader;
 import io.weir.codec.Codecs;
 import io.weir.state.Blob;
+import io.weir.state.SnapshotSections;
 import io.weir.state.TaskSnapshot;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -66,7 +66,7 @@ public final class RestoredState {
     readNames.add(name);
     var result = new ArrayList<Section<S>>();
     for (TaskSnapshot snapshot : snapshots) {
-      byte[] section = decodeSections(snapshot).get(name);
+      byte[] section = SnapshotSections.decodeSections(snapshot.metadata()).get(name);
       if (section != null) {
         result.add(new Section<>(Codecs.forType(type).fromBytes(section), snapshot.blobs()));
       }
@@ -81,7 +81,7 @@ public final class RestoredState {
   public void copyUnreadSections(SnapshotWriter target) {
     TaskSnapshot snapshot = snapshots.getFirst();
     snapshot.blobs().forEach(target::addBlob);
-    decodeSections(snapshot)
+    SnapshotSections.decodeSections(snapshot.metadata())
         .forEach(
             (name, bytes) -> {
               if (!readNames.contains(name)) {
@@ -93,38 +93,25 @@ public final class RestoredState {
   /** Returns {@code snapshot} with the section {@code name}, which keeps any value that it has. */
   public static <S extends Record> TaskSnapshot addMissingSection(
       TaskSnapshot snapshot, String name, Class<S> type, S value) {
-    var sections = new LinkedHashMap<>(decodeSections(snapshot));
+    var sections = new LinkedHashMap<>(SnapshotSections.decodeSections(snapshot.metadata()));
     sections.putIfAbsent(name, Codecs.forType(type).toBytes(value));
     return new TaskSnapshot(
         snapshot.vertexIndex(),
         snapshot.taskIndex(),
-        SnapshotWriter.encodeSections(sections),
+        SnapshotSections.encodeSections(sections),
         snapshot.blobs(),
         snapshot.keyedState());
   }
 
   /** Returns {@code snapshot} without its keyed state and the section {@code name}. */
   public static TaskSnapshot removeKeyedOperator(TaskSnapshot snapshot, String name) {
-    var sections = new LinkedHashMap<>(decodeSections(snapshot));
+    var sections = new LinkedHashMap<>(SnapshotSections.decodeSections(snapshot.metadata()));
     sections.remove(name);
     return new TaskSnapshot(
         snapshot.vertexIndex(),
         snapshot.taskIndex(),
-        SnapshotWriter.encodeSections(sections),
+        SnapshotSections.encodeSections(sections),
         snapshot.blobs(),
         null);
-  }
-
-  private static Map<String, byte[]> decodeSections(TaskSnapshot snapshot) {
-    var input = new ByteReader(snapshot.metadata());
-    byte version = input.readByte();
-    if (version != SnapshotWriter.FORMAT_VERSION) {
-      throw new IllegalStateException(
-          "task snapshot has formatVersion="
-              + version
-              + ", and this release reads "
-              + SnapshotWriter.FORMAT_VERSION);
-    }
-    return Codecs.forType(SnapshotWriter.Metadata.class).readValue(input).sections();
   }
 }

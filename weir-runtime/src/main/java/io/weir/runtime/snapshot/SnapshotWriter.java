@@ -1,9 +1,9 @@
 package io.weir.runtime.snapshot;
 
-import io.weir.api.io.ByteWriter;
 import io.weir.codec.Codecs;
 import io.weir.state.Blob;
 import io.weir.state.KeyedSnapshot;
+import io.weir.state.SnapshotSections;
 import io.weir.state.TaskSnapshot;
 import io.weir.state.checkpoint.JobStorage;
 import java.util.ArrayList;
@@ -18,11 +18,6 @@ import org.jspecify.annotations.Nullable;
  * components of those records are part of the stored format.
  */
 public final class SnapshotWriter {
-  static final byte FORMAT_VERSION = 1;
-
-  /** The stored form, after the version byte. */
-  record Metadata(Map<String, byte[]> sections) {}
-
   private final long checkpointId;
   private final JobStorage storage;
   private final Map<String, byte[]> sections = new LinkedHashMap<>();
@@ -65,14 +60,11 @@ public final class SnapshotWriter {
   public TaskSnapshot finishSnapshot(
       int vertexIndex, int taskIndex, @Nullable KeyedSnapshot keyedState) {
     return new TaskSnapshot(
-        vertexIndex, taskIndex, encodeSections(sections), List.copyOf(blobs), keyedState);
-  }
-
-  static byte[] encodeSections(Map<String, byte[]> sections) {
-    var metadata = new ByteWriter();
-    metadata.writeByte(FORMAT_VERSION);
-    Codecs.forType(Metadata.class).writeValue(new Metadata(sections), metadata);
-    return metadata.toByteArray();
+        vertexIndex,
+        taskIndex,
+        SnapshotSections.encodeSections(sections),
+        List.copyOf(blobs),
+        keyedState);
   }
 
   /** Releases the blobs of a snapshot that will not be finished. */

@@ -8,6 +8,7 @@ import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.SavepointLink;
 import io.weir.protocol.job.StoreLayout;
+import io.weir.state.SnapshotSections;
 import io.weir.state.file.Checksums;
 import io.weir.state.file.Run;
 import io.weir.state.keyed.Manifest;
@@ -79,6 +80,11 @@ public final class CheckpointAssembler {
   public boolean hasBlobs(int vertexIndex) {
     return tasks.stream()
         .anyMatch(task -> task.vertexIndex() == vertexIndex && !task.blobs().isEmpty());
+  }
+
+  /** Returns true if the reorder buffer of an added task holds records. */
+  public boolean hasBufferedRecords() {
+    return tasks.stream().anyMatch(task -> SnapshotSections.hasBufferedRecords(task.metadata()));
   }
 
   public void writeCheckpoint() throws IOException {

@@ -14,6 +14,7 @@ import io.weir.runtime.record.Stamp;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
+import io.weir.state.SnapshotSections.HeldRecords;
 import java.util.ArrayList;
 import java.util.stream.Stream;
 
@@ -176,8 +177,7 @@ public final class LogTimeSorter implements Operator {
           snapshot.addCopy(released.getArray(), released.getPosition(), released.getEnd()));
     }
     held.writeRecords(snapshot, blobIndexes);
-    snapshot.putSection(
-        SECTION, OrderedOperator.State.class, new OrderedOperator.State(blobIndexes));
+    snapshot.putSection(SECTION, HeldRecords.class, new HeldRecords(blobIndexes));
     snapshot.putSection(START_SECTION, Start.class, start);
     delegate.writeSnapshot(snapshot);
   }
@@ -199,7 +199,7 @@ public final class LogTimeSorter implements Operator {
   }
 
   private static Stream<Blob> streamBlobs(OperatorContext context) {
-    return context.restored().readSections(SECTION, OrderedOperator.State.class).stream()
+    return context.restored().readSections(SECTION, HeldRecords.class).stream()
         .flatMap(section -> section.value().recordBlobs().stream().map(section.blobs()::get));
   }
 

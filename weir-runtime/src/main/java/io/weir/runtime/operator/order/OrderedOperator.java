@@ -18,8 +18,9 @@ import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
+import io.weir.state.SnapshotSections;
+import io.weir.state.SnapshotSections.HeldRecords;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * of each key and input partition, or the order of their {@link Stamp}s, which implies it.
  */
 public final class OrderedOperator implements Operator {
-  private static final String SECTION = "reorder";
+  private static final String SECTION = SnapshotSections.REORDER_BUFFER;
   private static final int MAX_BYTES_BETWEEN_RELEASES = 1024 * 1024;
   private static final int MAX_CHUNK_BYTES = 4 * 1024 * 1024;
 
@@ -39,9 +40,6 @@ public final class OrderedOperator implements Operator {
    * spill first.
    */
   private static final long MAX_SPILLED_BYTES = 4L << 30;
-
-  /** The stored form: blobs of records. */
-  record State(List<Integer> recordBlobs) {}
 
   /**
    * What the buffer's position in the graph implies.
@@ -119,8 +117,8 @@ public final class OrderedOperator implements Operator {
       }
     }
     var headers = new ChunkHeaders(context);
-    for (RestoredState.Section<State> section :
-        context.restored().readSections(SECTION, State.class)) {
+    for (RestoredState.Section<HeldRecords> section :
+        context.restored().readSections(SECTION, HeldRecords.class)) {
       for (int index : section.value().recordBlobs()) {
         byte[] records =
             rules
@@ -160,7 +158,7 @@ public final class OrderedOperator implements Operator {
    */
   public static Operator releaseRestoredRecords(
       OperatorContext context, Operator delegate, boolean forwardsBareRecords, Rules rules) {
-    return context.restored().readSections(SECTION, State.class).stream()
+    return context.restored().readSections(SECTION, HeldRecords.class).stream()
                 .anyMatch(section -> !section.value().recordBlobs().isEmpty())
             || inheritsSortedRecords(context, delegate)
         ? new OrderedOperator(
@@ -276,7 +274,7 @@ public final class OrderedOperator implements Operator {
     }
     stamped.writeRecords(snapshot, blobs);
     stampedBytesAtSnapshot = stamped.getByteCount();
-    snapshot.putSection(SECTION, State.class, new State(blobs));
+    snapshot.putSection(SECTION, HeldRecords.class, new HeldRecords(blobs));
     delegate.writeSnapshot(snapshot);
   }
 

@@ -1,0 +1,96 @@
+package io.weir.simulation;
+
+import static io.weir.protocol.job.RuntimeParameters.ALLOW_DROPPED_STATE;
+import static io.weir.protocol.job.RuntimeParameters.ALLOW_UNEQUAL_OFFSETS;
+import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.DataStream;
+import io.weir.simulation.ScriptedLog.Item;
+import io.weir.simulation.UpdateScenario.Counted;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Updates a job after a change of its sources that only one of its two regions has committed. */
+final class PartialUpgradeTest {
+  @TempDir Path directory;
+
+  @SeededTest(seedCount = 4)
+  void startsANewSharedSourceEmptyInTheCorrectedRegion(long seed) {
+    String sourceIds = seed % 2 == 0 ? "versions" : "readings,versions";
+    UpdateScenario scenario = startPartialUpgrade(seed, sourceIds, true);
+    scenario.waitUntil(() -> scenario.readRows("copied").size() >= 2);
+
+    assertThat(scenario.updateJob(createParameters(sourceIds, 3))).isCompleted();
+    scenario.failingRegionName = "";
+
+    scenario.appendVersion();
+    scenario.waitUntil(() -> scenario.readRows("counted").size() >= 3);
+    scenario.waitUntil(() -> scenario.readRows("copied").size() >= 3);
+    assertThat(scenario.readColumn("counted", "id")).containsExactly(0, 0, 1);
+    assertThat(scenario.readColumn("counted", "count")).containsExactly(1, 2, 3);
+    assertThat(scenario.readColumn("copied", "id")).containsExactly(0, 0, 1);
+  }
+
+  @SeededTest(seedCount = 3)
+  void rollsBackASourceThatOnlyTheFailingRegionReads(long seed) {
+    UpdateScenario scenario = startPartialUpgrade(seed, "versions", false);
+    scenario.appendReading(0);
+
+    assertThat(scenario.updateJob(createParameters("readings", 1))).isCompleted();
+    scenario.failingRegionName = "";
+
+    scenario.appendReading(0);
+    scenario.checkReadings("counted");
+    assertThat(scenario.readColumn("counted", "count")).containsExactly(1, 2, 3);
+  }
+
+  @SeededTest(seedCount = 3)
+  void refusesToRollBackASharedSourceWhosePositionsARegionHasDropped(long seed) {
+    UpdateScenario scenario = startPartialUpgrade(seed, "versions", true);
+
+    assertThat(scenario.updateJob(createParameters("readings", 1)).exceptionNow())
+        .hasMessageContaining("an earlier update removed");
+  }
+
+  private UpdateScenario startPartialUpgrade(long seed, String sourceIds, boolean shared) {
+    var scenario =
+        new UpdateScenario(
+            seed,
+            directory,
+            (self, graph) -> {
+              DataStream<Item> items =
+                  switch (graph.parameters.getString("sources")) {
+                    case "readings" -> graph.getReadings();
+                    case "versions" -> graph.readLog("versions", self.versions);
+                    default -> graph.getReadings().union(graph.readLog("versions", self.versions));
+                  };
+              graph.writeRows(graph.countItems(items, "count"), "counted", Counted.class);
+              graph.writeRows(
+                  shared ? items : graph.readLog("others", self.versions), "copied", Item.class);
+            });
+    scenario.submitJob(createParameters("readings", 1));
+    scenario.appendReading(0);
+    scenario.checkReadings("counted");
+    scenario.failingRegionName = "main";
+    assertThat(scenario.updateJob(createParameters(sourceIds, 2))).isCompleted();
+    scenario.appendVersion();
+    scenario.advanceClock(10_000);
+    return scenario;
+  }
+
+  private static Map<String, String> createParameters(String sourceIds, int revision) {
+    return Map.of(
+        "sources",
+        sourceIds,
+        "revision",
+        Integer.toString(revision),
+        REGION_PARAMETER,
+        "copied",
+        ALLOW_DROPPED_STATE,
+        "true",
+        ALLOW_UNEQUAL_OFFSETS,
+        "true");
+  }
+}

@@ -5,16 +5,23 @@ import static java.util.Objects.requireNonNull;
 import io.weir.api.OutputTag;
 import io.weir.api.function.Collector;
 import io.weir.runtime.record.CurrentRecord;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Passes an operator's results to the consumers of its main and side outputs. */
 public class Emitter implements Collector<Object> {
   /** The consumers of one operator's outputs. */
   public record Targets(
-      String operatorName,
-      Consumer<Object> main,
-      Map<OutputTag<?>, Consumer<Object>> sideOutputs) {}
+      String operatorName, Consumer<Object> main, Map<OutputTag<?>, Consumer<Object>> sideOutputs) {
+    /** Returns targets with {@code wrapper} applied to the consumer of each output. */
+    public Targets wrapConsumers(UnaryOperator<Consumer<Object>> wrapper) {
+      var wrapped = new HashMap<OutputTag<?>, Consumer<Object>>(sideOutputs);
+      wrapped.replaceAll((_, consumer) -> wrapper.apply(consumer));
+      return new Targets(operatorName, wrapper.apply(main), wrapped);
+    }
+  }
 
   private final CurrentRecord record;
   private final Targets targets;

@@ -67,7 +67,7 @@ public final class RestoredStamps {
               LOG_TIME_TICK,
               Records.getLogTime(records, start),
               origin == Origins.NONE ? Long.MAX_VALUE : origin,
-              Records.getOffset(records, start),
+              Records.getInputOffset(records, start),
               former.getRound(),
               former.getTick());
       copyWithStamp(records, start, stamp, output);

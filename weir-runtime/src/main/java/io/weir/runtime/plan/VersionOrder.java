@@ -66,13 +66,24 @@ public final class VersionOrder {
 
   /** Returns the operators whose results reach port 0 of {@code node} without an aggregation. */
   public static List<Node> listOperatorsBefore(Node node) {
+    return listOperatorsBefore(node, 0);
+  }
+
+  private static List<Node> listOperatorsBefore(Node node, int port) {
     return UpstreamSources.listOperators(
-            node,
-            0,
-            (consumer, input) ->
-                input.port() == 0 && !(consumer.operation() instanceof Operation.Combining))
-        .stream()
-        .toList();
+        node,
+        port,
+        (consumer, input) ->
+            input.port() == 0 && !(consumer.operation() instanceof Operation.Combining));
+  }
+
+  /** Returns true if {@code node} emits results without input positions that become versions. */
+  public static boolean needsSequenceNumbers(PhysicalGraph graph, Node node) {
+    return node.operation() instanceof Operation.Combining
+        && graph.getEdges().stream()
+            .filter(VersionOrder::carriesVersions)
+            .flatMap(edge -> listOperatorsBefore(edge.consumer(), 1).stream())
+            .anyMatch(upstream -> upstream.index() == node.index());
   }
 
   static void checkEdges(PhysicalGraph graph) {

@@ -9,7 +9,9 @@ public class CurrentRecord implements RecordContext {
   /** The input partition, as {@link Origins} encodes it. */
   public int origin = Origins.NONE;
 
+  /** Without an origin, -1 or a sequence number that orders only the versions of a join. */
   public long offset = -1;
+
   public long timestamp;
 
   /**
@@ -65,7 +67,7 @@ public class CurrentRecord implements RecordContext {
 
   @Override
   public long getOffset() {
-    return OrderedOffsets.getLogOffset(offset);
+    return origin == Origins.NONE ? -1 : OrderedOffsets.getLogOffset(offset);
   }
 
   @Override

@@ -100,7 +100,7 @@ public final class Records {
 
   public static void readMetadata(byte[] array, int start, CurrentRecord record) {
     record.origin = getOrigin(array, start);
-    record.offset = getOffset(array, start);
+    record.offset = Bytes.getLong(array, start + OFFSET);
     record.timestamp = getTimestamp(array, start);
     record.logTime = getLogTime(array, start);
     record.setStamp(getStamp(array, start));
@@ -133,6 +133,12 @@ public final class Records {
     return Bytes.getInt(array, start + ORIGIN);
   }
 
+  /** Returns the input offset, or -1 for a record without an origin. */
+  public static long getInputOffset(byte[] array, int start) {
+    return getOrigin(array, start) == Origins.NONE ? -1 : getOffset(array, start);
+  }
+
+  /** Returns the stored {@link CurrentRecord#offset}. */
   public static long getOffset(byte[] array, int start) {
     return Bytes.getLong(array, start + OFFSET);
   }

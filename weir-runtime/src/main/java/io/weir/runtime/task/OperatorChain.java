@@ -26,6 +26,7 @@ import io.weir.runtime.operator.order.ClockStamper;
 import io.weir.runtime.operator.order.InputStamper;
 import io.weir.runtime.operator.order.LogTimeSorter;
 import io.weir.runtime.operator.order.OrderedOperator;
+import io.weir.runtime.operator.order.ResultSequencer;
 import io.weir.runtime.operator.order.Stamper;
 import io.weir.runtime.operator.sink.SinkOperator;
 import io.weir.runtime.operator.source.SourceOperator;
@@ -88,6 +89,9 @@ final class OperatorChain {
     sorted = VersionOrder.needsLogTimeOrder(setup.graph(), setup.vertexIndex());
     stamper = createStamper();
     Emitter.Targets targets = createTargets(vertex.head(), 1);
+    if (VersionOrder.needsSequenceNumbers(setup.graph(), vertex.head())) {
+      targets = targets.wrapConsumers(new ResultSequencer(setup.context())::wrapConsumer);
+    }
     headTargets = stamper == null ? targets : stamper.wrapTargets(targets);
     boolean loading = store == null && setup.context().vertex().kind() == JobPlan.VertexKind.KEYED;
     operators.addFirst(loading ? new LoadingOperator() : createHeadOperator());

@@ -287,7 +287,7 @@ public final class LogTimeSorter implements Operator {
             : Stamp.createSortKey(
                 Records.getLogTime(array, position),
                 origin == Origins.NONE ? Long.MAX_VALUE : origin,
-                Records.getOffset(array, position));
+                Records.getInputOffset(array, position));
     buffer.setPosition(0);
     Records.copyWithoutStamp(array, position, buffer);
     Records.finishStampedRecord(buffer, 0, sortKey);

@@ -130,7 +130,7 @@ final class ReorderBuffer {
     var unsortedGroups = new HashMap<Long, List<Integer>>();
     for (int start : result) {
       long group = computeGroup(array, start);
-      long offset = Records.getOffset(array, start);
+      long offset = Records.getInputOffset(array, start);
       if (lastOffsets.put(group, offset) > offset) {
         unsortedGroups.putIfAbsent(group, new ArrayList<>());
       }
@@ -145,7 +145,7 @@ final class ReorderBuffer {
       Iterator<Integer> sorted =
           indexes.stream()
               .map(index -> result[index])
-              .sorted(Comparator.comparingLong(start -> Records.getOffset(array, start)))
+              .sorted(Comparator.comparingLong(start -> Records.getInputOffset(array, start)))
               .toList()
               .iterator();
       indexes.forEach(index -> result[index] = sorted.next());

@@ -1,20 +1,16 @@
 package io.weir.runtime.operator.order;
 
-import io.weir.api.OutputTag;
 import io.weir.runtime.operator.Emitter;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Stamp;
 import io.weir.runtime.snapshot.SnapshotWriter;
-import java.util.HashMap;
 import java.util.function.Consumer;
 
 /** Gives the results of a task's first operator strictly ascending {@link Stamp}s. */
 public abstract sealed class Stamper permits ClockStamper, InputStamper {
   /** Returns targets that stamp each result before {@code targets} receive it. */
   public final Emitter.Targets wrapTargets(Emitter.Targets targets) {
-    var sideOutputs = new HashMap<OutputTag<?>, Consumer<Object>>(targets.sideOutputs());
-    sideOutputs.replaceAll((_, consumer) -> wrapConsumer(consumer));
-    return new Emitter.Targets(targets.operatorName(), wrapConsumer(targets.main()), sideOutputs);
+    return targets.wrapConsumers(this::wrapConsumer);
   }
 
   /** Turns the stamp of the operator's unprocessed input into that of its next result. */

@@ -17,6 +17,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.RetryableException;
@@ -28,6 +29,7 @@ import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Stores objects in an S3 bucket. */
@@ -98,13 +100,7 @@ final class S3Store implements ScanningStore {
     RequestBody body =
         RequestBody.fromContentProvider(
             () -> new ByteArrayInputStream(bytes), bytes.length, CONTENT_TYPE);
-    translateErrors(
-        name,
-        () ->
-            sizeBytes <= Hedger.SMALL_REQUEST_BYTES
-                ? hedger.sendRequest(sizeBytes, () -> client.putObject(request, body))
-                : largeRequestHedger.sendRequest(
-                    sizeBytes, () -> uploadClient.putObject(request, body, sizeBytes)));
+    translateErrors(name, () -> sendBody(request, body, sizeBytes));
   }
 
   @Override
@@ -236,6 +232,26 @@ final class S3Store implements ScanningStore {
     largeRequestHedger.close();
     uploadClient.close();
     client.close();
+  }
+
+  /** On a slow link, a hedged request would only take bandwidth from the original. */
+  private PutObjectResponse sendBody(PutObjectRequest request, RequestBody body, long sizeBytes)
+      throws IOException {
+    Supplier<PutObjectResponse> pacedPut = () -> uploadClient.putObject(request, body, sizeBytes);
+    if (uploadClient.isLinkSlow(sizeBytes)) {
+      return pacedPut.get();
+    }
+    if (sizeBytes > Hedger.SMALL_REQUEST_BYTES) {
+      return largeRequestHedger.sendRequest(sizeBytes, pacedPut);
+    }
+    try {
+      return hedger.sendRequest(sizeBytes, () -> client.putObject(request, body));
+    } catch (SdkException exception) {
+      if (!uploadClient.adaptToFailure(exception, sizeBytes)) {
+        throw exception;
+      }
+      return pacedPut.get();
+    }
   }
 
   /** The socket timeout covers only reads, so a stalled upload needs a timeout of its own. */

@@ -1,7 +1,9 @@
 package io.weir.store.s3;
 
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -12,8 +14,9 @@ import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 
 /**
- * Sends large bodies, with the timeouts of an {@link UploadPacer}. Its connections have no socket
- * timeout, which would start while a body is still in the kernel's buffers. Thread-safe.
+ * Sends large bodies, and others on a slow link, with the timeouts of an {@link UploadPacer}. Its
+ * connections have no socket timeout, which would start while a body is still in the kernel's
+ * buffers. Thread-safe.
  */
 final class UploadClient implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
@@ -26,6 +29,20 @@ final class UploadClient implements AutoCloseable {
   UploadClient(S3Location location, S3Client probeClient) {
     this.location = location;
     pacer = new UploadPacer(() -> probeServer(probeClient, location));
+  }
+
+  boolean isLinkSlow(long sizeBytes) {
+    return pacer.isLinkSlow(sizeBytes);
+  }
+
+  /**
+   * Takes the failure of an upload with fixed timeouts. Returns true if a slow link explains it, so
+   * that this client should repeat it.
+   */
+  boolean adaptToFailure(SdkException failure, long sizeBytes) {
+    return (failure instanceof ApiCallAttemptTimeoutException
+            || failure.getCause() instanceof SocketTimeoutException)
+        && pacer.handleTimeout(sizeBytes, 1);
   }
 
   PutObjectResponse putObject(PutObjectRequest request, RequestBody body, long sizeBytes) {

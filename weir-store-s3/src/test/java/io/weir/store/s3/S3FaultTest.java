@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -21,12 +22,14 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -92,6 +95,22 @@ class S3FaultTest {
     assertThatThrownBy(() -> store.putObject("a", ObjectContent.wrapBytes(new byte[1])))
         .isInstanceOf(IOException.class)
         .hasMessageContaining("500");
+  }
+
+  /** Each upload outlasts the fixed timeout of 10 s. */
+  @Test
+  @Timeout(300)
+  void storesASmallObjectThroughASlowLink() throws IOException {
+    HttpHandler slowResponse =
+        exchange -> {
+          if (exchange.getRequestMethod().equals("PUT")) {
+            new CompletableFuture<Boolean>().completeOnTimeout(true, 14, TimeUnit.SECONDS).join();
+          }
+          exchange.sendResponseHeaders(200, -1);
+        };
+    responses.addAll(Collections.nCopies(100, slowResponse));
+
+    store.putObject("a", ObjectContent.wrapBytes(new byte[200_000]));
   }
 
   /** No part is answered before all four have arrived. */

@@ -29,6 +29,29 @@ class UploadPacerTest {
     assertThat(timeoutSeconds).containsExactly(15L, 30L, 90L, 50L);
   }
 
+  /** 32 such uploads need 200 s at 256 kbit/s. */
+  @Test
+  void extendsTheTimeoutOfASmallUploadUntilItSucceeds() {
+    var pacer = new UploadPacer(() -> true);
+
+    assertThat(pacer.sendObject(200_000, createUpload(200))).isTrue();
+
+    assertThat(timeoutSeconds).containsExactly(10L, 29L, 89L, 327L);
+    IntStream.range(0, 12).forEach(_ -> pacer.sendObject(PART_BYTES, createUpload(0)));
+    assertThat(timeoutSeconds.getLast()).isLessThan(100);
+  }
+
+  @Test
+  void pacesASmallUploadOnlyWhileASlowOneIsInProgress() {
+    var pacer = new UploadPacer(() -> true);
+    pacer.handleTimeout(PART_BYTES, 1);
+
+    Function<Duration, Boolean> upload = _ -> pacer.isLinkSlow(16 * 1024);
+
+    assertThat(pacer.sendObject(PART_BYTES, upload)).isTrue();
+    assertThat(pacer.isLinkSlow(16 * 1024)).isFalse();
+  }
+
   @Test
   void keepsTheTimeoutWhileTheServerIsUnreachable() {
     var pacer = new UploadPacer(() -> false);

@@ -368,14 +368,14 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   }
 
   private void updateTime() {
-    if (emitter.spilled.hasDecidedRecords()) {
-      return;
+    if (!emitter.spilled.hasDecidedRecords()) {
+      long confirmedTime =
+          eventTime.fixedPartitions() ? Times.END : discovery.confirmTime(time, findMinLogTime());
+      // The confirmation can add partitions, which start at the previous time.
+      time = Math.min(confirmedTime, findMinLogTime());
     }
-    long confirmedTime =
-        eventTime.fixedPartitions() ? Times.END : discovery.confirmTime(time, findMinLogTime());
-    // The confirmation can add partitions, which start at the previous time.
-    time = Math.min(confirmedTime, findMinLogTime());
     if (fusedOperator != null) {
+      // Also empties the join's batch, which no snapshot contains.
       fusedOperator.advanceTime(0, time);
     }
   }

@@ -9,8 +9,9 @@
 **Fix.** An upsert sorts its keys by their first records if it omits an identity column, or one whose own or domain default calls a volatile function.
 It updates the existing keys first, since `ON CONFLICT` takes a value for each of them in every batch.
 
-**Failed attempt.** One statement for each row used a value for each update. An independent review (a model) exhausted a `smallserial` with 10 keys that way.
+**Failed attempts.** One statement for each row used a value for each update. An independent review (a model) exhausted a `smallserial` with 10 keys that way.
+Another review showed that a plain `=` in the update does not resolve for all key types. It now names the base type and its schema.
 
 **Test.** `UpsertTest.assignsSequenceValuesInRecordOrder`, `assignsTheSameSequenceValuesAtAnyBatchSize` and `usesNoSequenceValueForAnExistingRowOfOnlyKeys`.
 
-**Cost.** One more sort and one join for such a table; not measured.
+**Cost.** One more sort and one join for such a table. 200,000 upserts into a partitioned table of 2 million rows took 27 and 38 s, against 8.6 s with 0.2.0, on shared cores.

@@ -1,7 +1,5 @@
 package io.weir.connector.postgres;
 
-import static java.util.Objects.requireNonNull;
-
 import io.weir.connector.postgres.TableCatalog.DataType;
 import io.weir.connector.postgres.TableCatalog.Field;
 import java.math.BigDecimal;
@@ -10,7 +8,6 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +25,7 @@ final class RowConverter {
 
   private static final Pattern TEXT_LIST = Pattern.compile("[\\[\\],nul]+\"");
 
-  private final Map<Long, DataType> typesById = new HashMap<>();
+  private final TableCatalog catalog;
   private final JsonText jsonText = new JsonText();
   private final boolean requiresUnits;
   private final @Nullable String moneySeparator;
@@ -37,7 +34,7 @@ final class RowConverter {
   RowConverter(TableCatalog catalog, boolean requiresUnits) {
     this.requiresUnits = requiresUnits;
     moneySeparator = catalog.moneySeparator();
-    catalog.types().forEach(type -> typesById.put(type.id(), type));
+    this.catalog = catalog;
   }
 
   /**
@@ -48,7 +45,8 @@ final class RowConverter {
   String createArray(List<StagedRow> rows, List<TableColumn> columns) throws SQLException {
     var typesByColumn = new HashMap<String, DataType>();
     for (TableColumn column : columns) {
-      DataType type = resolveType(column.attribute().typeId(), column.attribute().modifier());
+      DataType type =
+          catalog.resolveType(column.attribute().typeId(), column.attribute().modifier());
       if (!column.hasConversion() && needsInspection(type)) {
         typesByColumn.put(column.attribute().name(), type);
       }
@@ -67,7 +65,7 @@ final class RowConverter {
 
   private boolean needsInspection(DataType type) {
     return type.elementId() != 0
-        ? needsInspection(resolveType(type.elementId(), type.modifier()))
+        ? needsInspection(catalog.resolveType(type.elementId(), type.modifier()))
         : type.isComposite()
             || type.isJson()
             || type.hasDate()
@@ -84,7 +82,7 @@ final class RowConverter {
 
   private String convertValue(String path, DataType type, String json) throws SQLException {
     if (type.elementId() != 0 && json.startsWith("[")) {
-      DataType elementType = resolveType(type.elementId(), type.modifier());
+      DataType elementType = catalog.resolveType(type.elementId(), type.modifier());
       if (elementType.isJson() && TEXT_LIST.matcher(json).lookingAt()) {
         return JsonText.quoteString(createJsonArrayLiteral(json));
       }
@@ -143,20 +141,13 @@ final class RowConverter {
     }
     for (Field field : type.fields()) {
       if (field.name().equals(name)) {
-        return convertValue(path + "." + name, resolveType(field.typeId(), field.modifier()), json);
+        return convertValue(
+            path + "." + name, catalog.resolveType(field.typeId(), field.modifier()), json);
       }
     }
     throw new SQLException(
         "column=%s has no field=%s, only %s"
             .formatted(path, name, type.fields().stream().map(Field::name).toList()),
         "22000");
-  }
-
-  /** Returns the type {@code id}, or its base type if it is a domain. */
-  private DataType resolveType(long id, int modifier) {
-    DataType type = requireNonNull(typesById.get(id));
-    return type.baseId() == 0
-        ? type.withModifier(modifier)
-        : resolveType(type.baseId(), type.modifier());
   }
 }

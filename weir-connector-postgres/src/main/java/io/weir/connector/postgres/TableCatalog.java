@@ -89,6 +89,9 @@ record TableCatalog(
           SELECT (
             SELECT json_build_object('id', id::bigint, 'element_id', typelem::bigint,
               'base_id', typbasetype::bigint, 'output_function', typoutput::text,
+              'name', format_type(id, -1), 'equality_schema', coalesce((
+                SELECT oprnamespace::regnamespace::text FROM pg_operator WHERE oprname = '='
+                  AND oprleft = id AND oprright = id AND oprnamespace = typnamespace), 'pg_catalog'),
               'modifier', typtypmod, 'fields', ARRAY(
                 SELECT json_build_object(
                   'name', (pg_identify_object_as_address('pg_class'::regclass, attrelid, attnum)).object_names[3],
@@ -141,16 +144,20 @@ record TableCatalog(
    *
    * @param elementId the type of an array's elements, or 0
    * @param baseId the base type of a domain, or 0
+   * @param equalitySchema the quoted schema of its operator {@code =}
    */
   record DataType(
       long id,
       long elementId,
       long baseId,
       String outputFunction,
+      String name,
+      String equalitySchema,
       int modifier,
       List<Field> fields) {
     DataType withModifier(int value) {
-      return new DataType(id, elementId, baseId, outputFunction, value, fields);
+      return new DataType(
+          id, elementId, baseId, outputFunction, name, equalitySchema, value, fields);
     }
 
     /** An interval's modifier is -1, or has a mask of the units in its upper half. */
@@ -185,6 +192,18 @@ record TableCatalog(
 
   /** One field of a composite type. The {@code modifier} holds an interval's unit. */
   record Field(String name, long typeId, int modifier) {}
+
+  /** Returns the type {@code id}, or its base type if it is a domain. */
+  DataType resolveType(long id, int modifier) {
+    for (DataType type : types) {
+      if (type.id() == id) {
+        return type.baseId() == 0
+            ? type.withModifier(modifier)
+            : resolveType(type.baseId(), type.modifier());
+      }
+    }
+    throw new IllegalArgumentException("table=%s has no type with id=%d".formatted(table, id));
+  }
 
   boolean hasCompositeType() {
     return types.stream().anyMatch(DataType::isComposite);

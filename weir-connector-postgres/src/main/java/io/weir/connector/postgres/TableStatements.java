@@ -147,15 +147,23 @@ record TableStatements(TableCatalog catalog, TableMapping mapping, List<TableCol
   private String createUpdate() {
     String target = (catalog.partitioned() ? "" : "ONLY ") + catalog.table() + " AS stored";
     String match =
-        "ROW(%s) = ROW(%s)"
-            .formatted(
-                joinColumns(TableColumn::key, column -> "stored." + column.getQuotedName()),
-                joinColumns(TableColumn::key, column -> "excluded." + column.getQuotedName()));
+        columns.stream()
+            .filter(TableColumn::key)
+            .map(this::createKeyComparison)
+            .collect(Collectors.joining(" AND "));
     String assignments = createAssignments();
     return assignments.isEmpty()
         ? "SELECT weir_first_index FROM %s, last_rows AS excluded WHERE %s".formatted(target, match)
         : "UPDATE %s SET %s FROM last_rows AS excluded WHERE %s RETURNING weir_first_index"
             .formatted(target, assignments, match);
+  }
+
+  /** A plain {@code =} resolves neither for a domain of an enum nor outside {@code search_path}. */
+  private String createKeyComparison(TableColumn column) {
+    TableCatalog.DataType type =
+        catalog.resolveType(column.attribute().typeId(), column.attribute().modifier());
+    return "stored.%1$s::%2$s OPERATOR(%3$s.=) excluded.%1$s::%2$s"
+        .formatted(column.getQuotedName(), type.name(), type.equalitySchema());
   }
 
   private boolean usesVolatileDefault() {

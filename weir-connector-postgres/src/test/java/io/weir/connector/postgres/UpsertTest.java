@@ -136,6 +136,9 @@ class UpsertTest {
       textBlock =
           """
           ALTER TABLE target ADD id serial
+          CREATE TYPE e AS ENUM ('0','1','2','3','4','5','6','7','8','9','10','11'); CREATE DOMAIN d AS e; ALTER TABLE target ADD id serial, ALTER key TYPE d USING key::d
+          CREATE SCHEMA IF NOT EXISTS other; CREATE EXTENSION IF NOT EXISTS ltree SCHEMA other; ALTER TABLE target ADD id serial, ALTER key TYPE other.ltree USING key::other.ltree
+          ALTER TABLE target ADD id serial, ALTER key TYPE char(3)
           ALTER TABLE target ADD id serial; CREATE TABLE child () INHERITS (target); INSERT INTO child VALUES ('0', -1, 'child', 0)
           DROP TABLE target; CREATE TABLE target (key text UNIQUE, number bigint, note text, id serial) PARTITION BY LIST (key); CREATE TABLE part PARTITION OF target DEFAULT
           """)

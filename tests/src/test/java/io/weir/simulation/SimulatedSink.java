@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -63,6 +64,12 @@ final class SimulatedSink implements ClaimableSink<String> {
 
   /** Makes the destination unavailable after its next publication, whose response is lost. */
   boolean failsAfterPublication;
+
+  /** Lets a writer without a claim start at any sequence, as after `reset-sink`. */
+  boolean acceptsReset;
+
+  /** Selects the pipelined writers by the sum of their epoch and shard index. */
+  IntPredicate pipelineFilter = index -> index % 2 == 0;
 
   /** Makes each upstream task fail at its start. */
   boolean encoderFails;
@@ -232,7 +239,8 @@ final class SimulatedSink implements ClaimableSink<String> {
               throw new RecordRefusedException("injected refusal", null);
             }
             SinkProgress progress = shard.progressByName.get(context.jobName());
-            boolean lacksStart = epoch == shard.unclaimedEpoch && progress.sequence() == 0;
+            boolean lacksStart =
+                epoch == shard.unclaimedEpoch && (progress.sequence() == 0 || acceptsReset);
             if (lastSequence - chunks.size() != progress.sequence() && !lacksStart) {
               queue.reportViolation(
                   "P2: sequence=" + lastSequence + " does not continue " + progress);
@@ -265,7 +273,7 @@ final class SimulatedSink implements ClaimableSink<String> {
           @Override
           public void close() {}
         };
-    return (epoch + shardIndex) % 2 == 0 ? new SimulatedPipeline(writer) : writer;
+    return pipelineFilter.test(epoch + shardIndex) ? new SimulatedPipeline(writer) : writer;
   }
 
   @Override

@@ -636,6 +636,71 @@ final class SinkProgressSimulationTest {
         .isGreaterThan(lineCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0, false", "1, 0, true", "2, 0, true", "3, 8, false", "4, 8, true"})
+  void resetsASinkThatIsNotClaimableAfterABackupIsRestored(
+      long seed, int updateCount, boolean publicationFails) throws IOException {
+    inputScale = 4;
+    startJob(seed, false);
+    ExpectedOutput output = job.outputs.getFirst();
+    callLeader(leader -> leader.stopJob("job"));
+    Runnable restoreBackup = cluster.store.createBackup();
+    Runnable expectRepetition = output.createBackup();
+    String nextLine =
+        job.source.listEntries().stream()
+            .map(entry -> CopyJob.formatLine(entry.value()))
+            .filter(line -> !output.isPublished(line))
+            .findFirst()
+            .orElseThrow();
+    for (int index = 0; index <= updateCount; index++) {
+      updateJob(Map.of());
+    }
+    runFor(4000);
+    cluster.acceptsLostCommits = true;
+    cluster.expectedErrors.addAll(List.of("reset-sink", "a later job or attempt"));
+    cluster.nodes.keySet().forEach(id -> cluster.restartNode(id, 100));
+    restoreBackup.run();
+    job.source.clearAcknowledgments();
+    runFor(5000);
+    expectRepetition.run();
+    job.sink.acceptsReset = true;
+    job.sink.pipelineFilter = _ -> false;
+    job.sink.refusedLine = publicationFails ? nextLine : null;
+    cluster.expectedErrors.add("divert-record");
+
+    callLeader(
+        leader ->
+            leader.repairJob(
+                "job", new Repair(0, Repair.Action.RESET_SINK, "sink", null, null, null)));
+    updateJob(Map.of());
+    if (publicationFails) {
+      waitForError("divert-record");
+      runFor(8000);
+      job.sink.refusedLine = null;
+    }
+
+    assertExactOutput();
+  }
+
+  @Test
+  void refusesToLowerTheSequenceOfAPipelinedWriterWithoutAClaim() {
+    inputScale = 4;
+    startJob(0, false);
+    Runnable restoreBackup = cluster.store.createBackup();
+    runFor(4000);
+    cluster.acceptsLostCommits = true;
+    cluster.expectedErrors.addAll(List.of("reset-sink", "cannot lower"));
+    cluster.nodes.keySet().forEach(id -> cluster.restartNode(id, 100));
+    restoreBackup.run();
+    job.source.clearAcknowledgments();
+    job.sink.pipelineFilter = _ -> true;
+    runFor(5000);
+
+    repairSink(Repair.Action.RESET_SINK);
+
+    assertStopped("cannot lower", "Delete the shard's progress");
+  }
+
   @Test
   void divertsARecordAgainAfterABackupIsRestored() throws IOException {
     startJob(0, true);

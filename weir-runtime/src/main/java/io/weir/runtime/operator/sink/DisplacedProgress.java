@@ -18,6 +18,11 @@ record DisplacedProgress(ObjectStore store, String jobId, String shardKey) {
   /** The stored form. */
   record Stored(long jobSequence, int attempt, long sequence) {}
 
+  /** Returns the record of the progress by which a reset has replaced {@code discardedSequence}. */
+  DisplacedProgress selectReset(long discardedSequence) {
+    return new DisplacedProgress(store, jobId, "reset-" + discardedSequence + "/" + shardKey);
+  }
+
   void writeProgress(SinkProgress progress) throws IOException {
     var stored = new Stored(progress.jobSequence(), progress.attempt(), progress.sequence());
     store.putObject(

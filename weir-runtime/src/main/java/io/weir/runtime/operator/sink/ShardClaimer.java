@@ -3,6 +3,7 @@ package io.weir.runtime.operator.sink;
 import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.FencedException;
+import io.weir.api.connector.PipelinedWriter;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
@@ -261,11 +262,38 @@ final class ShardClaimer {
       var own =
           new SinkProgress(context.jobSequence(), context.attempt(), writer.getPublishedSequence());
       SinkProgress current = inherited && own.sequence() == 0 ? former : own;
-      return new Claim(writer, check.resolveSequence(current, _ -> null), 0);
-    } catch (RuntimeException exception) {
+      long sequence =
+          check.isReset() && own.sequence() > check.minSequence()
+              ? resolveResetSequence(check, own)
+              : check.resolveSequence(current, _ -> null);
+      if (writer instanceof PipelinedWriter && sequence < own.sequence()) {
+        // Such a writer skips the chunks up to its own sequence.
+        throw new IllegalStateException(
+            ("%s: a reset cannot lower sequence=%d to sequence=%d for a PipelinedWriter of a sink that is not claimable."
+                    + " Delete the shard's progress in the destination, and the reset continues")
+                .formatted(check.shard(), own.sequence(), sequence));
+      }
+      return new Claim(writer, sequence, 0);
+    } catch (IOException | RuntimeException exception) {
       writer.close();
       throw exception;
     }
+  }
+
+  /**
+   * A sink that is not claimable keeps a discarded {@code progress} until the next publication. The
+   * chunks that are staged meanwhile must not count as published, so the store has its replacement.
+   */
+  private long resolveResetSequence(ProgressCheck check, SinkProgress progress) throws IOException {
+    DisplacedProgress replacement =
+        locateDisplacedProgress(check, context.jobId()).selectReset(progress.sequence());
+    SinkProgress stored = replacement.readProgress();
+    long sequence = check.resolveSequence(stored == null ? progress : stored, _ -> null);
+    if (stored == null && sequence < progress.sequence()) {
+      replacement.writeProgress(
+          new SinkProgress(context.jobSequence(), context.attempt(), sequence));
+    }
+    return sequence;
   }
 
   /**

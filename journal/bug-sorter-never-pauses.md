@@ -1,0 +1,8 @@
+# The buffer before a version function never pauses its input
+
+- **Found by** an independent test of the core (a model).
+- **Symptom.** One partition before a stateful function that sends versions is far behind. A task buffers 5.1 GiB, and its source still reads. The heap stays bounded, but the local disk and the store grow.
+- **Cause.** `LogTimeSorter` has no byte limit, unlike a reorder buffer's 4 GiB.
+- **Open.** No fix was attempted. A limit in the sorter alone would deadlock: one channel can carry both the partition that is ahead and the one that the records wait for.
+  A fix must pause single partitions at the source, which `SourceReader` cannot do.
+- **Test.** `SorterLimitTest.pausesItsInputAtTheLimitOfAReorderBuffer`

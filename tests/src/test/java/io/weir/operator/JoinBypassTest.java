@@ -16,6 +16,7 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.Planner;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,6 +61,25 @@ final class JoinBypassTest {
     assertThatCode(() -> createPlan(previous, "rejects", "side-output")).doesNotThrowAnyException();
   }
 
+  @Test
+  void refusesToMoveAPartOfASinksInput() throws IOException {
+    JobPlan partial = createPlan(null, "filter", "union");
+
+    assertRefusal(createPlan(null), "filter", "union");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> createPlan(partial))
+        .withMessageContaining("repeat the records that wait in join");
+    var _ = createPlan(partial, "filter");
+    var _ = createPlan(partial, "union");
+    var _ = createPlan(createPlan(null), "union");
+  }
+
+  @Test
+  @ExpectedFailure("partial-move-across-join")
+  void refusesToExchangeTheFiltersOfTwoBranches() throws IOException {
+    assertRefusal(createPlan(null, "filter", "union"), "filter", "union", "exchanged");
+  }
+
   private void assertRefusal(JobPlan previous, String... options) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> createPlan(previous, options))
@@ -68,6 +88,7 @@ final class JoinBypassTest {
 
   private JobPlan createPlan(@Nullable JobPlan previous, String... optionNames) throws IOException {
     List<String> options = List.of(optionNames);
+    boolean exchanged = options.contains("exchanged");
     var source =
         FileSource.followFiles(Files.writeString(directory.resolve("a.csv"), "key\n"), FORMAT);
     EventTime<Row> eventTime = EventTime.withBoundedDisorder(_ -> 0L, Duration.ZERO);
@@ -83,6 +104,12 @@ final class JoinBypassTest {
           DataStream<Row> input = options.contains("bypass") ? rows : joined;
           if (options.contains("rejects")) {
             input = rows.getRejects().map(Row.class, _ -> new Row(""));
+          }
+          if (options.contains("filter")) {
+            input = input.filter(row -> row.key().isEmpty() == exchanged);
+          }
+          if (options.contains("union")) {
+            input = input.union(rows.filter(row -> row.key().isEmpty() != exchanged));
           }
           if (options.contains("side-output")) {
             input = input.union(joined.getSideOutput(UNMATCHED));

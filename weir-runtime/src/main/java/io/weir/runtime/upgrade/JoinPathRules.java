@@ -50,7 +50,8 @@ public final class JoinPathRules {
       }
       Map<String, Long> oldOutputs = countByOutput(oldPaths, retainingId);
       Map<String, Long> newOutputs = countByOutput(newPaths, retainingId);
-      if (oldOutputs.equals(newOutputs)) {
+      if (selectPathsFrom(previous, oldPaths, retainingId)
+          .equals(selectPathsFrom(graph, newPaths, retainingId))) {
         continue;
       }
       Map<Connection, Long> oldBypasses = countBypasses(previous, id, port, retainingId);
@@ -63,7 +64,34 @@ public final class JoinPathRules {
       if (hasHigherCount(newOutputs, oldOutputs) && hasHigherCount(oldBypasses, newBypasses)) {
         throw createRefusal(id, retainingId, false);
       }
+      // A changed path can have gained or lost the filter that complements a bypass.
+      long addedCount = sumCounts(newBypasses) - sumCounts(oldBypasses);
+      if (oldOutputs.equals(newOutputs) && addedCount != 0) {
+        throw createRefusal(id, retainingId, addedCount > 0);
+      }
     }
+  }
+
+  /** Returns those of {@code paths} that start at {@code producerId} or behind it. */
+  private static Map<Connection, Long> selectPathsFrom(
+      InputGraph inputs, Map<Connection, Long> paths, String producerId) {
+    var selected = new HashMap<>(paths);
+    selected
+        .keySet()
+        .removeIf(
+            connection ->
+                !connection.producerId().equals(producerId)
+                    && countByOutput(
+                            inputs.countPaths(connection.producerId(), 0, null), producerId)
+                        .isEmpty()
+                    && countByOutput(
+                            inputs.countPaths(connection.producerId(), 1, null), producerId)
+                        .isEmpty());
+    return selected;
+  }
+
+  private static long sumCounts(Map<Connection, Long> counts) {
+    return counts.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private static Map<String, Long> countByOutput(Map<Connection, Long> paths, String producerId) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param bound null in the text of release 0.2.0
  * @param group the consumer group that gets the position, or null in the text of release 0.2.0
  * @param groupOffset an offset that the group is known to have reached, or -1
- * @param endSample null unless the source reads tombstones
+ * @param endSample null in the text of release 0.2.0
  */
 record PartitionIdentity(
     Uuid topicId,

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * choose the timestamps, so only samples of that offset bound the age of a gap.
  *
  * <p>That period starts when compaction removes the earlier values of the key. So a tombstone whose
- * key a first read has seen remains for that period after the start of the read.
+ * key a first read has seen remains for that period after the start of the read, and none that
+ * matters has expired while the log has all records that the job has read.
  */
 final class TombstoneExpiry {
   private static final int MAX_SAMPLE_COUNT = 32;
@@ -37,6 +39,12 @@ final class TombstoneExpiry {
   private boolean mustFetchRefusal;
 
   private @Nullable EndSample refusal;
+
+  /** Null if the position was restored with a sample. */
+  private @Nullable FetchedRange fetchedRange;
+
+  /** Unread offsets that compaction may have removed, and the sample that bounds their age. */
+  private record Gap(EndSample sample, String description) {}
 
   /** A later sample must not replace {@code sample} while offsets before it are unread. */
   void restoreSample(EndSample sample, long nextOffset) {
@@ -79,28 +87,60 @@ final class TombstoneExpiry {
   /** Must precede {@link PartitionCursor#acceptData}. Fails like {@link PositionValidator}. */
   void checkResponse(
       BrokerClient client,
+      Node leader,
       TombstoneRetention retention,
       PartitionCursor cursor,
       FetchResponseData.PartitionData data)
       throws IOException {
-    if (getFirstSample() == null && cursor.identity.lastBatch() != null) {
-      // A position of release 0.2.0 can have any age.
-      addSample(new EndSample(cursor.offset, UNKNOWN_TIME_MILLIS, retention.fetchMillis(client)));
+    long retentionMillis = retention.fetchMillis(client);
+    if (getFirstSample() == null) {
+      boolean startsLog =
+          cursor.identity.lastBatch() == null && cursor.offset <= data.logStartOffset();
+      fetchedRange = new FetchedRange(leader, startsLog ? cursor.offset : 0, cursor.offset);
     }
-    String gap = describeFetchedGap(client, retention, cursor, data);
-    if (gap != null) {
-      throw new UncheckedIOException(
-          new InvalidPositionException(cursor.partition, Reason.TOMBSTONES_REMOVED, gap));
+    addMissingSample(cursor, retentionMillis);
+    if (findFetchedGap(retention.topic, cursor, data) instanceof Gap gap
+        && findRefusal(client, retention, cursor.partition, gap.sample)
+            instanceof EndSample expired) {
+      if (fetchedRange == null
+          || !fetchedRange.verifyRecords(client, leader, retention.topic, cursor.partition)) {
+        retention.refusals.storeRefusal(client, cursor.partition, expired);
+        throw new UncheckedIOException(
+            new InvalidPositionException(
+                cursor.partition, Reason.TOMBSTONES_REMOVED, describeExpiry(gap, expired)));
+      }
+      // The job has the same keys as a first read that started with this fetch.
+      addSample(new EndSample(cursor.offset, getRequestMillis(cursor), retentionMillis));
     }
+    if (fetchedRange != null) {
+      fetchedRange.addBatches(leader, data);
+    }
+    sampleResponse(cursor, data, retentionMillis);
+  }
+
+  /** Like {@link #checkResponse}, but accepts every gap. */
+  void sampleResponse(
+      PartitionCursor cursor, FetchResponseData.PartitionData data, long retentionMillis) {
+    addMissingSample(cursor, retentionMillis);
     if (data.lastStableOffset() >= cursor.offset) {
-      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - cursor.requestNanos);
-      long timeMillis = System.currentTimeMillis() - elapsedMillis;
-      long retentionMillis = retention.fetchMillis(client);
+      long timeMillis = getRequestMillis(cursor);
       if (getFirstSample() == null) {
         addSample(new EndSample(cursor.offset, timeMillis, retentionMillis));
       }
       addSample(new EndSample(data.lastStableOffset(), timeMillis, retentionMillis));
     }
+  }
+
+  /** A position of release 0.2.0 can have any age. */
+  private void addMissingSample(PartitionCursor cursor, long retentionMillis) {
+    if (getFirstSample() == null && cursor.identity.lastBatch() != null) {
+      addSample(new EndSample(cursor.offset, UNKNOWN_TIME_MILLIS, retentionMillis));
+    }
+  }
+
+  private static long getRequestMillis(PartitionCursor cursor) {
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - cursor.requestNanos);
+    return System.currentTimeMillis() - elapsedMillis;
   }
 
   /**
@@ -113,27 +153,22 @@ final class TombstoneExpiry {
       PartitionCursor cursor,
       FetchResponseData.PartitionData data)
       throws IOException {
-    if (describeFetchedGap(client, retention, cursor, data) instanceof String gap) {
-      return gap;
+    Gap gap = findFetchedGap(retention.topic, cursor, data);
+    if (gap == null && getFirstSample() instanceof EndSample sample) {
+      gap =
+          new Gap(sample, "compaction may have removed unread records of topic=" + retention.topic);
     }
-    EndSample sample = getFirstSample();
-    return sample == null
-        ? null
-        : describeExpiry(
-            client,
-            retention,
-            cursor.partition,
-            sample,
-            "compaction may have removed unread records of topic=" + retention.topic);
+    if (gap != null
+        && findRefusal(client, retention, cursor.partition, gap.sample)
+            instanceof EndSample expired) {
+      retention.refusals.storeRefusal(client, cursor.partition, expired);
+      return describeExpiry(gap, expired);
+    }
+    return null;
   }
 
-  /** Returns null unless {@code data} has a gap that may have held an expired tombstone. */
-  private @Nullable String describeFetchedGap(
-      BrokerClient client,
-      TombstoneRetention retention,
-      PartitionCursor cursor,
-      FetchResponseData.PartitionData data)
-      throws IOException {
+  private @Nullable Gap findFetchedGap(
+      String topic, PartitionCursor cursor, FetchResponseData.PartitionData data) {
     long nextOffset = cursor.offset;
     for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
       if (nextOffset >= cursor.endOffset) {
@@ -144,13 +179,10 @@ final class TombstoneExpiry {
       EndSample sample = findSample(nextOffset, Math.min(gapEndOffset, cursor.endOffset));
       if (sample != null) {
         // No later gap is older.
-        return describeExpiry(
-            client,
-            retention,
-            cursor.partition,
+        return new Gap(
             sample,
             "compaction has removed unread records at or after offset=%d of topic=%s partition=%d"
-                .formatted(nextOffset, retention.topic, cursor.partition));
+                .formatted(nextOffset, topic, cursor.partition));
       }
       nextOffset = Math.max(nextOffset, batch.nextOffset());
     }
@@ -179,12 +211,9 @@ final class TombstoneExpiry {
     return result;
   }
 
-  private @Nullable String describeExpiry(
-      BrokerClient client,
-      TombstoneRetention retention,
-      int partition,
-      EndSample sample,
-      String gap)
+  /** Returns the refusal to store, or null if {@code sample} is within the retention. */
+  private @Nullable EndSample findRefusal(
+      BrokerClient client, TombstoneRetention retention, int partition, EndSample sample)
       throws IOException {
     // The cleaner may have run under any of the settings.
     long minRetentionMillis = Math.min(sample.retentionMillis(), retention.fetchMillis(client));
@@ -200,14 +229,17 @@ final class TombstoneExpiry {
     if (System.currentTimeMillis() - sample.timeMillis() <= minRetentionMillis) {
       return null;
     }
-    retention.refusals.storeRefusal(
-        client, partition, new EndSample(sample.offset(), refusedMillis, minRetentionMillis));
-    return "%s. They may have been unread since %s, more than delete.retention.ms=%d ago, so a tombstone among them may have expired. That setting must exceed the job's first read, and its longest stop or lag"
+    return new EndSample(sample.offset(), refusedMillis, minRetentionMillis);
+  }
+
+  private static String describeExpiry(Gap gap, EndSample expired) {
+    EndSample sample = gap.sample;
+    return "%s. They may have been unread since %s, more than delete.retention.ms=%d ago, so a tombstone among them may have expired. That setting must exceed the job's first read, and its longest stop or lag, so raise it before the repair"
         .formatted(
-            gap,
+            gap.description,
             sample.timeMillis() == UNKNOWN_TIME_MILLIS
                 ? "an unknown time"
                 : Instant.ofEpochMilli(sample.timeMillis()),
-            minRetentionMillis);
+            expired.retentionMillis());
   }
 }

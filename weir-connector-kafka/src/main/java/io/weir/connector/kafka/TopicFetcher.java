@@ -477,7 +477,11 @@ final class TopicFetcher {
         return;
       }
       if (readsTombstones) {
-        cursor.tombstoneExpiry.checkResponse(client, retention, cursor, data);
+        cursor.tombstoneExpiry.checkResponse(
+            client, layout.leaders().get(cursor.partition), retention, cursor, data);
+      } else {
+        // An update may add a key decoder, which then applies the retention of that time.
+        cursor.tombstoneExpiry.sampleResponse(cursor, data, Long.MAX_VALUE);
       }
       fetched = cursor.acceptData(data);
     } catch (CorruptRecordException exception) {

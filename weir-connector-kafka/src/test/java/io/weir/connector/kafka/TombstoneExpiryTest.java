@@ -2,6 +2,7 @@ package io.weir.connector.kafka;
 
 import static io.weir.connector.kafka.FakeBroker.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.connector.InvalidPositionException;
@@ -189,20 +190,48 @@ final class TombstoneExpiryTest {
   @Test
   void continuesFromAnIdentityWithoutASample() throws Exception {
     identity = PartitionIdentity.parseText(FakeBroker.TOPIC_ID + " 0 0 0 1 0 0 0 weir-reader");
-    broker.batches = offset -> createBatch(offset, 0);
 
-    assertThat(readValues(source, 3)).containsExactly("1", "2", "3");
+    assertThat(readValues(source, 2)).containsExactly("1", "3");
+  }
+
+  /** Offset 2 may have had a tombstone for the key of offset 0. */
+  @Test
+  void refusesAGapAfterAnIdentityWithoutASample() throws Exception {
+    identity = readBeforeCompaction(source).withEndSample(null);
+
+    assertThatThrownBy(this::readAfterCompaction)
+        .isInstanceOf(InvalidPositionException.class)
+        .hasMessageContainingAll("an unknown time", "delete.retention.ms=" + RETENTION_MILLIS);
+  }
+
+  /** Offset 3 has overwritten offsets 0 and 2. */
+  @Test
+  @ExpectedFailure("false-tombstone-expiry")
+  void continuesWithoutASampleAfterAReadValueWasOverwritten() throws Exception {
+    identity = readBeforeCompaction(source).withEndSample(null);
+
+    assertThatCode(this::readAfterCompaction).doesNotThrowAnyException();
   }
 
   @Test
-  void refusesAGapAfterAnIdentityWithoutASample() {
-    identity = identity.withEndSample(null);
+  void continuesAfterAnUpdateAddsAKeyDecoder() throws Exception {
+    identity = readBeforeCompaction(plainSource);
 
-    assertRefusal();
+    assertThat(readAfterCompaction()).containsExactly("3");
+  }
+
+  @Test
+  void refusesAnExpiredGapAfterAnUpdateAddsAKeyDecoder() throws Exception {
+    identity = readBeforeCompaction(plainSource);
+    advanceTime(2 * RETENTION_MILLIS);
+
+    assertThatThrownBy(this::readAfterCompaction).hasMessageContaining("may have expired");
   }
 
   @Test
   void readsACompactedTopicForTheFirstTime() throws Exception {
+    setRetention(0);
+    broker.fetchByteDelay = Duration.ofMillis(1);
     try (var reader = new TestReader(source, 0)) {
       assertThat(reader.readValues(3)).containsExactly("0", "1", "3");
     }
@@ -221,8 +250,16 @@ final class TombstoneExpiryTest {
   void refusesAGapOnceAFirstReadHasOutlastedTheRetention() throws Exception {
     setRetention(1);
     broker.fetchByteDelay = Duration.ofMillis(1);
+    broker.handlers.put(
+        ApiKeys.FETCH,
+        request -> {
+          var response = broker.fetchRecords((FetchRequest) request);
+          removeEvenOffsets();
+          return response;
+        });
     try (var reader = new TestReader(source, 0)) {
-      assertThatThrownBy(() -> reader.readValues(3)).hasMessageContaining("delete.retention.ms=1 ");
+      assertThatThrownBy(() -> reader.readValues(3))
+          .hasMessageContainingAll("delete.retention.ms=1 ", "raise it before the repair");
     }
   }
 
@@ -288,6 +325,30 @@ final class TombstoneExpiryTest {
       assertThat(sample.timeMillis()).isBetween(position - lag / 10, position);
       assertThat(expiry.getFirstSample()).isEqualTo(sample);
     }
+  }
+
+  /** Returns the identity at offset 2. */
+  private PartitionIdentity readBeforeCompaction(KafkaSource<String> firstSource) throws Exception {
+    broker.setRecordCount(2);
+    String text;
+    try (var reader = new TestReader(firstSource, 0)) {
+      reader.readValues(2);
+      text = reader.reader.getLogIdentity(0);
+    }
+    removeEvenOffsets();
+    broker.setRecordCount(4);
+    return PartitionIdentity.parseText(text);
+  }
+
+  private List<String> readAfterCompaction() throws Exception {
+    try (var reader = new TestReader(source)) {
+      reader.restorePartition(2, identity.formatText());
+      return reader.readValues(1);
+    }
+  }
+
+  private void removeEvenOffsets() {
+    broker.batches = offset -> offset % 2 == 0 ? null : createBatch(offset, 0);
   }
 
   private void assertRefusal() {

@@ -248,6 +248,28 @@ final class HeldVersionsTest {
     }
   }
 
+  @Test
+  void publishesTheSuccessorsOfACorrectlyDatedRecord() {
+    assertPublicationAfterRecordAt(30_000);
+  }
+
+  @Test
+  @ExpectedFailure("misdated-record-blocks-ordered-output")
+  void publishesTheSuccessorsOfARecordWithAWrongYear() {
+    assertPublicationAfterRecordAt(24 * 365 * HOUR);
+  }
+
+  private static void assertPublicationAfterRecordAt(long millis) {
+    try (var driver = createDriver(EVENT_TIME)) {
+      for (int second = 0; second < 60; second++) {
+        long time = START + (second == 30 ? millis : 1000L * second);
+        driver.pipeInputAt("events", 0, time, new Event("key", time, ""));
+      }
+      LongStream.range(0, 90).forEach(second -> pipeVersion(driver, "other", 1000 * second, ""));
+      assertThat(driver.readOutput("results", String.class)).hasSize(60);
+    }
+  }
+
   /** Returns a driver whose versions have the log time {@link #START}. */
   private static JobTestDriver createDriver(EventTime<Event> eventTime) {
     var driver =

@@ -17,7 +17,7 @@ Kafka starts a tombstone's retention when it removes the key's earlier values. I
 A position of 0.2.0 has no sample, and counts as expired. A repair accepts the log as it is, and starts a first read.
 
 **Test.** `TombstoneExpiryTest`; for the second fix, `refusesAGapOnceAFirstReadHasOutlastedTheRetention`, `refusesAGapThatAppearsDuringALongFirstRead` and `refusesAGapAfterAnIdentityWithoutASample`.
-Two earlier tests asserted the exemption, and now read within the retention or without a gap. With a real broker, a first read that was stopped until the expiry joined the deleted key before the fix, and fails after it.
+That fix also [stopped correct jobs](bug-false-tombstone-expiry.md). With a real broker, a first read that was stopped until the expiry joined the deleted key before the fix, and fails after it.
 
 **Cost.** Two more numbers in such a source's identities, and one `DescribeConfigs` request for a fetch with a new gap.
 A first read, a stop or a lag above `delete.retention.ms` needs `accept-log` even if compaction has removed only overwritten values. So does an upgrade from 0.2.0 with compacted, unread offsets.

@@ -173,6 +173,11 @@ final class FakeBroker implements AutoCloseable {
         Socket socket = server.accept();
         socket.setTcpNoDelay(true);
         sockets.add(socket);
+        if (server.isClosed()) {
+          // close() may have iterated over the sockets before this one was added.
+          socket.close();
+          return;
+        }
         Thread.ofPlatform().daemon().start(() -> serveConnection(socket));
       }
     } catch (IOException _) {

@@ -47,6 +47,9 @@ final class StoredTimeJumps {
   private final List<Integer> restoredUntimedPartitions;
   private final Map<Integer, TimeJumpFilter.Evidence> restoredEvidence = new TreeMap<>();
 
+  /** True for the runs of 0.1.0 and 0.2.0, which have no provisional time. */
+  private final boolean lacksEvidence;
+
   /** A task cannot emit while it is being built, so these wait for its first poll. */
   private final List<Run> restoredRuns = new ArrayList<>();
 
@@ -66,9 +69,9 @@ final class StoredTimeJumps {
             .flatMap(section -> section.value().partitions().stream())
             .filter(ownsPartition::test)
             .toList();
-    restored
-        .readSections(EVIDENCE_SECTION, EvidenceState.class)
-        .forEach(section -> restoredEvidence.putAll(section.value().partitions()));
+    var evidenceSections = restored.readSections(EVIDENCE_SECTION, EvidenceState.class);
+    lacksEvidence = evidenceSections.isEmpty();
+    evidenceSections.forEach(section -> restoredEvidence.putAll(section.value().partitions()));
     restoredEvidence.keySet().removeIf(partition -> !ownsPartition.test(partition));
     for (RestoredState.Section<State> section : restored.readSections(SECTION, State.class)) {
       String schema = section.value().schema();
@@ -104,6 +107,14 @@ final class StoredTimeJumps {
         index -> getPartition.apply(index).mayHaveEarlierTime = false);
     restoredEvidence.forEach(
         (partition, evidence) -> getPartition.apply(partition).jumps.restoreEvidence(evidence));
+    if (lacksEvidence) {
+      // A copy in another region may read the same records only now, and must decide alike.
+      for (Run run : restoredRuns) {
+        TimeJumpFilter filter = getPartition.apply(run.partition()).jumps;
+        run.entries()
+            .forEach(entry -> filter.updateProvisionalTime(entry.time(), /* heartbeat= */ false));
+      }
+    }
   }
 
   /**
@@ -162,14 +173,14 @@ final class StoredTimeJumps {
     var evidence = new TreeMap<Integer, TimeJumpFilter.Evidence>();
     partitions.forEach(partition -> evidence.put(partition.index, partition.jumps.getEvidence()));
     evidence.values().removeIf(TimeJumpFilter.Evidence.NONE::equals);
-    if (!evidence.isEmpty()) {
-      snapshot.putSection(EVIDENCE_SECTION, EvidenceState.class, new EvidenceState(evidence));
-    }
     var runs = new ArrayList<>(restoredRuns);
     for (SourcePartition partition : partitions) {
       if (!partition.jumps.getRun().isEmpty()) {
         runs.add(new Run(partition.index, partition.jumps.getRun()));
       }
+    }
+    if (!evidence.isEmpty() || !runs.isEmpty()) {
+      snapshot.putSection(EVIDENCE_SECTION, EvidenceState.class, new EvidenceState(evidence));
     }
     if (!runs.isEmpty()) {
       boolean hasValues =

@@ -256,8 +256,17 @@ final class TimeJumpFilter {
   void addRecord(Entry entry, boolean heartbeat) {
     updateSharedClock();
     addEntry(entry);
-    if (isJump(entry.time()) && !run.isEmpty() && needsNoSuccessor(entry.time(), heartbeat)) {
-      provisionalTime = Math.max(provisionalTime, partition.clampTime(entry.time()));
+    if (!run.isEmpty()) {
+      updateProvisionalTime(entry.time(), heartbeat);
+    }
+  }
+
+  /**
+   * Takes the {@code time} of the run's next entry, which may be a jump that needs no successor.
+   */
+  void updateProvisionalTime(long time, boolean heartbeat) {
+    if (isJump(time) && needsNoSuccessor(time, heartbeat)) {
+      provisionalTime = Math.max(provisionalTime, partition.clampTime(time));
     }
   }
 

@@ -5,5 +5,5 @@
 - **Cause.** `CsvHeader` prefers a later row to the title only if that row matches two components. Its check for a changed delimiter skips a row that contains the first delimiter.
 - **Fix.** A single name is a title if the next row has the required names and any further one. A row that starts with a number in an unnamed column stays a record. The check for a changed delimiter also covers a row whose first cell contains another one.
 - **No fix is possible** for `Time, UTC;meter;note`, whose first name contains the first delimiter. It has the shape of the valid record `M1,a;meter;note`, which `readsAValueThatListsTheColumnNames` requires. The expected failure is `failsAtAFurtherHeaderWhoseFirstNameContainsTheFirstDelimiter`.
-- **Cost.** In a file of one column, an unquoted first value such as `meter;x` is taken for the header.
+- **Cost.** In a file of one column, an unquoted first value such as `meter;x` [is refused](bug-csv-first-row-taken-for-header.md).
 - **Test.** `AmbiguousCsvTest.skipsATitleThatNamesTheOnlyMatchedColumn`, `findsTheDelimiterOfAHeaderWithOneRequiredColumn` and `failsAtAFurtherHeaderWithAnotherDelimiter`

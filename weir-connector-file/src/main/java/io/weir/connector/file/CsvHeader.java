@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,23 +75,53 @@ record CsvHeader(
 
   /**
    * Returns the next row that is not empty if it is a header with several names and this one has a
-   * single name, which is then a title. Otherwise returns this header.
+   * single name, which is then a title. Otherwise returns this header. Throws if that row can also
+   * be a record.
    */
-  private CsvHeader skipTitle(List<List<CsvRows.Row>> splits) {
+  private CsvHeader skipTitle(List<List<CsvRows.Row>> splits) throws IOException {
     if (countNames() > 1) {
       return this;
     }
     var candidates = new ArrayList<CsvHeader>();
     for (int index = 0; index < splits.size(); index++) {
       char otherDelimiter = DELIMITERS.get(index);
-      splits.get(index).stream()
-          .filter(row -> row.end() > end && (row.error() != null || row.countUsedCells() > 0))
-          .findFirst()
+      findNextRow(splits.get(index))
           .map(row -> matchColumns(otherDelimiter, row.end(), List.of(row.cells()), columns))
           .filter(this::isTitleOf)
           .ifPresent(candidates::add);
     }
-    return candidates.stream().max(MATCH_ORDER).orElse(this);
+    CsvHeader next = candidates.stream().max(MATCH_ORDER).orElse(null);
+    if (next == null) {
+      return this;
+    }
+    if (findNextRow(splits.get(DELIMITERS.indexOf(delimiter)))
+        .filter(row -> mayBeRecord(row, next))
+        .isPresent()) {
+      throw new IOException(
+          "the row %s can be the header or the first record: if it is the header, remove the title above it; otherwise %s"
+              .formatted(
+                  CellParser.quoteCell(String.join(String.valueOf(next.delimiter), next.cells)),
+                  next.delimiter == delimiter ? "name the first column" : "quote its value"));
+    }
+    return next;
+  }
+
+  private Optional<CsvRows.Row> findNextRow(List<CsvRows.Row> rows) {
+    return rows.stream()
+        .filter(row -> row.end() > end && (row.error() != null || row.countUsedCells() > 0))
+        .findFirst();
+  }
+
+  /** {@code row} is the line of {@code next}, split at this header's delimiter. */
+  private boolean mayBeRecord(CsvRows.Row row, CsvHeader next) {
+    int cellIndex = Collections.max(cellIndexes);
+    boolean hasIndexColumn = cellIndex == cells.size() - 1 && cellIndexes.equals(next.cellIndexes);
+    return next.countMatches() == 1
+        && columns.get(cellIndexes.indexOf(cellIndex)).type() == String.class
+        && row.error() == null
+        && row.countUsedCells() > cellIndex
+        && row.countUsedCells() <= cells.size()
+        && (next.delimiter != delimiter || hasIndexColumn);
   }
 
   private boolean isTitleOf(CsvHeader next) {

@@ -139,6 +139,15 @@ class AmbiguousCsvTest {
   }
 
   @Test
+  @ExpectedFailure("csv-valid-rows-rejected")
+  void readsRowsWithOnePaddedValueThatEndInADelimiter() throws IOException {
+    String text = "amount,shop,note\n15,Oslo, paid,\n25,Turku, open,\n";
+
+    assertThat(readText(text, Order.class).listValues())
+        .containsExactly(new Order("Oslo", 15, "paid"), new Order("Turku", 25, "open"));
+  }
+
+  @Test
   void followsAFirstRowWithUniformOrQuotedSpaces() throws IOException {
     assertThat(followFirstRow("a, b, c,")).containsExactly(new Change("a", "b", "c"));
     assertThat(followFirstRow("a,\"b, d\",c, ")).containsExactly(new Change("a", "b, d", "c"));
@@ -232,7 +241,9 @@ class AmbiguousCsvTest {
         "meter|\tother\nM1|\t1\n",
         "Meter;;\n;;\nother;meter;note\n1;M1;\n",
         "Meter\n\nnote;meter\n;M1\n",
-        "Meter\nmeter;value\nM1;5\n",
+        "Meter\nmeter,value\nM1,5\n",
+        "Meter\nmeter;Time, UTC\nM1;5\n",
+        ";Meter;\nNo;Meter;Value\n1;M1;5\n",
         "Meter;;\nMeter;2026;2027\nM1;5;6\n"
       })
   void findsTheDelimiterOfAHeaderWithOneRequiredColumn(String text) throws IOException {
@@ -259,6 +270,28 @@ class AmbiguousCsvTest {
   void skipsATitleThatNamesTheOnlyMatchedColumn() throws IOException {
     assertThat(readText("Meter;;\nNo;Meter;Value\n1;M1;5\n", Device.class).listValues())
         .containsExactly(new Device("M1", null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "meter\nGas|Meter|2021\nGas|Valve|2021\n",
+        "Meter\nmeter;value\nM1;5\n",
+        ",meter\na,meter\nb,x\n"
+      })
+  void refusesASecondRowThatCanBeTheHeaderOrARecord(String text) {
+    assertThatThrownBy(() -> readText(text, Device.class))
+        .hasMessageContaining("can be the header or the first record");
+  }
+
+  @Test
+  void readsASecondRowThatHasOneReading() throws IOException {
+    assertThat(readText("word\n\"a|Word\"\nb|c\n", Word.class).listValues())
+        .containsExactly(new Word("a|Word"), new Word("b|c"));
+    assertThat(readText("index,word\na,word\nb,x\n", Word.class).listValues())
+        .containsExactly(new Word("word"), new Word("x"));
+    assertThat(readText("ID\nid;value\n1;5\n", Imported.class).listValues())
+        .containsExactly(new Imported(1, null));
   }
 
   @Test

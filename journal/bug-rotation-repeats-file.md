@@ -6,5 +6,5 @@
 - **Fix.** A task reads a new file only after its next snapshot. One checkpoint is in flight at a time, so the former owner's snapshot of the checkpoint with those rows follows the rotation, and fails. A source that regions share already waited for a commit.
 - **Insufficient.** Each reader keeps the size, file key and tail checksum of all listed files, and fails at a new file that has the earlier content of a replaced one. That names both files, but misses a rotation of content that its own listings never saw.
 - **Rejected.** File keys alone miss a copy and truncation, and file systems reuse them.
-- **Test.** `ChangedInputTest.commitsNoRowOfAFileThatIsRotatedBetweenTwoSnapshots` and `ChangedFileTest.refusesARotatedFileOfAnotherTask`
+- **Test.** `ChangedInputTest.commitsNoRowOfAFileThatIsRotatedBetweenTwoSnapshots`, `commitsNoRowOfAFileThatIsRenamedBetweenTwoSnapshots` and `ChangedFileTest.refusesARotatedFileOfAnotherTask`
 - **Cost.** With several source tasks, the first rows of a new file are published one checkpoint later. At each new file, and otherwise up to twice a second, each task gets the attributes of all files and reads 2 KiB of the changed ones.

@@ -1,5 +1,6 @@
 package io.weir.simulation;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.Graph;
@@ -24,14 +25,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Changes an input file at a time at which no checkpoint can show the change. */
 final class ChangedInputTest {
-  record Row(int id) {}
+  record Row(int id, @Nullable String note) {}
 
   private static final FileFormat<Row> FORMAT = FileFormat.ofCsv(Row.class);
+  private static final String START_ERROR = "the source has an invalid parameter";
 
   @TempDir Path directory;
   @TempDir Path inputDirectory;
@@ -43,6 +46,14 @@ final class ChangedInputTest {
   private SimulatedCluster cluster;
   private boolean storesFinishedIdentity = true;
   private int partitionCount;
+  private boolean failsAtStart;
+  private Source<Row> updatedSource;
+  private boolean pausesReaders;
+
+  /** While true, the reader of partition 0 does not list the directory. */
+  private boolean delaysFirstListing;
+
+  private SourceReader<Row> delayedReader;
 
   /** The snapshots of partition 1 up to this count behave as if they preceded the rotation. */
   private int staleSnapshotCount;
@@ -51,16 +62,35 @@ final class ChangedInputTest {
 
   @SeededTest(seedCount = 3)
   void commitsNoRowOfAFileThatIsRotatedBetweenTwoSnapshots(long seed) throws IOException {
+    checkRotation(seed, /* renames= */ false);
+  }
+
+  @SeededTest(seedCount = 3)
+  void commitsNoRowOfAFileThatIsRenamedBetweenTwoSnapshots(long seed) throws IOException {
+    checkRotation(seed, /* renames= */ true);
+  }
+
+  private void checkRotation(long seed, boolean renames) throws IOException {
     Files.writeString(inputDirectory.resolve("a.csv"), "id\n0\n");
     Path file = Files.createFile(inputDirectory.resolve("b.csv"));
+    // An earlier listing would detect the rename by the file key.
+    delaysFirstListing = renames;
     startJob(seed, FileSource.followFiles(inputDirectory, FORMAT));
-    waitForRow(0);
+    if (!renames) {
+      waitForRow(0);
+    }
     Files.writeString(file, "id\n1\n");
     waitForRow(1);
 
     staleSnapshotCount = snapshotCounts[0] + 1;
-    Files.copy(file, inputDirectory.resolve("b.csv.1"));
+    Path rotatedFile = inputDirectory.resolve("b.csv.1");
+    var _ = renames ? Files.move(file, rotatedFile) : Files.copy(file, rotatedFile);
     Files.writeString(file, "");
+    delaysFirstListing = false;
+    if (renames) {
+      delayedReader.addPartition(0, SourceReader.EARLIEST_OFFSET);
+      expected.addLine("row/0", "row/0", 0);
+    }
     partitionCount = 3;
     wakeUps.forEach(Runnable::run);
 
@@ -100,6 +130,85 @@ final class ChangedInputTest {
     assertThat(updateJob()).isTrue();
   }
 
+  @SeededTest(seedCount = 2)
+  void keepsTheInitialSizeInAnUpdateOfAJobWithoutACheckpoint(long seed) throws IOException {
+    updateAfterFailedStartAndTruncation(seed, inputDirectory);
+
+    // The sink fails the test if it publishes a row of the truncated file.
+    waitUntil(
+        () ->
+            cluster
+                .getLastRecord()
+                .errors()
+                .toString()
+                .contains("was truncated from 7 to sizeBytes=5"));
+  }
+
+  @SeededTest(seedCount = 2)
+  void updatesAJobWithoutACheckpointToAShorterFileOfTheSameName(long seed) throws IOException {
+    Path otherDirectory = Files.createDirectory(inputDirectory.resolve("_other"));
+    Files.writeString(otherDirectory.resolve("a.csv"), "id\n2\n");
+    updateAfterFailedStartAndTruncation(seed, otherDirectory);
+
+    waitForRow(2);
+  }
+
+  private void updateAfterFailedStartAndTruncation(long seed, Path updatedDirectory)
+      throws IOException {
+    Path file = Files.writeString(inputDirectory.resolve("a.csv"), "id\n0\n1\n");
+    failsAtStart = true;
+    startJob(seed, FileSource.readOnce(inputDirectory, FORMAT));
+    cluster.expectedErrors.add(START_ERROR);
+    waitUntil(() -> findFailure().contains(START_ERROR));
+    Files.writeString(file, "id\n0\n");
+    updatedSource = FileSource.readOnce(updatedDirectory, FORMAT);
+    var parameters = Map.of("updated", "true");
+    var _ =
+        cluster.callLeader(
+            leader -> leader.updateJob("job", spec -> spec.withParameters(parameters)));
+  }
+
+  @SeededTest(seedCount = 2)
+  void skipsTheBacklogAfterASkippedQuote(long seed) throws IOException {
+    String prefix = "id\n0\n\"1\n";
+    Path file = Files.writeString(inputDirectory.resolve("a.csv"), prefix + "2\n");
+    startJob(seed, FileSource.followFiles(inputDirectory, FORMAT));
+    waitForRow(0);
+    repairSource(Repair.Action.SET_POSITION, (long) prefix.length());
+    waitForRow(2);
+
+    pausesReaders = true;
+    Files.writeString(file, "3\n", APPEND);
+    repairSource(Repair.Action.SET_POSITION, Repair.LATEST_OFFSET);
+    Files.writeString(file, "\"4\"\n", APPEND);
+
+    // The sink fails the test if it publishes row 2 again, or row 3.
+    waitForRow(4);
+  }
+
+  @SeededTest(seedCount = 2)
+  void acceptsTheAdvisedRepairOfAFurtherCsvHeader(long seed) throws IOException {
+    String firstPart = "id,note\n0,a\n";
+    String secondPart = "note,id\nb,1\n";
+    Path file = Files.writeString(inputDirectory.resolve("a.csv"), firstPart + secondPart);
+    startJob(seed, FileSource.followFiles(inputDirectory, FORMAT));
+    cluster.expectedErrors.add("a further header");
+    expected.addLine("row/0", "row/0", 0);
+    waitUntil(() -> !findFailure().isEmpty());
+    assertThat(findFailure()).contains("a file of their own", "accept-log");
+
+    Files.writeString(file, firstPart);
+    Files.writeString(inputDirectory.resolve("b.csv"), secondPart);
+    partitionCount = 2;
+    repairSource(Repair.Action.ACCEPT_LOG, null);
+
+    // The sink fails the test if it publishes a row twice.
+    waitForRow(1);
+    Files.writeString(file, "2,c\n", APPEND);
+    waitForRow(2);
+    assertThat(updateJob()).isTrue();
+  }
+
   @Test
   @ExpectedFailure("finished-file-replaced")
   void failsAtAFinishedFileThatWasReplacedBeforeTheUpgrade() throws IOException {
@@ -128,8 +237,9 @@ final class ChangedInputTest {
 
                   @Override
                   public void buildGraph(Graph graph, Parameters parameters) {
+                    boolean updated = parameters.getString("updated", "false").equals("true");
                     graph
-                        .readFrom("files", wrapSource(source))
+                        .readFrom("files", wrapSource(updated ? updatedSource : source))
                         .map(String.class, row -> "row/" + row.id())
                         .union(
                             graph
@@ -155,6 +265,9 @@ final class ChangedInputTest {
             switch (method.getName()) {
               case "withOtherSources" -> proxy;
               case "createReader" -> {
+                if (failsAtStart && !source.equals(updatedSource)) {
+                  throw new IllegalStateException(START_ERROR);
+                }
                 wakeUps.add((Runnable) arguments[1]);
                 var context = (ConnectorContext) arguments[0];
                 yield wrapReader(source.createReader(context, () -> {}));
@@ -169,12 +282,23 @@ final class ChangedInputTest {
         SourceReader.class,
         (_, method, arguments) ->
             switch (method.getName()) {
+              case "getPartitionName" ->
+                  delaysFirstListing && arguments[0].equals(0)
+                      ? "a.csv"
+                      : invokeMethod(reader, method, arguments);
+              case "hasUnreadRecords" ->
+                  !delaysFirstListing && (Boolean) invokeMethod(reader, method, arguments);
               case "addPartition", "restorePartition" -> {
                 partitions.add(arguments[0]);
+                if (delaysFirstListing && arguments[0].equals(0)) {
+                  delayedReader = reader;
+                  yield null;
+                }
                 yield invokeMethod(reader, method, arguments);
               }
               case "pollRecords" -> {
-                if (partitions.contains(1) && staleSnapshotCount > 0) {
+                if (pausesReaders
+                    || (partitions.contains(1) ? staleSnapshotCount > 0 : delaysFirstListing)) {
                   yield false;
                 }
                 ((SourceOutput<?>) arguments[0]).updatePartitionCount(partitionCount);
@@ -190,7 +314,7 @@ final class ChangedInputTest {
   private String getLogIdentity(SourceReader<Row> reader, int partition) throws IOException {
     snapshotCounts[partition]++;
     if (partition != 1) {
-      return reader.getLogIdentity(partition);
+      return delaysFirstListing ? "" : reader.getLogIdentity(partition);
     }
     if (snapshotCounts[partition] > staleSnapshotCount) {
       staleIdentity = reader.getLogIdentity(partition);
@@ -233,7 +357,21 @@ final class ChangedInputTest {
         .orElse("");
   }
 
+  /** Applies a repair to partition 0. The readers pause until {@link #waitForRow}. */
+  private void repairSource(Repair.Action action, @Nullable Long offset) {
+    pausesReaders = true;
+    var repair = new Repair(0, action, "files", 0, offset, null);
+    var result = cluster.callLeader(leader -> leader.repairJob("job", repair));
+    waitUntil(result::isDone);
+    assertThat(result).isCompleted();
+    int itemId = log.appendItem(0).id();
+    expected.addLine("item/" + itemId, "item", itemId);
+    int snapshotCount = snapshotCounts[0];
+    waitUntil(() -> snapshotCounts[0] > snapshotCount);
+  }
+
   private void waitForRow(int id) {
+    pausesReaders = false;
     expected.addLine("row/" + id, "row/" + id, 0);
     wakeUps.forEach(Runnable::run);
     waitUntil(expected::isComplete);

@@ -1,8 +1,10 @@
 package io.weir.api.connector;
 
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** A replayable log with numbered partitions. Constructing one performs no I/O. */
@@ -68,18 +70,24 @@ public interface Source<T> {
   /**
    * Returns the position that skips the backlog of {@code partition}. It differs from {@code
    * endOffset}, a result of {@link #fetchOffsetRange}, if that lies inside a record. May block.
+   *
+   * @param nextOffset the present position, which is a boundary unless the log was replaced
+   * @param logIdentity the {@link SourceReader#getLogIdentity} of that position, or ""
    */
-  default long findRecordBoundary(int partition, long endOffset) throws IOException {
+  default long findRecordBoundary(
+      int partition, long nextOffset, String logIdentity, long endOffset) throws IOException {
     return endOffset;
   }
 
   /**
-   * Returns the {@link SourceReader#getLogIdentity} of every partition before its first read, or an
-   * empty list. A partition is restored with it until a checkpoint has its position. Called when
-   * the source is first planned; may block.
+   * Returns the {@link SourceReader#getLogIdentity} of every partition before its first read, in
+   * partition order, or an empty map. Each key names the partition's log, such as a file's path, so
+   * that an update without a checkpoint keeps the identities of the same logs. A partition is
+   * restored with it until a checkpoint has its position. Called when the source is first planned;
+   * may block.
    */
-  default List<String> fetchInitialIdentities() throws IOException {
-    return List.of();
+  default SequencedMap<String, String> fetchInitialIdentities() throws IOException {
+    return new LinkedHashMap<>();
   }
 
   /**

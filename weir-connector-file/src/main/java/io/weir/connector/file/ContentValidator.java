@@ -111,6 +111,14 @@ final class ContentValidator {
     return checkVersion().sizeBytes();
   }
 
+  /** Returns true if the file still has the last bytes that were read. */
+  boolean hasReadTail() throws IOException {
+    int tailLength = expected.getTailLength();
+    return file.fetchSize() >= expected.length()
+        && ReadPrefix.computeChecksum(file.readBytes(expected.length() - tailLength, tailLength))
+            == expected.tailChecksum();
+  }
+
   static Version fetchVersion(Path path) throws IOException {
     var attributes = Files.readAttributes(path, BasicFileAttributes.class);
     return new Version(attributes.fileKey(), attributes.size(), attributes.lastModifiedTime());
@@ -120,9 +128,7 @@ final class ContentValidator {
     Version current = fetchVersion(file.path);
     if (!current.equals(checkedVersion)) {
       checkSize(current.sizeBytes(), expected.length());
-      int tailLength = expected.getTailLength();
-      if (ReadPrefix.computeChecksum(file.readBytes(expected.length() - tailLength, tailLength))
-          != expected.tailChecksum()) {
+      if (!hasReadTail()) {
         throw createMismatch();
       }
       checkEnd(current.sizeBytes());

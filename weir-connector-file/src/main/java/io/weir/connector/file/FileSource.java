@@ -9,9 +9,10 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 
 /**
  * Reads a file, or the files of a directory, that all workers see under the same absolute path.
@@ -91,7 +92,8 @@ public final class FileSource<T extends Record> implements Source<T> {
 
   /** A quoted value can span lines, so the last line break can lie inside an incomplete row. */
   @Override
-  public long findRecordBoundary(int partition, long endOffset) throws IOException {
+  public long findRecordBoundary(int partition, long nextOffset, String logIdentity, long endOffset)
+      throws IOException {
     if (!following) {
       return endOffset;
     }
@@ -103,6 +105,11 @@ public final class FileSource<T extends Record> implements Source<T> {
       // A quote that is open only because the scan starts inside a row exceeds the record limit.
       long startOffset =
           Math.max((long) textStart + parser.getHeaderLength(), endOffset - 2L * MAX_RECORD_BYTES);
+      if (nextOffset <= endOffset
+          && ContentValidator.restoreIdentity(partition, file, logIdentity).hasReadTail()) {
+        // A repair may have skipped an open quote before the position.
+        startOffset = Math.max(startOffset, nextOffset);
+      }
       return new BlockReader(file).skipRows(parser, Math.min(startOffset, endOffset), endOffset);
     } catch (FileSystemException exception) {
       throw exception;
@@ -113,10 +120,10 @@ public final class FileSource<T extends Record> implements Source<T> {
   }
 
   @Override
-  public List<String> fetchInitialIdentities() throws IOException {
-    var identities = new ArrayList<String>();
+  public SequencedMap<String, String> fetchInitialIdentities() throws IOException {
+    var identities = new LinkedHashMap<String, String>();
     for (Path file : listFiles()) {
-      identities.add(createUnreadPartition(file).getLogIdentity());
+      identities.put(file.normalize().toString(), createUnreadPartition(file).getLogIdentity());
     }
     return identities;
   }

@@ -174,7 +174,7 @@ final class ChangedFileTest {
   }
 
   @Test
-  void acceptsTheAdvisedRepairOfAFurtherCsvHeader() throws IOException {
+  void requiresAcceptLogAfterAFurtherCsvHeaderWasMoved() throws IOException {
     String firstPart = "id,note\n0,a\n";
     String secondPart = "note,id\nb,1\n";
     Path file = Files.writeString(directory.resolve("a.csv"), firstPart + secondPart);
@@ -202,16 +202,31 @@ final class ChangedFileTest {
     assertThat(csvOutput.listValues()).containsExactly(new NoteRow(0, "a"), new NoteRow(1, "b"));
   }
 
+  @Test
+  void resolvesTheLatestOffsetOfAReplacedFileWithoutThePosition() throws IOException {
+    String text = "id,note\n0,abc\n";
+    Path file = Files.writeString(directory.resolve("a.csv"), text);
+    FileSource<NoteRow> source = FileSource.followFiles(directory, FileFormat.ofCsv(NoteRow.class));
+    SourceReader<NoteRow> reader = source.createReader(TestFiles.CONTEXT, () -> {});
+    reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
+    reader.pollRecords(new RecordingOutput<>());
+    String identity = reader.getLogIdentity(0);
+    Files.writeString(file, "id,note\n1,\"an open value\n");
+
+    assertThat(source.findRecordBoundary(0, text.length(), identity, Files.size(file)))
+        .isEqualTo("id,note\n".length());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 40_000})
   void resolvesTheLatestOffsetToTheStartOfAnIncompleteRow(int rowCount) throws IOException {
     String backlog = "id,note\n" + ("0,\"" + "x".repeat(1000) + "\n\"\n").repeat(rowCount);
     Path file = Files.writeString(directory.resolve("a.csv"), backlog + "1,\"a\n");
     FileSource<NoteRow> source = FileSource.followFiles(directory, FileFormat.ofCsv(NoteRow.class));
-    assertThat(source.findRecordBoundary(0, Files.size(file))).isEqualTo(backlog.length());
+    assertThat(source.findRecordBoundary(0, 0, "", Files.size(file))).isEqualTo(backlog.length());
 
     Files.writeString(file, "2,b\"\n", APPEND);
-    assertThat(source.findRecordBoundary(0, Files.size(file))).isEqualTo(Files.size(file));
+    assertThat(source.findRecordBoundary(0, 0, "", Files.size(file))).isEqualTo(Files.size(file));
   }
 
   @Test

@@ -7,10 +7,11 @@ import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.io.Decoder;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,14 +130,18 @@ public final class KafkaSource<T> implements Source<T> {
 
   /** A partition whose leader does not answer starts at 0, so that no removal goes undetected. */
   @Override
-  public List<String> fetchInitialIdentities() throws IOException {
+  public SequencedMap<String, String> fetchInitialIdentities() throws IOException {
     try (var client = new BrokerClient(settings)) {
       TopicLayout layout = client.fetchLayout(topic);
       Map<Integer, Long> offsets = TopicMonitor.fetchStartOffsets(client, layout);
       PartitionIdentity identity = PartitionIdentity.UNKNOWN.withTopicId(layout.topicId());
-      return IntStream.range(0, layout.leaders().size())
-          .mapToObj(index -> identity.withStartOffset(offsets.getOrDefault(index, 0L)).formatText())
-          .toList();
+      var identities = new LinkedHashMap<String, String>();
+      for (int index = 0; index < layout.leaders().size(); index++) {
+        identities.put(
+            topic + "/" + layout.topicId() + "/" + index,
+            identity.withStartOffset(offsets.getOrDefault(index, 0L)).formatText());
+      }
+      return identities;
     }
   }
 

@@ -240,7 +240,8 @@ final class KafkaSourceTest {
     KafkaSource<String> source = createSource(topic);
     String storedIdentity;
     try (var reader =
-        restoreReader(topic, EARLIEST_OFFSET, source.fetchInitialIdentities().getFirst())) {
+        restoreReader(
+            topic, EARLIEST_OFFSET, source.fetchInitialIdentities().firstEntry().getValue())) {
       storedIdentity = reader.reader.getLogIdentity(0);
       assertThat(reader.readValues(2)).containsExactly("b", "c");
     }

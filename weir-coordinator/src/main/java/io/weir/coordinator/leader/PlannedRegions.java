@@ -93,7 +93,7 @@ record PlannedRegions(List<JobChange> regions, List<String> readParameterNames) 
               new JobChange(
                   spec.withParameters(parameters)
                       .withRegion(planned.jobId(), new RegionRole(name, sharedIds)),
-                  planned.plan(),
+                  previous.keepInitialIdentities(planned.plan()),
                   previous.findPlan(name)));
         });
     return new PlannedRegions(

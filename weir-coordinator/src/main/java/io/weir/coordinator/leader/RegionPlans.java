@@ -2,6 +2,7 @@ package io.weir.coordinator.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.protocol.job.InitialIdentities;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.Retention;
@@ -49,6 +50,15 @@ final class RegionPlans {
 
   @Nullable JobPlan findPlan(String regionName) {
     return plans.get(regionName);
+  }
+
+  /** See {@link InitialIdentities#keepIdentities}. */
+  JobPlan keepInitialIdentities(JobPlan plan) {
+    JobPlan result = plan;
+    for (JobPlan deployed : new TreeMap<>(deployedPlans).values()) {
+      result = InitialIdentities.keepIdentities(result, deployed);
+    }
+    return result;
   }
 
   /** Returns all state that the region {@code regionName} can take, or null if there is none. */

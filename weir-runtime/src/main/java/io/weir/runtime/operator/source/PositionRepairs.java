@@ -143,7 +143,7 @@ final class PositionRepairs {
     if (repair.action() == Repair.Action.SKIP_RECORD) {
       return skipRecord(repair, start);
     }
-    long offset = resolveOffset(repair, position);
+    long offset = resolveOffset(repair, position, start.logIdentity());
     if (repair.action() == Repair.Action.ACCEPT_LOG) {
       // The log has the same records at the same offsets, so the skipped ones stay skipped.
       String identity = offset < 0 ? source.createStartIdentity(0) : "";
@@ -217,7 +217,7 @@ final class PositionRepairs {
         new OffsetAdjustment(adjustment.offsetBase(), offsets));
   }
 
-  private long resolveOffset(Repair repair, Position position) {
+  private long resolveOffset(Repair repair, Position position, String logIdentity) {
     long requested = Objects.requireNonNullElse(repair.offset(), position.nextOffset());
     if (requested == Repair.EARLIEST_OFFSET) {
       return SourceReader.EARLIEST_OFFSET;
@@ -232,7 +232,8 @@ final class PositionRepairs {
     }
     if (requested == Repair.LATEST_OFFSET) {
       try {
-        return source.findRecordBoundary(position.partition(), range.endOffset());
+        return source.findRecordBoundary(
+            position.partition(), position.nextOffset(), logIdentity, range.endOffset());
       } catch (IOException exception) {
         throw createFetchFailure("the end of partition=" + position.partition(), exception);
       }

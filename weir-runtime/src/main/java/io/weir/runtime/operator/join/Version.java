@@ -52,6 +52,10 @@ final class Version {
     return value;
   }
 
+  int getEncodedLength() {
+    return encodedValue.length;
+  }
+
   long estimateHeapBytes() {
     return OVERHEAD_BYTES + encodedValue.length + (value == null ? 0 : estimateValueBytes());
   }

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class VersionHistory {
   private static final int MAX_SEGMENT_LENGTH = 32;
+
+  /** A segment is read whole, so it also ends with the log time at which it reaches this size. */
+  private static final int MAX_SEGMENT_BYTES = 256 << 10;
+
   private static final int MIN_PRUNING_COUNT = 4;
   private static final int OVERHEAD_BYTES = 160;
   private static final int INDEX_ENTRY_BYTES = 12;
@@ -48,14 +52,14 @@ final class VersionHistory {
     int index = findSegmentIndex(version.logTime);
     VersionSegment segment = getSegment(index);
     if (index == segmentCount - 1
-        && segment.versions.size() >= MAX_SEGMENT_LENGTH
+        && isSegmentFull(segment.versions.size(), segment.storedBytes)
         && version.logTime > segment.versions.getLast().logTime) {
       insertSegment(index + 1, List.of(version));
     } else {
       segment.addVersion(version);
       segmentBytes += version.estimateHeapBytes();
       storage.appendVersion(key, starts[index], version);
-      if (segment.storedCount % (2 * MAX_SEGMENT_LENGTH) == 0) {
+      if (isSplitDue(segment, version)) {
         splitSegment(index, segment.versions);
       }
     }
@@ -233,6 +237,20 @@ final class VersionHistory {
     segments[index] = segment;
   }
 
+  private static boolean isSegmentFull(int versionCount, long sizeBytes) {
+    return versionCount >= MAX_SEGMENT_LENGTH || sizeBytes >= MAX_SEGMENT_BYTES;
+  }
+
+  /**
+   * A large segment is due when {@code added} has raised its size past a power of two, so that one
+   * that cannot be split is not rewritten for each addition.
+   */
+  private static boolean isSplitDue(VersionSegment segment, Version added) {
+    long previousBytes = segment.storedBytes - added.getEncodedLength();
+    return segment.storedCount % (2 * MAX_SEGMENT_LENGTH) == 0
+        || Long.highestOneBit(segment.storedBytes) > Math.max(previousBytes, MAX_SEGMENT_BYTES);
+  }
+
   /** The versions of one log time stay in one segment. */
   private void splitSegment(int index, List<Version> versions) {
     int end = findSegmentEnd(versions, 0);
@@ -245,8 +263,12 @@ final class VersionHistory {
   }
 
   private static int findSegmentEnd(List<Version> versions, int start) {
-    int end = Math.min(start + MAX_SEGMENT_LENGTH, versions.size());
-    while (end < versions.size() && versions.get(end).logTime == versions.get(end - 1).logTime) {
+    int end = start;
+    long sizeBytes = 0;
+    while (end < versions.size()
+        && (!isSegmentFull(end - start, sizeBytes)
+            || versions.get(end).logTime == versions.get(end - 1).logTime)) {
+      sizeBytes += versions.get(end).getEncodedLength();
       end++;
     }
     return end;

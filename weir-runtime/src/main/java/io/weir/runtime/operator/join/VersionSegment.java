@@ -13,8 +13,12 @@ final class VersionSegment {
   /** The length of the stored list, which also has the replaced versions. */
   int storedCount;
 
+  /** The size of the encoded values in that list. */
+  long storedBytes;
+
   void addVersion(Version version) {
     storedCount++;
+    storedBytes += version.getEncodedLength();
     int index = countVersionsThrough(version.logTime);
     for (; index > 0 && versions.get(index - 1).logTime == version.logTime; index--) {
       Version other = versions.get(index - 1);

@@ -63,12 +63,13 @@ final class SessionWindowOperator extends TimerOperator {
 
   @Override
   protected boolean prefetchRecordState(long timestamp, long[] keyHashes, int count) {
-    return table.unpacked.prefetchEntries(assigner.findPane(timestamp), keyHashes, count);
+    return table.unpacked.prefetchEntries(
+        assigner.findPane(limitTimestamp(timestamp)), keyHashes, count);
   }
 
   @Override
   protected boolean processRecord(StateKey key, ByteReader value) {
-    long pane = assigner.findPane(current.timestamp);
+    long pane = assigner.findPane(limitTimestamp(current.timestamp));
     Part addition = readAddition(value);
     Part stored = readPart(pane, key);
     writePart(pane, key, stored == null ? addition : mergeParts(stored, addition));
@@ -117,11 +118,13 @@ final class SessionWindowOperator extends TimerOperator {
   private Part readAddition(ByteReader value) {
     Object accumulator = codec.readValue(value);
     long timestamp = value.getRemaining() > 0 ? value.readLong() : current.timestamp;
-    if (timestamp >= Times.END - gapMillis) {
-      throw new IllegalArgumentException(
-          "timestamp=" + timestamp + " plus session gapMillis=" + gapMillis + " overflows");
-    }
-    return new Part(current.timestamp, timestamp, accumulator);
+    return new Part(
+        Math.min(current.timestamp, Times.END - 1), limitTimestamp(timestamp), accumulator);
+  }
+
+  /** A session whose end would overflow ends at {@link Times#END}, with the input. */
+  private long limitTimestamp(long timestamp) {
+    return Math.min(timestamp, Times.END - gapMillis);
   }
 
   private long findTimerPane(long timestamp) {

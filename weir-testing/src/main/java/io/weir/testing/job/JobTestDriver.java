@@ -30,6 +30,7 @@ public final class JobTestDriver implements AutoCloseable {
   private final Map<String, InputLog> inputs = new TreeMap<>();
   private final Map<String, OutputLog> outputs = new TreeMap<>();
   private final Map<String, Integer> partitionCounts;
+  private final SavedOutputs savedOutputs;
   private final Path directory;
   private EmbeddedWorker worker;
   private boolean finished;
@@ -60,6 +61,11 @@ public final class JobTestDriver implements AutoCloseable {
       ObjectStore store) {
     this.store = store;
     this.partitionCounts = partitionCounts;
+    try {
+      savedOutputs = SavedOutputs.readFrom(store);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
     directory = TemporaryDirectories.createDirectory("weir-test-");
     try {
       worker = startWorker(job, parameters, null);
@@ -139,10 +145,15 @@ public final class JobTestDriver implements AutoCloseable {
    * Processes all input, stops the job, and writes a savepoint into the empty {@code target}. A
    * driver on that store continues at the savepoint's offsets, so the test must pipe the earlier
    * input again.
+   *
+   * @throws IllegalArgumentException if a keyed sink holds back a record whose class has no codec
    */
   public void stopWithSavepoint(ObjectStore target) throws IOException {
     runUntilIdle();
     Deployment.Base base = worker.stopAtCheckpoint();
+    var valuesBySinkId = new TreeMap<String, List<SavedOutputs.Value>>();
+    outputs.forEach((id, output) -> valuesBySinkId.put(id, output.encodeUnpublishedValues()));
+    new SavedOutputs(savedOutputs.ordersAllSinks(), valuesBySinkId).writeTo(target);
     for (String name :
         new CheckpointReferences(store, Savepoint.JOB_ID, base.checkpointId(), 1)
             .listRequiredNames()) {
@@ -163,7 +174,8 @@ public final class JobTestDriver implements AutoCloseable {
       Job job, Map<String, String> parameters, @Nullable EmbeddedWorker previous) {
     Job isolated =
         (graph, jobParameters) -> {
-          graph.setOperationInterceptor(this::replaceConnector);
+          graph.setOperationInterceptor(
+              (id, operation) -> replaceConnector(id, operation, job.getClass().getClassLoader()));
           job.buildGraph(graph, jobParameters);
           graph.setCheckpointInterval(Duration.ofMillis(50));
         };
@@ -174,14 +186,20 @@ public final class JobTestDriver implements AutoCloseable {
     }
   }
 
-  private Operation replaceConnector(String id, Operation operation) {
+  private Operation replaceConnector(String id, Operation operation, ClassLoader loader) {
     return switch (operation) {
       case Operation.Read<?> read -> replaceSource(id, read);
       case Operation.Write<?> write ->
           new Operation.Write<>(
-              outputs.computeIfAbsent(id, _ -> new OutputLog()).createSink(write.sink()));
+              outputs.computeIfAbsent(id, _ -> restoreOutput(id, loader)).createSink(write.sink()));
       default -> operation;
     };
+  }
+
+  private OutputLog restoreOutput(String id, ClassLoader loader) {
+    var output = new OutputLog(savedOutputs.ordersAllSinks());
+    output.restoreValues(savedOutputs.valuesBySinkId().getOrDefault(id, List.of()), loader);
+    return output;
   }
 
   private <T> Operation replaceSource(String id, Operation.Read<T> read) {

@@ -9,18 +9,45 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
-/** The destination that replaces a job's sink. A record travels as its index in a list. */
+/** The destination that replaces a job's sink. A record travels as its id in a map. */
 final class OutputLog {
   private static final int MAX_SHARD_COUNT = 2;
 
-  private final List<Object> encodedValues = new ArrayList<>();
+  private final Map<Integer, Object> unpublishedValues = new HashMap<>();
+  private final boolean alwaysKeyed;
   private final List<Object> unreadValues = new ArrayList<>();
   private final long[] publishedSequences = new long[MAX_SHARD_COUNT];
 
   /** The shard count that the replaced sink declares, or 0. */
   private int declaredShardCount;
+
+  /** Ids are negative, unlike those in a savepoint of 0.1.0 or 0.2.0, which lacks their values. */
+  private int lastValueId;
+
+  OutputLog() {
+    this(false);
+  }
+
+  OutputLog(boolean alwaysKeyed) {
+    this.alwaysKeyed = alwaysKeyed;
+  }
+
+  void restoreValues(List<SavedOutputs.Value> values, ClassLoader loader) {
+    for (SavedOutputs.Value value : values) {
+      unpublishedValues.put(value.id(), value.decodeValue(loader));
+      lastValueId = Math.min(lastValueId, value.id());
+    }
+  }
+
+  List<SavedOutputs.Value> encodeUnpublishedValues() {
+    return unpublishedValues.entrySet().stream()
+        .map(entry -> SavedOutputs.Value.encodeValue(entry.getKey(), entry.getValue()))
+        .toList();
+  }
 
   long getPublishedSequence() {
     return Arrays.stream(publishedSequences).sum();
@@ -75,7 +102,7 @@ final class OutputLog {
 
       @Override
       public boolean isKeyed() {
-        return original.isKeyed();
+        return alwaysKeyed || original.isKeyed();
       }
 
       @Override
@@ -83,8 +110,8 @@ final class OutputLog {
         SinkEncoder<T> encoder = original.createEncoder();
         return (value, output) -> {
           encoder.encodeRecord(value, new ByteWriter());
-          output.writeInt(encodedValues.size());
-          encodedValues.add(value);
+          output.writeInt(--lastValueId);
+          unpublishedValues.put(lastValueId, value);
           return 0;
         };
       }
@@ -135,8 +162,14 @@ final class OutputLog {
     @Override
     public void publishChunks(List<byte[]> chunks, long lastSequence) {
       for (byte[] chunk : chunks) {
-        for (var indexes = new ByteReader(chunk); indexes.getRemaining() > 0; ) {
-          unreadValues.add(encodedValues.get(indexes.readInt()));
+        for (var ids = new ByteReader(chunk); ids.getRemaining() > 0; ) {
+          int id = ids.readInt();
+          if (!unpublishedValues.containsKey(id)) {
+            throw new IllegalStateException(
+                "the savepoint lacks the output record with id=%d: write it again with this release's JobTestDriver"
+                    .formatted(id));
+          }
+          unreadValues.add(unpublishedValues.remove(id));
         }
       }
       publishedSequences[shard] = lastSequence;

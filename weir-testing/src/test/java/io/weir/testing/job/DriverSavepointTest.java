@@ -1,0 +1,56 @@
+package io.weir.testing.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.store.ObjectStore;
+import io.weir.store.MemoryStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A driver's savepoint includes the records that its sinks hold back. */
+final class DriverSavepointTest {
+  @Test
+  void restoresTheRecordsInAReorderBuffer() throws IOException {
+    checkRepeatedRestores(new HeldOutputJob(true), new MemoryStore(() -> {}));
+  }
+
+  /** The driver of 0.2.0 wrote the fixture before any input. */
+  @Test
+  void restoresAnUnkeyedSinkThatAnEarlierDriverOrdered() throws IOException {
+    checkRepeatedRestores(
+        new HeldOutputJob(false),
+        StoredFormatTest.readFixture(Path.of("src/test/resources/unkeyed-sink-0.2.0.zip")));
+  }
+
+  private static void checkRepeatedRestores(HeldOutputJob job, ObjectStore initialStore)
+      throws IOException {
+    var values = new ArrayList<String>();
+    ObjectStore store = initialStore;
+    for (int recordCount = 2; recordCount <= 3; recordCount++) {
+      try (var driver = new JobTestDriver(job, Map.of(), Map.of(), store)) {
+        HeldOutputJob.pipeRecords(driver, recordCount);
+        values.addAll(driver.readOutput("output", String.class));
+        store = new MemoryStore(() -> {});
+        driver.stopWithSavepoint(store);
+      }
+    }
+    try (var driver = new JobTestDriver(job, Map.of(), Map.of(), store)) {
+      HeldOutputJob.pipeRecords(driver, 4);
+      driver.finishInput();
+      values.addAll(driver.readOutput("output", String.class));
+    }
+    assertThat(values)
+        .containsExactlyInAnyOrder(
+            "r0 direct",
+            "r0 joined",
+            "r1 direct",
+            "r1 joined",
+            "r2 direct",
+            "r2 joined",
+            "r3 direct",
+            "r3 joined");
+  }
+}

@@ -1,5 +1,8 @@
 package io.weir.api.connector;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a destination records with a shard's output.
  *
@@ -8,9 +11,21 @@ package io.weir.api.connector;
  * @param sequence the number of that job's last published chunk, or 0
  * @param metadata from {@link ShardClaim#createMetadata} of that job's last claim
  */
-public record SinkProgress(long jobSequence, int attempt, long sequence, String metadata) {
+public record SinkProgress(
+    long jobSequence, int attempt, long sequence, @Nullable String metadata) {
+  /** Accepts null for {@code metadata}, which the stored progress of release 0.2.0 lacks. */
+  public SinkProgress {
+    metadata = Objects.requireNonNullElse(metadata, "");
+  }
+
   /** Creates progress without metadata. */
   public SinkProgress(long jobSequence, int attempt, long sequence) {
     this(jobSequence, attempt, sequence, "");
+  }
+
+  /** Returns the metadata, or "" if there is none. */
+  @Override
+  public String metadata() {
+    return Objects.requireNonNull(metadata);
   }
 }

@@ -2,7 +2,11 @@ package io.weir.runtime.operator.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.connector.SinkProgress;
+import io.weir.codec.json.Json;
+import io.weir.codec.json.JsonNaming;
 import io.weir.runtime.operator.sink.ProgressMetadata.Diversion;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -32,6 +36,18 @@ final class ProgressMetadataTest {
             .createRevision(12, 14);
 
     assertThat(diversion.findLastCompleteChunk(sequence)).isEqualTo(expectedSequence);
+  }
+
+  @Test
+  void decodesTheJsonProgressOfASinkFromRelease020() throws Exception {
+    byte[] json =
+        "{\"job_sequence\":1,\"attempt\":2,\"sequence\":3}".getBytes(StandardCharsets.UTF_8);
+
+    SinkProgress progress =
+        Json.createDecoder(SinkProgress.class, JsonNaming.SNAKE_CASE)
+            .decodeValue(json, 0, json.length);
+
+    assertThat(progress).isEqualTo(new SinkProgress(1, 2, 3, ""));
   }
 
   @Test

@@ -52,6 +52,8 @@ final class OffsetCommitter {
   /** After a longer time, as after a pause, a later attempt may have committed since the read. */
   private static final long MAX_READ_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long OBSERVATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final Pattern METADATA =
       Pattern.compile("weir jobSequence=(\\d{1,18}) attempt=(\\d{1,9})");
 
@@ -73,6 +75,7 @@ final class OffsetCommitter {
   private final CommitGuard guard;
   private final GroupMembership membership;
   private final SuccessorTracker successors;
+  private final Supplier<Map<Integer, Long>> readOffsets;
 
   /** The partitions for which no earlier attempt can still commit. */
   private final Set<Integer> fencedPartitions = new HashSet<>();
@@ -82,6 +85,7 @@ final class OffsetCommitter {
   private @Nullable Node coordinator;
   private long lastAttemptNanos = System.nanoTime();
   private boolean inFlight;
+  private boolean observationStarted;
   private boolean replacedSuccessor;
   private int failureCount;
 
@@ -92,6 +96,7 @@ final class OffsetCommitter {
       CommitGuard guard,
       Supplier<Map<Integer, Long>> readOffsets) {
     successors = new SuccessorTracker(context.jobSequence(), readOffsets);
+    this.readOffsets = readOffsets;
     this.guard = guard;
     this.topic = topic;
     this.context = context;
@@ -155,7 +160,12 @@ final class OffsetCommitter {
     inFlight = false;
   }
 
-  void commitIfDue(BrokerClient client) {
+  /** The first call must precede the first fetch. */
+  void commitIfDue(BrokerClient client) throws IOException {
+    if (!observationStarted) {
+      observationStarted = true;
+      observeWriters(client);
+    }
     long elapsedNanos = System.nanoTime() - lastAttemptNanos;
     if (!inFlight
         && elapsedNanos >= INTERVAL_NANOS
@@ -177,6 +187,27 @@ final class OffsetCommitter {
   /** Starts the requests. */
   void commitLatest(BrokerClient client) {
     startCommit(client, false);
+  }
+
+  /** Makes a backlog count for the {@link SuccessorTracker}. A slow coordinator is not awaited. */
+  private void observeWriters(BrokerClient client) throws IOException {
+    Set<Integer> partitions = readOffsets.get().keySet();
+    // A backup activates a job with a further attempt.
+    if (context.attempt() == 1 || partitions.isEmpty()) {
+      return;
+    }
+    startStep(
+        client,
+        createFetchRequest(group, topic, partitions),
+        read ->
+            streamOffsets(read.getResponse(), group)
+                .map(OffsetCommitter::matchMetadata)
+                .filter(Matcher::matches)
+                .forEach(writer -> successors.observeWriter(Long.parseLong(writer.group(1)))));
+    long startNanos = System.nanoTime();
+    while (inFlight && System.nanoTime() - startNanos < OBSERVATION_TIMEOUT_NANOS) {
+      client.pollResponses(POLL_MILLIS);
+    }
   }
 
   private void awaitCommit(BrokerClient client) throws IOException {

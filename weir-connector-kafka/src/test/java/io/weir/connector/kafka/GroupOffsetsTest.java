@@ -8,12 +8,14 @@ import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -112,6 +114,33 @@ final class GroupOffsetsTest {
     commitEarlierJobOffsets(0, List.of());
 
     assertThat(fetchOffset(topic)).isEqualTo(60);
+  }
+
+  /** Job 1 has fetched the whole topic before its first acknowledgment. */
+  @Test
+  void commitsTheBacklogOfAJobThatOutlivesItsSuccessor() throws Exception {
+    TestKafka.waitUntil("the first commit", () -> commitOffset(2, 1, 0) == 0);
+    try (var producer = kafka.createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic, "key", "value")).get();
+    }
+    var context = new ConnectorContext(topic, "id", 1, 9, "source", 1 << 20);
+    KafkaSource<String> source = TestReader.createSource(kafka.createSettings(Map.of()), topic);
+    try (var backlog = new TestReader(source, context, 0)) {
+      assertThat(backlog.readValues(1)).containsExactly("value");
+
+      backlog.reader.acknowledgeOffsets(Map.of(0, 1L));
+
+      TestKafka.waitUntil("the backlog's commit", () -> fetchOffset(topic) == 1);
+    }
+  }
+
+  /** Job 1 is restored at the end of the topic, beyond the offset of job 2. */
+  @Test
+  @ExpectedFailure("revived-idle-job-keeps-group-offset")
+  void commitsTheOffsetOfAnIdleJobThatOutlivesItsSuccessor() {
+    TestKafka.waitUntil("the first commit", () -> commitOffset(2, 1, 50) == 50);
+
+    assertThat(commitOffset(1, 9, 60)).isEqualTo(60);
   }
 
   /** A paused worker of job 1 receives the acknowledgments of records that it had fetched. */

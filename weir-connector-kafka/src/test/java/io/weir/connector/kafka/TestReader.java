@@ -44,7 +44,10 @@ final class TestReader implements SourceOutput<String>, AutoCloseable {
 
   /** Starts partition {@code index} at {@code startOffsets[index]}, and others when they appear. */
   TestReader(KafkaSource<String> source, long... startOffsets) {
-    var context = new ConnectorContext(JOB_NAME, "id", 1, 1, "source", 256 * 1024);
+    this(source, new ConnectorContext(JOB_NAME, "id", 1, 1, "source", 256 * 1024), startOffsets);
+  }
+
+  TestReader(KafkaSource<String> source, ConnectorContext context, long... startOffsets) {
     reader = source.createReader(context, wakeUps::release);
     for (long offset : startOffsets) {
       reader.addPartition(partitionCount++, offset);

@@ -85,6 +85,9 @@ final class SimulatedSink implements ClaimableSink<String> {
   /** A line that the destination refuses, or null. */
   String refusedLine;
 
+  /** Runs before each call of a {@link RecordDiverter}. */
+  Runnable diversionListener = () -> {};
+
   private final EventQueue queue;
   private final CommitHistory commits;
   private final ExpectedOutput expected;
@@ -263,6 +266,7 @@ final class SimulatedSink implements ClaimableSink<String> {
               throws IOException {
             var lines = new ArrayList<>(parseLines(chunk));
             if (lines.remove(refusedLine)) {
+              diversionListener.run();
               diverter.divertRecords(
                   List.of(new RecordDiverter.RefusedRecord(refusedLine, "refused")));
             }

@@ -27,6 +27,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -595,13 +596,61 @@ final class SinkProgressSimulationTest {
     restartWorkers();
     runFor(3000);
 
-    cluster.store.deleteObjects(
-        cluster.store.listObjects("restores/diversions/", "").stream()
-            .map(ObjectInfo::name)
-            .toList());
+    deleteObjects("restores/diversions/");
     job.sink.available = true;
 
     waitForError("may have been diverted");
+  }
+
+  @SeededTest(seedCount = 4)
+  void checksTheDiversionsOfASavepointOnlyInTheStoreOfItsJob(long seed) throws IOException {
+    inputScale = 8;
+    startJob(seed, true);
+    job.sink.refusedLine = CopyJob.formatLine(400);
+    waitForError("divert-record");
+    updateJob(Map.of(NO_OUTPUT_PARAMETER, "true"));
+    waitForError("divert-record");
+    MemoryStore savepoint = stopWithSavepoint();
+    var divert = new Repair(0, Repair.Action.DIVERT_RECORD, "sink", null, null, null);
+    callLeader(leader -> leader.repairJob("job", divert));
+    callLeader(leader -> leader.cancelJob("job", false));
+    runFor(5000);
+    assertThat(readDivertedRecords()).contains(job.sink.refusedLine);
+    long lineCount = job.sink.lineCount;
+    deleteObjects("restores/");
+    boolean otherCluster = seed % 2 == 0;
+    if (otherCluster) {
+      deleteObjects("coordinator/jobs/");
+    }
+    cluster.expectedErrors.add("may have been diverted");
+
+    restoreJob("job", savepoint);
+
+    if (otherCluster) {
+      waitUntil(() -> job.sink.lineCount > lineCount + 1000);
+      assertThat(cluster.getLastRecord().errors()).isEmpty();
+    } else {
+      waitForError("may have been diverted");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"job, false", "job, true", "renamed, false", "renamed, true"})
+  void stopsAPermittedRepetitionAtTheProgressOfADisplacedJob(String name, boolean claimable) {
+    inputScale = 4;
+    startJob(0, claimable);
+    Runnable restoreBackup = job.sink.createBackup();
+    MemoryStore savepoint = runSuccessor();
+    restoreBackup.run();
+    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
+    cluster.expectedErrors.add("has gone back");
+
+    restoreJob(name, savepoint);
+
+    assertStopped("has gone back", "reset-sink " + name);
+    var reset = new Repair(0, Repair.Action.RESET_SINK, "sink", null, null, null);
+    callLeader(leader -> leader.repairJob(name, reset));
+    assertExactOutput();
   }
 
   @Test
@@ -701,14 +750,16 @@ final class SinkProgressSimulationTest {
     assertStopped("cannot lower", "Delete the shard's progress");
   }
 
-  @Test
-  void divertsARecordAgainAfterABackupIsRestored() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void divertsARecordAgainAfterABackupIsRestored(boolean backupFollowsClaim) throws IOException {
     startJob(0, true);
     job.sink.refusedLine = CopyJob.formatLine(400);
     waitForError("divert-record");
     updateJob(Map.of(NO_OUTPUT_PARAMETER, "true"));
     waitForError("divert-record");
-    Runnable restoreBackup = cluster.store.createBackup();
+    var backups = new ArrayList<>(List.of(cluster.store.createBackup()));
+    job.sink.diversionListener = () -> backups.add(cluster.store.createBackup());
     ExpectedOutput output = job.outputs.getFirst();
     Runnable expectRepetition = output.createBackup();
     repairSink(Repair.Action.DIVERT_RECORD);
@@ -716,7 +767,7 @@ final class SinkProgressSimulationTest {
     int missingCount = output.getMissingCount();
     cluster.acceptsLostCommits = true;
     cluster.nodes.keySet().forEach(id -> cluster.restartNode(id, 100));
-    restoreBackup.run();
+    backups.get(backupFollowsClaim ? 1 : 0).run();
     job.source.clearAcknowledgments();
     runFor(5000);
 
@@ -741,8 +792,7 @@ final class SinkProgressSimulationTest {
     job.sink.available = true;
     callLeader(leader -> leader.cancelJob("job", false));
     // Another cluster's store has none of these records.
-    cluster.store.deleteObjects(
-        cluster.store.listObjects("restores/", "").stream().map(ObjectInfo::name).toList());
+    deleteObjects("restores/");
 
     assertThatCode(() -> restoreJob("job", savepoint)).doesNotThrowAnyException();
     assertExactOutput();
@@ -1136,6 +1186,22 @@ final class SinkProgressSimulationTest {
     restoreContents.run();
     parameters = Map.of();
     return savepoint;
+  }
+
+  /** Replaces the job by a successor, and returns the savepoint at which that is cancelled. */
+  private MemoryStore runSuccessor() {
+    MemoryStore firstSavepoint = stopWithSavepoint();
+    cancelJob("job");
+    restoreJob("job", firstSavepoint);
+    runFor(3000);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    return savepoint;
+  }
+
+  private void deleteObjects(String prefix) throws IOException {
+    cluster.store.deleteObjects(
+        cluster.store.listObjects(prefix, "").stream().map(ObjectInfo::name).toList());
   }
 
   /** Also sets the parameter that permits repeated output. */

@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
  * too. Blocking.
  */
 final class RecordStore {
-  static final String RECORD_PREFIX = "coordinator/jobs/";
+  static final String RECORD_PREFIX = StoreLayout.JOB_RECORD_PREFIX;
   private static final String RESERVATION_PREFIX = "coordinator/submissions/";
   private static final String JOB_ID_REGEX = "[^/]+-[0-9]{1,18}";
   static final Pattern RECORD_NAME = Pattern.compile(RECORD_PREFIX + JOB_ID_REGEX + "/[0-9]{19}");

@@ -14,6 +14,9 @@ import java.util.regex.Pattern;
  * worker.
  */
 public final class StoreLayout {
+  /** Precedes the job id and the version in the name of the coordinator's record of a job. */
+  public static final String JOB_RECORD_PREFIX = "coordinator/jobs/";
+
   /** Follows the job's prefix in the name of a state file. */
   static final String STATE_FILE_PREFIX = "files/";
 

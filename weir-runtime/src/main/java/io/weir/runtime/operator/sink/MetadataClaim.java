@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One claim of a shard, which also checks and updates its {@link ProgressMetadata}.
  *
- * <p>A claim that permits diversions first writes a marker to the store. A store without that
- * marker is from an earlier backup, so it also lacks the diverted records.
+ * <p>A claim that permits diversions first writes a marker to the store, and one such claim lies
+ * between each diversion and its chunk's publication. A store with the job's record and without
+ * that marker is from an earlier backup, so it may lack diverted records.
  */
 final class MetadataClaim extends DelegatingClaim {
   private final JobStorage storage;
+  private final String jobId;
   private final long divertSequence;
   private final String checkedDigest;
   private ProgressMetadata metadata = ProgressMetadata.EMPTY;
@@ -27,9 +29,14 @@ final class MetadataClaim extends DelegatingClaim {
   private int storedResetCount;
 
   MetadataClaim(
-      ProgressCheck check, JobStorage storage, long divertSequence, String checkedDigest) {
+      ProgressCheck check,
+      JobStorage storage,
+      String jobId,
+      long divertSequence,
+      String checkedDigest) {
     super(check);
     this.storage = storage;
+    this.jobId = jobId;
     this.divertSequence = divertSequence;
     this.checkedDigest = checkedDigest;
   }
@@ -57,7 +64,8 @@ final class MetadataClaim extends DelegatingClaim {
   @Override
   public String createMetadata() throws IOException {
     long jobSequence = check.shard().jobSequence();
-    if (divertSequence > publishedSequence || lacksMarker(jobSequence, metadata.diversion())) {
+    if (divertSequence > publishedSequence
+        || lacksMarker(jobId, jobSequence, metadata.diversion())) {
       // With a new revision, the marker does not validate the stored progress if this claim fails.
       metadata =
           metadata.withDiversion(
@@ -79,24 +87,31 @@ final class MetadataClaim extends DelegatingClaim {
     long offset = check.findPredecessor(progress).map(Predecessor::sequenceOffset).orElse(0L);
     Diversion stored = ProgressMetadata.decodeText(progress.metadata()).diversion();
     long completeSequence = stored.findLastCompleteChunk(knownSequence + offset) - offset;
+    String writerJobId = check.findPredecessor(progress).map(Predecessor::jobId).orElse(jobId);
     if (check.ownership().status() == Status.ADDED
         || sequence <= completeSequence
-        || !lacksMarker(progress.jobSequence(), stored)) {
+        || !lacksMarker(writerJobId, progress.jobSequence(), stored)) {
       return sequence;
     }
     if (!check.allowsRepetition()) {
       throw check
           .shard()
           .createResetError(
-              ("records up to sequence=%d may have been diverted to another store, or after this"
-                      + " store's backup. Restore that store")
+              ("records up to sequence=%d may have been diverted after this store's backup."
+                      + " Restore the later store")
                   .formatted(stored.lastSequence()));
     }
     return completeSequence;
   }
 
-  private boolean lacksMarker(long jobSequence, Diversion subject) throws IOException {
-    return subject.revision() > 0 && !storage.hasMarker(getMarkerName(jobSequence, subject));
+  /**
+   * Returns false for another cluster's job, whose diverted records are in that cluster's store.
+   */
+  private boolean lacksMarker(String writerJobId, long jobSequence, Diversion subject)
+      throws IOException {
+    return subject.revision() > 0
+        && !storage.hasMarker(getMarkerName(jobSequence, subject))
+        && !storage.listMarkers(StoreLayout.JOB_RECORD_PREFIX + writerJobId + "/").isEmpty();
   }
 
   private String getMarkerName(long jobSequence, Diversion subject) {

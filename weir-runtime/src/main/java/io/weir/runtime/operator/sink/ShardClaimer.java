@@ -127,7 +127,10 @@ final class ShardClaimer {
       savepointOutputChecked = true;
     }
     Claim claim =
-        openWriter(check, each -> new MetadataClaim(each, storage, divertSequence, checkedDigest));
+        openWriter(
+            check,
+            each ->
+                new MetadataClaim(each, storage, context.jobId(), divertSequence, checkedDigest));
     try {
       if (records != null) {
         records.recordRestore(context.jobId());
@@ -195,8 +198,14 @@ final class ShardClaimer {
     }
   }
 
-  /** A sequence of 0 is also that of a new destination. */
+  /**
+   * A sequence of 0 is also that of a new destination. One with an earlier job's progress differs
+   * in that it fences a writer that precedes all jobs, and none that directly precedes {@code job}.
+   */
   private void checkPublishedSequence(ProgressCheck check, Predecessor job) throws IOException {
+    if (isWriterFenced(check, job, 0) && !isWriterFenced(check, job, job.jobSequence())) {
+      check.checkSavepointOutput(new SinkProgress(job.jobSequence(), job.attempt(), 0), _ -> null);
+    }
     ConnectorContext formerContext =
         createContext(job.progressName(), job.jobId(), job.jobSequence(), job.attempt());
     try (SinkWriter writer = sink.openWriter(formerContext, check.shard().index())) {
@@ -207,6 +216,20 @@ final class ShardClaimer {
       }
     } catch (FencedException _) {
       // The destination has the progress of a job or attempt that followed the savepoint.
+    }
+  }
+
+  /**
+   * Opens a writer with the id of {@code job} and attempt 0, which precedes all of its attempts.
+   */
+  private boolean isWriterFenced(ProgressCheck check, Predecessor job, long jobSequence)
+      throws IOException {
+    ConnectorContext probeContext = createContext(job.progressName(), job.jobId(), jobSequence, 0);
+    try {
+      sink.openWriter(probeContext, check.shard().index()).close();
+      return false;
+    } catch (FencedException _) {
+      return true;
     }
   }
 

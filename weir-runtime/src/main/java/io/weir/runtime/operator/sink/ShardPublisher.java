@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.api.connector.FencedException;
 import io.weir.api.connector.PipelinedWriter;
+import io.weir.api.connector.RecordDiverter.RefusedRecord;
 import io.weir.api.connector.RecordRefusedException;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkWriter;
@@ -68,6 +69,10 @@ final class ShardPublisher {
   /** The last chunk of a publication that the destination has refused. */
   private long refusedSequence;
 
+  /** The last chunk whose refused records this attempt has stored, and their contents. */
+  private long divertedSequence;
+
+  private List<String> divertedContents = List.of();
   private int failureCount;
 
   /**
@@ -393,8 +398,7 @@ final class ShardPublisher {
       boolean diverting = publishedSequence < Math.min(refusedSequence, divertSequence);
       long sequence = diverting ? publishedSequence + 1 : range.lastSequence();
       if (diverting) {
-        current.publishAcceptedRecords(
-            chunks.getFirst(), sequence, new DivertedRecords(context, sequence));
+        publishAcceptedRecords(current, chunks.getFirst(), sequence);
       } else {
         publishAllRecords(current, chunks, sequence);
       }
@@ -402,6 +406,27 @@ final class ShardPublisher {
       publishedSequence = sequence;
       ownership = ownership.withRecordedProgress();
     }
+  }
+
+  /**
+   * Fails once after it has stored the refused records. The retry's claim then adds a marker to the
+   * progress that only a store with those records has, as {@link MetadataClaim} requires.
+   */
+  private void publishAcceptedRecords(SinkWriter current, byte[] chunk, long sequence)
+      throws IOException {
+    current.publishAcceptedRecords(
+        chunk,
+        sequence,
+        records -> {
+          List<String> contents = records.stream().map(RefusedRecord::content).toList();
+          if (divertedSequence != sequence || !divertedContents.equals(contents)) {
+            new DivertedRecords(context, sequence).divertRecords(records);
+            divertedContents = contents;
+            divertedSequence = sequence;
+            throw new IOException("diverting a record: a claim must record sequence=" + sequence);
+          }
+        });
+    failureCount = 0;
   }
 
   private void publishAllRecords(SinkWriter current, List<byte[]> chunks, long lastSequence)

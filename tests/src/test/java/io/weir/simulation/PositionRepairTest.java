@@ -101,6 +101,24 @@ final class PositionRepairTest {
   }
 
   @SeededTest(seedCount = 2)
+  void detectsRetentionInAnUnreadPartitionWithoutAnIdentity(long seed) {
+    startJob(seed);
+    run.log.reportsIdentities = false;
+    run.log.reachable = false;
+    run.repairSource(SET_POSITION, 0, Repair.EARLIEST_OFFSET).join();
+    run.runFor(20_000);
+    run.log.checksStartOffsets = true;
+    run.log.expireItems(0);
+    restartWorkers();
+    run.runFor(20_000);
+    run.log.reachable = true;
+    assertThat(run.waitForFailure()).contains("skip-removed");
+
+    run.repairSource(SET_POSITION, null, Repair.SKIP_REMOVED_OFFSET).join();
+    checkOutputAfterRestart();
+  }
+
+  @SeededTest(seedCount = 2)
   void keepsASkippedOffsetWhenItSkipsRemovedRecords(long seed) {
     startJob(seed);
     run.log.reachable = false;

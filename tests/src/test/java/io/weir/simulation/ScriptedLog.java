@@ -40,6 +40,9 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   /** True if retention before a partition's first read is detected, as with Kafka. */
   boolean checksStartOffsets;
 
+  /** If false, checkpoints have no log identities, as in release 0.1.0. */
+  boolean reportsIdentities = true;
+
   long clockOffsetMillis;
   int valueBytes = 1;
 
@@ -179,7 +182,9 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
 
     @Override
     public String getLogIdentity(int partition) {
-      return startIdentities.getOrDefault(partition, identities.get(partition));
+      return reportsIdentities
+          ? startIdentities.getOrDefault(partition, identities.get(partition))
+          : "";
     }
 
     @Override

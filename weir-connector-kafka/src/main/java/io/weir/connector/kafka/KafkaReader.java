@@ -45,6 +45,10 @@ final class KafkaReader<T> implements SourceReader<T> {
   @Override
   public void restorePartition(int partition, long startOffset, String logIdentity) {
     PartitionIdentity identity = PartitionIdentity.parseText(logIdentity);
+    if (startOffset == EARLIEST_OFFSET && identity.startOffset() < 0) {
+      // Release 0.2.0 stores no start offset. Only 0 cannot hide a removal.
+      identity = identity.withStartOffset(0);
+    }
     cursors.put(partition, fetcher.addPartition(partition, startOffset, identity));
     setLastBatch(partition, identity.lastBatch());
   }

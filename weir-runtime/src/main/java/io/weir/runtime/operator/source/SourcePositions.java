@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -84,13 +85,21 @@ final class SourcePositions {
         OffsetAdjustment.readAdjustments(context.restored());
     var repairs = new PositionRepairs(context, source, partitionCount, heldRecords);
     IntFunction<PartitionStart> startFunction =
-        index ->
-            repairs.applyRepairs(
-                new PartitionStart(
-                    positions.getOrDefault(index, createFirstPosition(index, time)),
-                    logIdentities.getOrDefault(
-                        index, positions.containsKey(index) ? "" : findFirstIdentity(index)),
-                    adjustments.getOrDefault(index, OffsetAdjustment.NONE)));
+        index -> {
+          SourcePartition.Position position =
+              positions.getOrDefault(index, createFirstPosition(index, time));
+          String identity =
+              logIdentities.getOrDefault(
+                  index, positions.containsKey(index) ? "" : findFirstIdentity(index));
+          // An added partition has no start offset, nor has an unread one of an earlier release.
+          boolean lacksStart =
+              identity.isEmpty() && position.nextOffset() == SourceReader.EARLIEST_OFFSET;
+          return repairs.applyRepairs(
+              new PartitionStart(
+                  position,
+                  lacksStart ? addedIdentity : identity,
+                  adjustments.getOrDefault(index, OffsetAdjustment.NONE)));
+        };
     addPartitions(partitionCount, startFunction);
     try {
       PartitionNames.checkNames(
@@ -185,11 +194,8 @@ final class SourcePositions {
 
   /** Returns the log identity of a partition without a stored position. */
   private String findFirstIdentity(int partition) {
-    String identity = InitialIdentities.readIdentity(context.vertex(), partition);
-    // A plan of an earlier release has no identities, but its checkpoint has the first partitions.
-    return identity == null || (identity.isEmpty() && !context.restored().getSnapshots().isEmpty())
-        ? addedIdentity
-        : identity;
+    return Objects.requireNonNullElse(
+        InitialIdentities.readIdentity(context.vertex(), partition), "");
   }
 
   private static SourcePartition.Position createFirstPosition(int partition, long time) {

@@ -6,4 +6,6 @@
 - **Fix.** If most of those rows have the header's cell count and are valid records with a number, all of them are rejects.
 - **Rejected.** Reading them as records: their columns may have another order.
 - **Test.** `AmbiguousCsvTest.rejectsRecordsAboveTheHeader`.
-- **Cost.** A title that is such a record is a reject too. Rows of only text still cannot be told from a title.
+- **Cost.** A title that is such a record is a reject too.
+- **Open.** Rows of only text are still dropped: `CsvTitleTest` is an expected failure. An attempt also counted each valid record that fills the header's width.
+  It reported those rows, but `Oslo,open` has the same form as the title `Customer,ACME`, whose reject would fail a correct job. It was withdrawn.

@@ -6,8 +6,11 @@
 
 **Cause.** The planner took the former destination from the sink's description, which `Savepoint.createBase` removes.
 
-**Fix.** The leader passes the savepoint's destinations to the planner. A savepoint of 0.1.0 names none, and a topic of the same name on another server counts as the same one, so these keep their count.
+**Fix.** The leader passes the savepoint's destinations to the planner.
 
 **Test.** `SinkProgressSimulationTest.keepsASavepointsPartitionCountOnlyForItsDestination`.
 
 **Cost.** None.
+
+**Open.** A savepoint of 0.1.0 names no destination, and a topic of the same name on another server counts as the same one, so these keep their count. `RestoreDestinationTest` has an expected failure for each.
+The current count is no safe default: the former may be the original topic, and the latter a replica of it, whose keys would then change their partition. `weir.repartition-sinks=true` selects it at the restore.

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.api.DataStream;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
+import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Updates a job after a change of its sources that only one of its two regions has committed. */
@@ -52,6 +54,20 @@ final class PartialUpgradeTest {
 
     assertThat(scenario.updateJob(createParameters("readings", 1)).exceptionNow())
         .hasMessageContaining("an earlier update removed");
+  }
+
+  @Test
+  @ExpectedFailure("partial-upgrade-locks-region")
+  void rollsBackASharedSourceWhoseRemovalARegionHasCommitted() {
+    UpdateScenario scenario = startPartialUpgrade(0, "versions", true);
+
+    assertThat(scenario.updateJob(createParameters("readings", 1))).isCompleted();
+    scenario.failingRegionName = "";
+
+    scenario.appendReading(0);
+    scenario.checkReadings("counted");
+    scenario.waitUntil(() -> scenario.readRows("copied").size() >= 3);
+    assertThat(scenario.readColumn("copied", "id")).containsExactly(0, 0, 1);
   }
 
   private UpdateScenario startPartialUpgrade(long seed, String sourceIds, boolean shared) {

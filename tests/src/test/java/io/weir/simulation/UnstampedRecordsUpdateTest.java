@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.api.DataStream;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
+import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks the emission order of a count whose input an update has left without stamps. */
@@ -38,15 +40,42 @@ final class UnstampedRecordsUpdateTest {
 
   @SeededTest(seedCount = 8)
   void ordersTheResultsOfAFunctionThatLosesItsSorter(long seed) {
-    checkSorterRemoval(seed, false);
+    checkUpdate(startJobWithSorter(seed, false));
   }
 
   @SeededTest(seedCount = 8)
   void ordersThoseResultsAfterEarlierOnesThatWaitInAJoin(long seed) {
-    checkSorterRemoval(seed, true);
+    checkUpdate(startJobWithSorter(seed, true));
   }
 
-  private void checkSorterRemoval(long seed, boolean joinsResults) {
+  @Test
+  @ExpectedFailure("unstamped-results-reordered")
+  void ordersResultsThatWaitedInAJoinWithoutStamps() {
+    var scenario =
+        new UpdateScenario(
+            0,
+            directory,
+            (self, graph) -> {
+              graph.writeRows(graph.getReadings(), "copied", Item.class);
+              DataStream<Counted> joined =
+                  graph
+                      .countItems(graph.getReadings(), "count")
+                      .keyBy(Integer.class, Counted::id)
+                      .<Item, Counted>joinTemporal(
+                          "join",
+                          graph.readLog("versions", self.versions).keyBy(Integer.class, Item::id),
+                          Counted.class,
+                          (row, _, output) -> output.emit(row));
+              if (graph.isEnabled("updated")) {
+                graph.writeRows(joined, "rows", Counted.class);
+              }
+            });
+    scenario.submitJob(Map.of());
+    appendReadings(scenario);
+    checkUpdate(scenario);
+  }
+
+  private UpdateScenario startJobWithSorter(long seed, boolean joinsResults) {
     var scenario =
         new UpdateScenario(
             seed,
@@ -76,7 +105,7 @@ final class UnstampedRecordsUpdateTest {
     // The readings after this one wait in the sorter.
     scenario.appendReading(2);
     appendReadings(scenario);
-    checkUpdate(scenario);
+    return scenario;
   }
 
   private static DataStream<Counted> shuffleRows(DataStream<Counted> rows) {

@@ -1,0 +1,310 @@
+package io.weir.simulation;
+
+import static io.weir.protocol.job.RuntimeParameters.ALLOW_REPEATED_OUTPUT;
+import static io.weir.protocol.job.RuntimeParameters.REPARTITION_SINKS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.Graph;
+import io.weir.api.Parameters;
+import io.weir.api.connector.ChunkBuilder;
+import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.DestinationIdentity;
+import io.weir.api.connector.Sink;
+import io.weir.api.connector.SinkEncoder;
+import io.weir.api.connector.SinkWriter;
+import io.weir.api.store.ObjectInfo;
+import io.weir.coordinator.leader.Leader;
+import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Savepoint;
+import io.weir.store.MemoryStore;
+import io.weir.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores savepoints that lack information about their sink's destination. */
+final class RestoreDestinationTest {
+  private static final String NO_OUTPUT_PARAMETER = "no-output";
+  private static final String REFUSED_LINE = "0/400";
+
+  private record NonClaimableSink(Sink<String> delegate) implements Sink<String> {
+    @Override
+    public int getShardCount() {
+      return delegate.getShardCount();
+    }
+
+    @Override
+    public String getDestination() {
+      return delegate.getDestination();
+    }
+
+    @Override
+    public int fetchPartitionCount() throws IOException {
+      return delegate.fetchPartitionCount();
+    }
+
+    @Override
+    public SinkEncoder<String> createEncoder() {
+      return delegate.createEncoder();
+    }
+
+    @Override
+    public ChunkBuilder createChunkBuilder(int partitionCount) {
+      return delegate.createChunkBuilder(partitionCount);
+    }
+
+    @Override
+    public SinkWriter openWriter(ConnectorContext context, int shard) throws IOException {
+      return delegate.openWriter(context, shard);
+    }
+  }
+
+  private final class CopyJob extends CheckedJob {
+    private final SimulatedSource<String> source;
+    private final SimulatedSink sink;
+    private final CommitHistory commits;
+
+    CopyJob(EventQueue events, CommitHistory commits, MemoryStore.FaultInjector faults) {
+      this.commits = commits;
+      var nextId = new AtomicLong();
+      source =
+          new SimulatedSource<>(
+              events, commits, String.class, 8000, 80_000, _ -> "0/" + nextId.getAndIncrement());
+      var expected = new ExpectedOutput(events, "sink");
+      for (SimulatedSource.Entry<String> entry : source.listEntries()) {
+        expected.addLine(entry.value(), Integer.toString(entry.partition()), entry.offset());
+      }
+      outputs.add(expected);
+      sink = new SimulatedSink(events, commits, expected, faults);
+    }
+
+    @Override
+    public void buildGraph(Graph graph, Parameters parameters) {
+      boolean hasOutput = !parameters.asMap().containsKey(NO_OUTPUT_PARAMETER);
+      graph
+          .readFrom("source0", source)
+          .filter(_ -> hasOutput)
+          .writeTo("sink", claimable ? sink : new NonClaimableSink(sink));
+    }
+  }
+
+  @TempDir Path directory;
+  private final EventQueue queue = new EventQueue(0);
+  private SimulatedCluster cluster;
+  private CopyJob job;
+  private boolean claimable = true;
+  private long savepointCheckpointId;
+  private Runnable deleteProgress;
+
+  @Test
+  @ExpectedFailure("new-topic-keeps-partition-count")
+  void usesThePartitionCountOfAnotherServer() {
+    restoreToAnotherServer(ALLOW_REPEATED_OUTPUT);
+
+    assertThat(getPartitionCount()).isEqualTo(8);
+  }
+
+  @Test
+  void usesThePartitionCountOfAnotherServerWithRepartitioning() {
+    restoreToAnotherServer(ALLOW_REPEATED_OUTPUT, REPARTITION_SINKS);
+
+    assertThat(getPartitionCount()).isEqualTo(8);
+  }
+
+  @Test
+  @ExpectedFailure("new-topic-keeps-partition-count")
+  void usesThePartitionCountOfAnotherTopicForFormatVersion1() throws IOException {
+    startJob();
+    MemoryStore store = stopWithSavepoint("job");
+    cancelJob("job");
+    Savepoint saved = Savepoint.readFrom(store);
+    new Savepoint(
+            saved.jobName(),
+            saved.jobSequence(),
+            saved.epochMillis(),
+            true,
+            saved.checkpointId(),
+            saved.plan().withOperators(List.of()),
+            saved.workerIndexes())
+        .writeTo(store);
+    job.sink.destination = "log=moved";
+    job.sink.partitionCount = 8;
+
+    restoreJob("job", store, ALLOW_REPEATED_OUTPUT).join();
+
+    assertThat(getPartitionCount()).isEqualTo(8);
+  }
+
+  @Test
+  void refusesTheSavepointOfARenamedTrial() {
+    assertRefused(runTrial(NO_OUTPUT_PARAMETER));
+  }
+
+  @Test
+  @ExpectedFailure("trial-savepoint-repeats-output")
+  void refusesTheSavepointOfATrialWithASinkThatIsNotClaimable() {
+    claimable = false;
+    assertRefused(runTrial(NO_OUTPUT_PARAMETER));
+  }
+
+  @Test
+  @ExpectedFailure("trial-savepoint-repeats-output")
+  void refusesTheSavepointOfATrialThatAllowedRepeatedOutput() {
+    assertRefused(runTrial(NO_OUTPUT_PARAMETER, ALLOW_REPEATED_OUTPUT));
+  }
+
+  @Test
+  void findsDisplacedProgressInTheSameCluster() {
+    assertContinued(createSavepointWithInheritedChunks());
+  }
+
+  /** Another cluster's store has no object under {@code restores/}. */
+  @Test
+  @ExpectedFailure("custom-sink-absent-progress")
+  void findsDisplacedProgressInAnotherCluster() throws IOException {
+    MemoryStore savepoint = createSavepointWithInheritedChunks();
+    cluster.store.deleteObjects(
+        cluster.store.listObjects("restores/", "").stream().map(ObjectInfo::name).toList());
+
+    assertContinued(savepoint);
+  }
+
+  private void restoreToAnotherServer(String... parameterNames) {
+    startJob();
+    MemoryStore savepoint = stopWithSavepoint("job");
+    cancelJob("job");
+    deleteProgress.run();
+    job.sink.identity = new DestinationIdentity("second", List.of());
+    job.sink.partitionCount = 8;
+    restoreJob("job", savepoint, parameterNames).join();
+  }
+
+  /** Returns the savepoint of a trial, and selects the destination where the original continued. */
+  private MemoryStore runTrial(String... parameterNames) {
+    startJob();
+    MemoryStore original = stopWithSavepoint("job");
+    callLeader(leader -> leader.updateJob("job", spec -> spec)).join();
+    runFor(1000);
+    cancelJob("job");
+    Runnable restoreProgress = job.sink.createBackup();
+    String destination = job.sink.destination;
+    deleteProgress.run();
+    job.sink.destination = "log=staging";
+    restoreJob("trial", original, parameterNames).join();
+    runFor(2000);
+    MemoryStore trial = stopWithSavepoint("trial");
+    cancelJob("trial");
+    restoreProgress.run();
+    job.sink.destination = destination;
+    return trial;
+  }
+
+  /** The savepoint's job has opened the sink, but has published none of its inherited chunks. */
+  private MemoryStore createSavepointWithInheritedChunks() {
+    claimable = false;
+    startJob();
+    cluster.expectedErrors.add("divert-record");
+    job.sink.refusedLine = REFUSED_LINE;
+    waitUntil(() -> hasError("divert-record"));
+    MemoryStore first = stopWithSavepoint("job");
+    cancelJob("job");
+    restoreJob("job", first).join();
+    waitUntil(() -> hasError("divert-record"));
+    MemoryStore second = stopWithSavepoint("job");
+    cancelJob("job");
+    job.sink.refusedLine = null;
+    return second;
+  }
+
+  private void assertRefused(MemoryStore savepoint) {
+    CompletableFuture<?> result = restoreJob("job", savepoint);
+    assertThat(result).isCompletedExceptionally();
+    assertThat(result.exceptionNow()).hasMessageContaining("--allow-repeated-output");
+  }
+
+  private void assertContinued(MemoryStore savepoint) {
+    String error = "progress is absent";
+    cluster.expectedErrors.add(error);
+    restoreJob("job", savepoint).join();
+    waitUntil(() -> hasError(error) || cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    assertThat(hasError(error)).as(error).isFalse();
+    job.checkCompleteness();
+  }
+
+  private boolean hasError(String text) {
+    return cluster.getLastRecord().errors().stream()
+        .anyMatch(failure -> failure.error().message().contains(text));
+  }
+
+  private int getPartitionCount() {
+    JobPlan plan = cluster.getLastRecord().deployment().plan();
+    return plan.vertices().get(plan.findVertex("sink")).partitionCount();
+  }
+
+  private void startJob() {
+    cluster = new SimulatedCluster(queue, directory, CopyJob::new);
+    job = (CopyJob) cluster.job;
+    job.sink.identity = new DestinationIdentity("first", List.of());
+    deleteProgress = job.sink.createBackup();
+    runFor(600);
+    callLeader(leader -> leader.submitJob(createSpec("job"))).join();
+    waitUntil(() -> job.sink.lineCount >= 100);
+  }
+
+  private MemoryStore stopWithSavepoint(String name) {
+    var savepoint = new MemoryStore(() -> {});
+    callLeader(leader -> leader.stopJob(name)).join();
+    callLeader(leader -> leader.createSavepoint(name, savepoint)).join();
+    savepointCheckpointId = cluster.getLastRecord().deployment().base().checkpointId();
+    return savepoint;
+  }
+
+  private void cancelJob(String name) {
+    callLeader(leader -> leader.cancelJob(name, true)).join();
+    waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.CANCELLED);
+    runFor(500);
+  }
+
+  /** Sets each of {@code parameterNames} to true, and returns the finished request. */
+  private CompletableFuture<?> restoreJob(
+      String name, MemoryStore savepoint, String... parameterNames) {
+    job.source.clearAcknowledgments();
+    job.commits.restartAfter(savepointCheckpointId);
+    return callLeader(
+        leader -> leader.restoreJob(createSpec(name, parameterNames), savepoint, null));
+  }
+
+  private <T> CompletableFuture<?> callLeader(Function<Leader, CompletableFuture<T>> operation) {
+    CompletableFuture<?> result = cluster.callLeader(operation);
+    waitUntil(result::isDone);
+    return result;
+  }
+
+  /** A timeout is no assertion error, so it does not count as the expected failure. */
+  private void waitUntil(BooleanSupplier condition) {
+    if (!queue.runUntil(120_000, condition)) {
+      throw new IllegalStateException(cluster.describeProgress());
+    }
+  }
+
+  private void runFor(int durationMillis) {
+    queue.runUntil(durationMillis, () -> false);
+  }
+
+  private static JobSpec createSpec(String name, String... parameterNames) {
+    Map<String, String> parameters =
+        Stream.of(parameterNames).collect(Collectors.toMap(key -> key, _ -> "true"));
+    return new JobSpec("", 0, name, "", parameters, List.of(), 2);
+  }
+}

@@ -96,14 +96,14 @@ record PartitionIdentity(
     return new PartitionIdentity(topicId, startOffset, batch, bound, group, groupOffset, endSample);
   }
 
-  /** Returns the identity after the batches from {@code startOffset} through {@code batch}. */
-  PartitionIdentity addBatches(long startOffset, long maxTimestamp, BatchSignature batch) {
+  /** Returns the identity after the batches from {@code fetchOffset} through {@code batch}. */
+  PartitionIdentity addBatches(long fetchOffset, long maxTimestamp, BatchSignature batch) {
     return new PartitionIdentity(
         topicId,
         startOffset,
         batch,
         bound == null
-            ? new TimestampBound(startOffset, maxTimestamp)
+            ? new TimestampBound(fetchOffset, maxTimestamp)
             : new TimestampBound(bound.startOffset, Math.max(bound.maxTimestamp, maxTimestamp)),
         group,
         groupOffset,

@@ -81,6 +81,9 @@ record TableCatalog(
                   (SELECT typdefaultbin::text FROM pg_type WHERE oid = atttypid)),
                 ':funcid ([0-9]+) ', 'g') AS function_ids
               WHERE (SELECT provolatile FROM pg_proc WHERE oid = function_ids[1]::oid) = 'v'),
+            'overrides_collation', (
+              SELECT count(*) > 0 FROM pg_collation WHERE collname <> 'default' AND oid <> attcollation
+                AND oid = (SELECT typcollation FROM pg_type WHERE oid = atttypid)),
             'deterministic',
             coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation), true))
           FROM pg_attribute WHERE attrelid = target.oid AND attnum > 0 AND NOT attisdropped
@@ -89,6 +92,7 @@ record TableCatalog(
           SELECT (
             SELECT json_build_object('id', id::bigint, 'element_id', typelem::bigint,
               'base_id', typbasetype::bigint, 'output_function', typoutput::text,
+              'usable', has_schema_privilege(typnamespace, 'USAGE'),
               'name', format_type(id, -1), 'equality_schema', coalesce((
                 SELECT oprnamespace::regnamespace::text FROM pg_operator WHERE oprname = '='
                   AND oprleft = id AND oprright = id AND oprnamespace = typnamespace), 'pg_catalog'),
@@ -127,6 +131,7 @@ record TableCatalog(
    *
    * @param outputFunction identifies the type, and for a domain its base type
    * @param volatileDefault true if its default can differ for each row, as a sequence does
+   * @param overridesCollation true if its type has another collation than it and the default
    * @param deterministic false if its collation considers different strings equal
    */
   record Attribute(
@@ -137,6 +142,7 @@ record TableCatalog(
       String outputFunction,
       boolean notNull,
       boolean volatileDefault,
+      boolean overridesCollation,
       boolean deterministic) {}
 
   /**
@@ -144,6 +150,7 @@ record TableCatalog(
    *
    * @param elementId the type of an array's elements, or 0
    * @param baseId the base type of a domain, or 0
+   * @param usable true if the role may name it
    * @param equalitySchema the quoted schema of its operator {@code =}
    */
   record DataType(
@@ -151,13 +158,14 @@ record TableCatalog(
       long elementId,
       long baseId,
       String outputFunction,
+      boolean usable,
       String name,
       String equalitySchema,
       int modifier,
       List<Field> fields) {
     DataType withModifier(int value) {
       return new DataType(
-          id, elementId, baseId, outputFunction, name, equalitySchema, value, fields);
+          id, elementId, baseId, outputFunction, usable, name, equalitySchema, value, fields);
     }
 
     /** An interval's modifier is -1, or has a mask of the units in its upper half. */

@@ -145,6 +145,9 @@ record TableStatements(TableCatalog catalog, TableMapping mapping, List<TableCol
 
   /** Returns SQL that applies those of {@code last_rows} whose keys exist, and lists them. */
   private String createUpdate() {
+    if (columns.stream().anyMatch(column -> column.key() && !isComparable(column))) {
+      return "SELECT 0::bigint WHERE false";
+    }
     String target = (catalog.partitioned() ? "" : "ONLY ") + catalog.table() + " AS stored";
     String match =
         columns.stream()
@@ -160,10 +163,17 @@ record TableStatements(TableCatalog catalog, TableMapping mapping, List<TableCol
 
   /** A plain {@code =} resolves neither for a domain of an enum nor outside {@code search_path}. */
   private String createKeyComparison(TableColumn column) {
-    TableCatalog.DataType type =
-        catalog.resolveType(column.attribute().typeId(), column.attribute().modifier());
+    TableCatalog.DataType type = resolveType(column);
     return "stored.%1$s::%2$s OPERATOR(%3$s.=) excluded.%1$s::%2$s"
         .formatted(column.getQuotedName(), type.name(), type.equalitySchema());
+  }
+
+  private boolean isComparable(TableColumn column) {
+    return resolveType(column).usable() && !column.attribute().overridesCollation();
+  }
+
+  private TableCatalog.DataType resolveType(TableColumn column) {
+    return catalog.resolveType(column.attribute().typeId(), column.attribute().modifier());
   }
 
   private boolean usesVolatileDefault() {

@@ -7,6 +7,7 @@ import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.ByteWriter;
+import io.weir.testing.ExpectedFailure;
 import io.weir.testing.server.PostgresServer;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UpsertTest {
   record Row(@Nullable String key, long number, @Nullable String note) {}
@@ -156,6 +158,33 @@ class UpsertTest {
     assertThat(expected.contains("(0,-1,child,0)")).isEqualTo(alteration.contains("child"));
     assertThat(writeRows(schema, rows, 7)).isEqualTo(expected);
     assertThat(writeRows(schema, rows, 1)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE target ALTER key TYPE name COLLATE \"POSIX\"",
+        """
+        CREATE SCHEMA hidden; CREATE TYPE hidden.e AS ENUM ('a'); CREATE DOMAIN d AS hidden.e;
+        ALTER TABLE target ALTER key TYPE d USING key::d"""
+      })
+  void writesKeysThatOnlyTheirIndexCanCompare(String alteration) throws Exception {
+    String schema =
+        CREATE_SCHEMA.formatted("text UNIQUE", alteration)
+            + "; ALTER TABLE target ADD id integer GENERATED ALWAYS AS IDENTITY;"
+            + " GRANT ALL ON SCHEMA public TO PUBLIC; GRANT ALL ON target TO PUBLIC";
+    String url = server.getUrl() + "&options=-c%20role=pg_monitor";
+    List<Row> rows = List.of(new Row("a", 1, "x"), new Row("a", 2, "y"));
+
+    assertThat(writeRows(schema, PostgresSink.ofUpsert(url, "target", Row.class, "key"), rows, 1))
+        .containsExactly("(a,2,y,1)");
+  }
+
+  @Test
+  @ExpectedFailure("upsert-serial-order")
+  void assignsTheSameSequenceValuesToKeysThatOnlyTheirIndexCanCompare() throws Exception {
+    assignsTheSameSequenceValuesAtAnyBatchSize(
+        "ALTER TABLE target ADD id serial, ALTER key TYPE name COLLATE \"POSIX\"");
   }
 
   @Test

@@ -131,6 +131,7 @@ public final class InputChannel {
       return false;
     }
     byte[] frame = cursor.getArray();
+    cursor.releaseArray();
     time = Math.max(time, Bytes.getLong(frame, Frames.TIME));
     if (position < frame.length) {
       frontier =

@@ -8,6 +8,7 @@ import io.weir.runtime.operator.KeyBatch;
 import io.weir.runtime.operator.KeyWords;
 import io.weir.runtime.operator.TaggedSlots;
 import io.weir.state.KeyHash;
+import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 
 /**
@@ -25,8 +26,8 @@ final class AccumulatorTable {
 
   private final Codec<Object> codec;
   private final EncodedMerger merger;
-  private final ByteWriter entries = new ByteWriter();
-  private final ByteWriter merged = new ByteWriter();
+  private ByteWriter entries = new ByteWriter();
+  private ByteWriter merged = new ByteWriter();
 
   /** Their values are the starts of the entries. */
   private TaggedSlots slots = new TaggedSlots(INITIAL_SLOT_COUNT);
@@ -138,6 +139,12 @@ final class AccumulatorTable {
       slots = new TaggedSlots(slotCount / 2);
     } else {
       slots.clearSlots();
+    }
+    ByteWriter recycled = ScratchBuffers.recycleBuffer(merged);
+    if (!recycled.equals(merged)) {
+      // A large accumulator can have grown the array beyond the table's budget.
+      merged = recycled;
+      entries = new ByteWriter();
     }
     entries.setPosition(0);
     entryCount = 0;

@@ -12,6 +12,7 @@ import io.weir.runtime.channel.OutputChannel;
 import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Records;
+import io.weir.state.ScratchBuffers;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,7 @@ final class SinkEdge extends OutputEdge {
   private final long maxInputBytes;
   private final ByteWriter[] buffers;
   private final byte[] key = new byte[Integer.BYTES];
-  private final ByteWriter encoded = new ByteWriter();
+  private ByteWriter encoded = new ByteWriter();
 
   private final Mode mode;
 
@@ -90,6 +91,7 @@ final class SinkEdge extends OutputEdge {
         }
       }
     }
+    encoded = ScratchBuffers.recycleBuffer(encoded);
   }
 
   @Override

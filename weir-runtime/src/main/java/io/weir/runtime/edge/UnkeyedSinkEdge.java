@@ -7,6 +7,7 @@ import io.weir.api.io.ByteWriter;
 import io.weir.protocol.job.JobPlan;
 import io.weir.runtime.channel.OutputChannel;
 import io.weir.runtime.record.Records;
+import io.weir.state.ScratchBuffers;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,7 +24,7 @@ final class UnkeyedSinkEdge extends OutputEdge {
   private final ChunkBuilder builder;
   private final long maxInputBytes;
   private final OutputChannel channel;
-  private final ByteWriter encoded = new ByteWriter();
+  private ByteWriter encoded = new ByteWriter();
   private int builderBytes;
   private int builderRecordCount;
 
@@ -67,6 +68,7 @@ final class UnkeyedSinkEdge extends OutputEdge {
     builder.addRecord(encoded.getArray(), 0, encoded.getPosition());
     builderRecordCount++;
     builderBytes += encoded.getPosition() + 1;
+    encoded = ScratchBuffers.recycleBuffer(encoded);
     if (builderBytes >= maxInputBytes) {
       sendChunk();
     }

@@ -6,10 +6,12 @@ import io.weir.state.StateKey;
 
 /** Iterates over consecutive records in an array. */
 public final class RecordCursor {
+  private static final byte[] NO_BYTES = new byte[0];
+
   private final CurrentRecord record;
   private final ByteReader value = new ByteReader();
   private final StateKey key = new StateKey();
-  private byte[] array = new byte[0];
+  private byte[] array = NO_BYTES;
   private int start;
   private int position;
   private int end;
@@ -22,10 +24,17 @@ public final class RecordCursor {
     this.record = record;
   }
 
+  /** Invalidates the views of the key and the value, which would retain the previous array. */
   public void wrapRange(byte[] array, int position, int end) {
     this.array = array;
     this.position = position;
     this.end = end;
+    value.wrapRange(NO_BYTES, 0, 0);
+    key.wrapRange(0, NO_BYTES, 0, 0);
+  }
+
+  public void releaseArray() {
+    wrapRange(NO_BYTES, 0, 0);
   }
 
   /** Makes {@link #advance} fail on a record with a lower timestamp or log time. */

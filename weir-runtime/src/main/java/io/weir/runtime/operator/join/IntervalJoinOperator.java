@@ -18,6 +18,7 @@ import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
+import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.StateTable;
 import java.util.List;
@@ -49,11 +50,10 @@ public final class IntervalJoinOperator implements Operator {
   /** A record further ahead of its log time is misdated. Its element ends with that log time. */
   private final long maxSkewMillis;
 
-  private final ByteWriter misdatedValue = new ByteWriter();
   private final PaneAssigner storeAssigner;
   private final PaneAssigner probeAssigner;
   private final long[] hashes = new long[RECORDS_PER_CALL];
-  private final ByteWriter list = new ByteWriter();
+  private ByteWriter list = new ByteWriter();
   private final ByteReader listReader = new ByteReader();
 
   public IntervalJoinOperator(
@@ -135,7 +135,7 @@ public final class IntervalJoinOperator implements Operator {
   public void writeSnapshot(SnapshotWriter snapshot) {}
 
   private ByteReader appendTime(ByteReader value, long time) {
-    misdatedValue.setPosition(0);
+    var misdatedValue = new ByteWriter(value.getRemaining() + Long.BYTES);
     misdatedValue.writeBytes(value.getArray(), value.getPosition(), value.getRemaining());
     misdatedValue.writeLong(time);
     return new ByteReader(misdatedValue.toByteArray());
@@ -169,6 +169,8 @@ public final class IntervalJoinOperator implements Operator {
             function.joinRecords(port == 0 ? value : other, port == 0 ? other : value, output);
           }
         });
+    list = ScratchBuffers.recycleBuffer(list);
+    ScratchBuffers.releaseArray(listReader);
   }
 
   private static long findMaxSkew(Node node) {

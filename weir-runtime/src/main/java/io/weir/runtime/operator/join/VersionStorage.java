@@ -4,6 +4,7 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.runtime.operator.keyed.DerivedKey;
 import io.weir.runtime.record.Times;
+import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
@@ -27,7 +28,7 @@ final class VersionStorage {
   private final StateTable prunedPositions;
   private final boolean keepsPrunedPositions;
   private final DerivedKey derivedKey = new DerivedKey();
-  private final ByteWriter buffer = new ByteWriter();
+  private ByteWriter buffer = new ByteWriter();
 
   VersionStorage(KeyedStore store, boolean keepsPrunedPositions) {
     this.keepsPrunedPositions = keepsPrunedPositions;
@@ -63,6 +64,7 @@ final class VersionStorage {
     buffer.setPosition(0);
     selectTable(start).getValue(0, deriveKey(key, start), buffer);
     visitElements(element -> segment.addVersion(Version.readFrom(element)));
+    buffer = ScratchBuffers.recycleBuffer(buffer);
     return segment;
   }
 
@@ -71,6 +73,7 @@ final class VersionStorage {
     version.writeTo(buffer);
     selectTable(start)
         .appendElement(0, deriveKey(key, start), buffer.getArray(), 0, buffer.getPosition());
+    buffer = ScratchBuffers.recycleBuffer(buffer);
   }
 
   void removeSegment(StateKey key, long start) {

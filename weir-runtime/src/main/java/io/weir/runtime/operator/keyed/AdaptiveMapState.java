@@ -7,6 +7,7 @@ import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import io.weir.api.io.Codec;
 import io.weir.api.state.MapState;
+import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -67,6 +68,7 @@ final class AdaptiveMapState<M, V> implements MapState<M, V> {
     access.codec.writeValue(value, mapping);
     int addedLength = Short.BYTES + mapping.getPosition();
     if (small.getRemaining() - getLength(small, oldStart) + addedLength > MAX_SMALL_BYTES) {
+      access.mapping = ScratchBuffers.recycleBuffer(access.mapping);
       Map<M, V> mappings = decodeMappings(small);
       mappings.put(key, value);
       generation = access.getClearedMaps().findFreeGeneration(namespace, ownerKey);

@@ -29,7 +29,7 @@ final class StateAccess<V> {
   final Codec<V> codec;
 
   /** Scratch space for one mapping of a map. */
-  final ByteWriter mapping = new ByteWriter();
+  ByteWriter mapping = new ByteWriter();
 
   private final @Nullable Codec<?> mapKeyCodec;
   private final @Nullable ClearedMaps clearedMaps;

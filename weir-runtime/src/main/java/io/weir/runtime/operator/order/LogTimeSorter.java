@@ -150,6 +150,10 @@ public final class LogTimeSorter implements Operator {
       delegate.processRecords(0, group);
       released.wrapRange(released.getArray(), group.getPosition(), released.getEnd());
       updateDelegateTime();
+      group.releaseArray();
+      if (!released.hasNext()) {
+        released.releaseArray();
+      }
     }
     return true;
   }

@@ -11,6 +11,7 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
 import io.weir.runtime.operator.keyed.KeyedSetup;
+import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.KeyedStore;
 import java.util.List;
@@ -24,7 +25,7 @@ final class AccumulatorPanes implements Panes {
   private final Codec<Object> codec;
   private final BinaryOperator<Object> mergeAccumulators;
   private final WindowFunction<Object, Object, Object> function;
-  private final ByteWriter buffer = new ByteWriter();
+  private ByteWriter buffer = new ByteWriter();
   private final ByteReader reader = new ByteReader();
   private @Nullable Object accumulator;
 
@@ -57,6 +58,8 @@ final class AccumulatorPanes implements Panes {
       buffer.setPosition(0);
       codec.writeValue(mergeAccumulators.apply(stored, codec.readValue(value)), buffer);
       table.putValue(pane, key, buffer.getArray(), 0, buffer.getPosition());
+      buffer = ScratchBuffers.recycleBuffer(buffer);
+      ScratchBuffers.releaseArray(reader);
     } else {
       table.putValue(pane, key, value.getArray(), value.getPosition(), value.getRemaining());
     }

@@ -4,6 +4,7 @@ import io.weir.api.Window;
 import io.weir.api.io.ByteReader;
 import io.weir.runtime.operator.keyed.KeyedEmitter;
 import io.weir.runtime.snapshot.SnapshotWriter;
+import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.StateTable;
 
@@ -32,6 +33,8 @@ final class DrainingFiring implements WindowFiring {
   @Override
   public boolean fireNext(Window window) {
     if (!table.pollEntry(window.start(), key, value)) {
+      key.wrapRange(0, new byte[0], 0, 0);
+      ScratchBuffers.releaseArray(value);
       return false;
     }
     functionContext.setKey(key);

@@ -4,6 +4,7 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
 import io.weir.runtime.operator.keyed.KeyedSetup;
+import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.StateTable;
 import java.util.function.Function;
@@ -18,7 +19,7 @@ public final class RecordLists {
 
   public final PaneTable table;
   public final Codec<Object> codec;
-  private final ByteWriter element = new ByteWriter();
+  private ByteWriter element = new ByteWriter();
   private final ByteReader valueReader = new ByteReader();
 
   public RecordLists(KeyedSetup setup, int port, Function<String, PaneTable> tableFactory) {
@@ -30,6 +31,7 @@ public final class RecordLists {
   public void appendRecord(long namespace, StateKey key, long timestamp, ByteReader value) {
     encodeElement(timestamp, value);
     table.appendElement(namespace, key, element.getArray(), 0, element.getPosition());
+    element = ScratchBuffers.recycleBuffer(element);
   }
 
   /** Like the other {@code appendRecord}, for a list in {@code target}. */
@@ -37,6 +39,7 @@ public final class RecordLists {
       StateTable target, long namespace, StateKey key, long timestamp, ByteReader value) {
     encodeElement(timestamp, value);
     target.appendElement(namespace, key, element.getArray(), 0, element.getPosition());
+    element = ScratchBuffers.recycleBuffer(element);
   }
 
   private void encodeElement(long timestamp, ByteReader value) {
@@ -54,5 +57,6 @@ public final class RecordLists {
           timestamp,
           valueReader.wrapRange(list.getArray(), list.skipBytes(valueLength), valueLength));
     }
+    ScratchBuffers.releaseArray(valueReader);
   }
 }

@@ -125,6 +125,13 @@ abstract sealed class RecordPanes implements Panes {
     }
 
     @Override
+    public void startKey() {
+      super.startKey();
+      left = null;
+      right = null;
+    }
+
+    @Override
     public long finishKey(StateKey key) {
       if (loaded.get(0).isEmpty() || loaded.get(1).isEmpty()) {
         return 0;
@@ -186,7 +193,7 @@ abstract sealed class RecordPanes implements Panes {
   }
 
   @Override
-  public final void startKey() {
+  public void startKey() {
     loaded.forEach(List::clear);
   }
 

@@ -6,6 +6,7 @@ import io.weir.api.io.Bytes;
 import io.weir.runtime.operator.keyed.DerivedKey;
 import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.runtime.record.Times;
+import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 import io.weir.state.file.StoredKey;
 import io.weir.state.keyed.StateTable;
@@ -45,7 +46,7 @@ final class RecordSegments {
   private final Slot[] slots = new Slot[SLOT_COUNT];
   private final DerivedKey segmentKey = new DerivedKey();
   private final ByteWriter reference = new ByteWriter();
-  private final ByteWriter buffer = new ByteWriter();
+  private ByteWriter buffer = new ByteWriter();
   private final ByteReader reader = new ByteReader();
   private long segmentCount;
 
@@ -100,7 +101,9 @@ final class RecordSegments {
     segmentKey.startKey(key).writeBytes(referenceValue);
     buffer.setPosition(0);
     table.getValue(Bytes.getLong(referenceValue, 0), segmentKey.finishKey(), buffer);
-    return reader.wrapRange(buffer.getArray(), 0, buffer.getPosition());
+    ByteReader list = new ByteReader().wrapRange(buffer.getArray(), 0, buffer.getPosition());
+    buffer = ScratchBuffers.recycleBuffer(buffer);
+    return list;
   }
 
   void removePanesBelow(long limit) {

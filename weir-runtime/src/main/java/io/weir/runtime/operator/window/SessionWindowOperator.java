@@ -14,6 +14,7 @@ import io.weir.runtime.operator.keyed.KeyedEmitter;
 import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.runtime.operator.keyed.TimerOperator;
 import io.weir.runtime.record.Times;
+import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.KeyedStore;
 import java.util.function.BinaryOperator;
@@ -35,7 +36,7 @@ final class SessionWindowOperator extends TimerOperator {
   private final Codec<Object> codec;
   private final PaneTable table;
   private final KeyedEmitter functionContext;
-  private final ByteWriter buffer = new ByteWriter();
+  private ByteWriter buffer = new ByteWriter();
   private final ByteReader reader = new ByteReader();
 
   SessionWindowOperator(
@@ -148,7 +149,10 @@ final class SessionWindowOperator extends TimerOperator {
       return null;
     }
     reader.wrapRange(buffer.getArray(), 0, buffer.getPosition());
-    return new Part(reader.readLong(), reader.readLong(), codec.readValue(reader));
+    var part = new Part(reader.readLong(), reader.readLong(), codec.readValue(reader));
+    buffer = ScratchBuffers.recycleBuffer(buffer);
+    ScratchBuffers.releaseArray(reader);
+    return part;
   }
 
   private void writePart(long pane, StateKey key, Part part) {
@@ -157,5 +161,6 @@ final class SessionWindowOperator extends TimerOperator {
     buffer.writeLong(part.lastTimestamp());
     codec.writeValue(part.accumulator(), buffer);
     table.putValue(pane, key, buffer.getArray(), 0, buffer.getPosition());
+    buffer = ScratchBuffers.recycleBuffer(buffer);
   }
 }

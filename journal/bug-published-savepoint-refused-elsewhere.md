@@ -6,4 +6,5 @@
 - **Fix.** The attempt that only publishes also stores the chunks' digest in the progress (`ProgressMetadata`). Before `RestoreCheck` refuses a savepoint, it copies that record to its own store and checks again.
 - **Rejected.** Ignoring the limit [skips output after a backup's adoption](bug-savepoint-drops-publication-limit.md).
 - **Test.** `SinkProgressSimulationTest.restoresASavepointWhoseOutputAnotherClusterHasPublished`.
+- **Still open** for a custom sink that stores no metadata, whose sequence cannot tell these chunks from those of another history. `restoresASavepointWhoseOutputAnotherClusterHasPublishedWithoutAClaim` is expected to fail.
 - **Cost.** With a publication limit, that attempt reads the unpublished chunks once more for each claim.

@@ -653,6 +653,26 @@ final class SinkProgressSimulationTest {
     assertExactOutput();
   }
 
+  /** The savepoint's job has displaced no job, so the progress is another destination's. */
+  @ParameterizedTest
+  @CsvSource({"job", "renamed"})
+  void continuesAPermittedRepetitionInAStagingDestination(String name) throws IOException {
+    startJob(0, true);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+
+    assertOutputInStagingDestination(name, savepoint);
+  }
+
+  @Test
+  @ExpectedFailure("staging-restore-false-gap")
+  void continuesInAStagingDestinationWhoseJobPrecedesTheDisplacedOne() throws IOException {
+    inputScale = 4;
+    startJob(0, true);
+
+    assertOutputInStagingDestination("renamed", runSuccessor());
+  }
+
   @Test
   void acceptsACompleteDestinationWhoseSequenceAResetHasLowered() throws IOException {
     inputScale = 4;
@@ -786,7 +806,17 @@ final class SinkProgressSimulationTest {
 
   @Test
   void restoresASavepointWhoseOutputAnotherClusterHasPublished() throws IOException {
-    startJob(0, true);
+    assertRestoreAfterPublicationInAnotherCluster(true);
+  }
+
+  @Test
+  @ExpectedFailure("published-savepoint-refused-elsewhere")
+  void restoresASavepointWhoseOutputAnotherClusterHasPublishedWithoutAClaim() throws IOException {
+    assertRestoreAfterPublicationInAnotherCluster(false);
+  }
+
+  private void assertRestoreAfterPublicationInAnotherCluster(boolean claimable) throws IOException {
+    startJob(0, claimable);
     startOutage(job.sink, true);
     MemoryStore savepoint = stopWithSavepoint();
     job.sink.available = true;
@@ -1197,6 +1227,24 @@ final class SinkProgressSimulationTest {
     MemoryStore savepoint = stopWithSavepoint();
     cancelJob("job");
     return savepoint;
+  }
+
+  /** Restores {@code savepoint} to a destination with only an unrelated, earlier job's progress. */
+  private void assertOutputInStagingDestination(String name, MemoryStore savepoint)
+      throws IOException {
+    deleteProgress.run();
+    var stagingJob = new ConnectorContext("job", "job-1", 1, 1, "sink", 0);
+    for (int shard = 0; shard < job.sink.getShardCount(); shard++) {
+      job.sink.claimShard(stagingJob, shard, (_, _) -> 1).close();
+    }
+    long lineCount = job.sink.lineCount;
+    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
+    cluster.expectedErrors.add("has gone back");
+
+    restoreJob(name, savepoint);
+    runFor(5000);
+
+    assertThat(job.sink.lineCount).isGreaterThan(lineCount);
   }
 
   private void deleteObjects(String prefix) throws IOException {

@@ -27,6 +27,7 @@ final class MetadataClaim extends DelegatingClaim {
   private long publishedSequence = -1;
 
   private int storedResetCount;
+  private long displacedJobSequence = ShardOwnership.UNKNOWN_JOB_SEQUENCE;
 
   MetadataClaim(
       ProgressCheck check,
@@ -57,6 +58,11 @@ final class MetadataClaim extends DelegatingClaim {
     }
     if (publishedSequence < 0) {
       publishedSequence = sequence;
+      if (!check.isReset()
+          && check.minSequence() == 0
+          && (current == null || !check.isOwn(current))) {
+        displacedJobSequence = current == null ? 0 : current.jobSequence();
+      }
     }
     return sequence;
   }
@@ -79,6 +85,11 @@ final class MetadataClaim extends DelegatingClaim {
   /** Returns the reset count after a successful claim, or 0 if the sink stores no metadata. */
   int getResetCount() {
     return storedResetCount;
+  }
+
+  /** Returns {@link ShardOwnership#displacedJobSequence}, which only a first claim knows. */
+  long getDisplacedJobSequence() {
+    return displacedJobSequence;
   }
 
   /** Lowers {@code sequence} if it releases a chunk whose diverted records the store may lack. */

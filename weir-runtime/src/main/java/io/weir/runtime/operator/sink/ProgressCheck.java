@@ -215,9 +215,11 @@ record ProgressCheck(
       }
     }
     // Unlike a new destination, a backup from before a job's first claim has an earlier owner.
+    // One that follows the displaced job has never owned the savepoint's destination.
     for (Predecessor job : ownership.listCheckOnlyPredecessors()) {
       if (owner != null
           && owner.jobSequence() < job.jobSequence()
+          && owner.jobSequence() <= job.displacedJobSequence()
           && ownership.sharesProgressName(job)) {
         checkLowestSequence(
             new SinkProgress(job.jobSequence(), job.attempt(), 0), job.sequenceOffset());

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Opens the writers of one shard and attempt, each after a {@link ProgressCheck}. */
 final class ShardClaimer {
   /** An open writer, the sequence after which it continues, and the progress's reset count. */
-  record Claim(SinkWriter writer, long sequence, int resetCount) {
+  record Claim(SinkWriter writer, long sequence, int resetCount, long displacedJobSequence) {
     /** Returns false if only the next publication records the progress. */
     boolean isRecorded() {
       return sequence == writer.getPublishedSequence();
@@ -259,7 +259,11 @@ final class ShardClaimer {
 
   private Claim executeClaim(ClaimableSink<?> claimable, MetadataClaim claim) throws IOException {
     SinkWriter writer = claimable.claimShard(context, claim.check.shard().index(), claim);
-    return new Claim(writer, writer.getPublishedSequence(), claim.getResetCount());
+    return new Claim(
+        writer,
+        writer.getPublishedSequence(),
+        claim.getResetCount(),
+        claim.getDisplacedJobSequence());
   }
 
   private Claim openWriter(ProgressCheck check, Function<ProgressCheck, MetadataClaim> claimFactory)
@@ -296,7 +300,7 @@ final class ShardClaimer {
                     + " Delete the shard's progress in the destination, and the reset continues")
                 .formatted(check.shard(), own.sequence(), sequence));
       }
-      return new Claim(writer, sequence, 0);
+      return new Claim(writer, sequence, 0, ShardOwnership.UNKNOWN_JOB_SEQUENCE);
     } catch (IOException | RuntimeException exception) {
       writer.close();
       throw exception;

@@ -13,6 +13,8 @@ import java.util.List;
  *     destination has recorded this job's progress. Check-only entries precede the others.
  * @param conflict the message of a {@link ProgressConflictException}, or empty
  * @param resetCount that of the {@link ProgressMetadata} at the shard's last claim
+ * @param displacedJobSequence that of the owner before this job's first claim, 0 if there was none,
+ *     or {@link #UNKNOWN_JOB_SEQUENCE}
  */
 record ShardOwnership(
     String progressName,
@@ -20,7 +22,10 @@ record ShardOwnership(
     List<Predecessor> predecessors,
     Permission permission,
     String conflict,
-    int resetCount) {
+    int resetCount,
+    long displacedJobSequence) {
+  static final long UNKNOWN_JOB_SEQUENCE = Long.MAX_VALUE;
+
   /** What the destination must hold. */
   enum Status {
     /** Possibly no progress yet. */
@@ -52,6 +57,7 @@ record ShardOwnership(
    * @param attempt its last one at the time of the savepoint
    * @param progressName the job name under which the destination keeps its progress
    * @param resetCount the number of resets that precede the numbering of its chunks
+   * @param displacedJobSequence that of its {@link ShardOwnership}
    */
   record Predecessor(
       String jobId,
@@ -60,7 +66,8 @@ record ShardOwnership(
       long sequenceOffset,
       long lastSequence,
       String progressName,
-      int resetCount) {
+      int resetCount,
+      long displacedJobSequence) {
     /** The {@code lastSequence} of an entry that is checked for lost output, and not continued. */
     private static final long CHECK_ONLY = -1;
 
@@ -75,7 +82,14 @@ record ShardOwnership(
 
     Predecessor toCheckOnly() {
       return new Predecessor(
-          jobId, jobSequence, attempt, sequenceOffset, CHECK_ONLY, progressName, resetCount);
+          jobId,
+          jobSequence,
+          attempt,
+          sequenceOffset,
+          CHECK_ONLY,
+          progressName,
+          resetCount,
+          displacedJobSequence);
     }
 
     Predecessor skipChunks(long count) {
@@ -86,7 +100,8 @@ record ShardOwnership(
           sequenceOffset + count,
           lastSequence,
           progressName,
-          resetCount);
+          resetCount,
+          displacedJobSequence);
     }
 
     /** Returns this job's {@code progress} in the numbering of the savepoint's chunks. */
@@ -99,15 +114,27 @@ record ShardOwnership(
   }
 
   static ShardOwnership of(String progressName, Status status) {
-    return new ShardOwnership(progressName, status, List.of(), Permission.NONE, "", 0);
+    return new ShardOwnership(
+        progressName, status, List.of(), Permission.NONE, "", 0, UNKNOWN_JOB_SEQUENCE);
   }
 
   ShardOwnership withRecordedProgress() {
-    return of(progressName, Status.RECORDED).withResetCount(resetCount);
+    return of(progressName, Status.RECORDED)
+        .withResetCount(resetCount)
+        .withDisplacedJob(displacedJobSequence);
   }
 
   ShardOwnership withResetCount(int count) {
-    return new ShardOwnership(progressName, status, predecessors, permission, conflict, count);
+    return new ShardOwnership(
+        progressName, status, predecessors, permission, conflict, count, displacedJobSequence);
+  }
+
+  /** Keeps a known {@link #displacedJobSequence}. */
+  ShardOwnership withDisplacedJob(long jobSequence) {
+    return displacedJobSequence == UNKNOWN_JOB_SEQUENCE
+        ? new ShardOwnership(
+            progressName, status, predecessors, permission, conflict, resetCount, jobSequence)
+        : this;
   }
 
   boolean sharesProgressName(Predecessor job) {
@@ -120,17 +147,20 @@ record ShardOwnership(
         listCheckOnlyPredecessors().stream()
             .filter(job -> job.progressName().equals(name))
             .toList();
-    return new ShardOwnership(name, status, selected, permission, conflict, resetCount);
+    return new ShardOwnership(
+        name, status, selected, permission, conflict, resetCount, displacedJobSequence);
   }
 
   ShardOwnership withConflict(String message) {
-    return new ShardOwnership(progressName, status, predecessors, permission, message, resetCount);
+    return new ShardOwnership(
+        progressName, status, predecessors, permission, message, resetCount, displacedJobSequence);
   }
 
   ShardOwnership withPermission(Permission granted) {
     var retained = new ArrayList<>(listCheckOnlyPredecessors());
     retained.addAll(listContinuedPredecessors());
-    return new ShardOwnership(progressName, status, retained, granted, conflict, resetCount);
+    return new ShardOwnership(
+        progressName, status, retained, granted, conflict, resetCount, displacedJobSequence);
   }
 
   /** Returns the jobs that wrote to this destination, for the gap check. */

@@ -349,7 +349,10 @@ final class ShardPublisher {
       failureCount = claim.sequence() > publishedSequence ? 0 : failureCount;
       publishedSequence = claim.sequence();
       attemptedSequence = Math.max(attemptedSequence, publishedSequence);
-      ownership = ownership.withResetCount(claim.resetCount());
+      ownership =
+          ownership
+              .withResetCount(claim.resetCount())
+              .withDisplacedJob(claim.displacedJobSequence());
       ownership = claim.isRecorded() ? ownership.withRecordedProgress() : ownership;
     }
     return writer;

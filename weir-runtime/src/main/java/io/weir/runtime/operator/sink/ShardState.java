@@ -135,9 +135,8 @@ record ShardState(
             unpublished ? PublicationLimit.applySavepointLimit(context, originId, this) : offset,
             ownership.progressName(),
             // A pending reset may have been applied since the checkpoint.
-            ownership.permission() == Permission.RESET
-                ? Integer.MAX_VALUE
-                : ownership.resetCount()));
+            ownership.permission() == Permission.RESET ? Integer.MAX_VALUE : ownership.resetCount(),
+            ownership.displacedJobSequence()));
     predecessors.replaceAll(predecessor -> predecessor.skipChunks(offset));
     String progressName = repeating ? job.name() : ownership.progressName();
     if (!hasNewDestination(context)) {
@@ -163,7 +162,8 @@ record ShardState(
             predecessors,
             repeating ? Permission.REPEAT_OUTPUT : Permission.NONE,
             repeating ? "" : ownership.conflict(),
-            0),
+            0,
+            ShardOwnership.UNKNOWN_JOB_SEQUENCE),
         0);
   }
 

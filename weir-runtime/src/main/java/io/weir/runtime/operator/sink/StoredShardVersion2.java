@@ -24,7 +24,14 @@ record StoredShardVersion2(
       String jobId, long jobSequence, int attempt, long sequenceOffset, long lastSequence) {
     Predecessor toPredecessor(String progressName) {
       return new Predecessor(
-          jobId, jobSequence, attempt, sequenceOffset, lastSequence, progressName, 0);
+          jobId,
+          jobSequence,
+          attempt,
+          sequenceOffset,
+          lastSequence,
+          progressName,
+          0,
+          ShardOwnership.UNKNOWN_JOB_SEQUENCE);
     }
   }
 
@@ -41,7 +48,8 @@ record StoredShardVersion2(
             predecessors,
             ownership.permission(),
             ownership.conflict(),
-            0),
+            0,
+            ShardOwnership.UNKNOWN_JOB_SEQUENCE),
         divertSequence);
   }
 }

@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.sink;
 
+import static io.weir.runtime.operator.sink.ShardOwnership.UNKNOWN_JOB_SEQUENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,9 +67,10 @@ final class ProgressCheckTest {
   void checksTheProgressOfASavepoint(
       Permission permission, @Nullable String current, @Nullable String retained, String expected)
       throws IOException {
-    var predecessor = new Predecessor("job-10", 10, 9, 5, 7, "job", 0);
+    var predecessor = new Predecessor("job-10", 10, 9, 5, 7, "job", 0, UNKNOWN_JOB_SEQUENCE);
     var ownership =
-        new ShardOwnership("job", Status.RECORDED, List.of(predecessor), permission, "", 0);
+        new ShardOwnership(
+            "job", Status.RECORDED, List.of(predecessor), permission, "", 0, UNKNOWN_JOB_SEQUENCE);
     assertOutcome(new ProgressCheck(SHARD, ownership, 0, 2, 0), current, retained, expected);
   }
 
@@ -106,8 +108,10 @@ final class ProgressCheckTest {
     "ADDED,    20/2/9, false"
   })
   void reportsTheChunksThatTheWriterMayReceive(Status status, String progress, boolean expected) {
-    var predecessor = new Predecessor("job-10", 10, 9, 5, 7, "job", 0);
-    var ownership = new ShardOwnership("job", status, List.of(predecessor), Permission.NONE, "", 0);
+    var predecessor = new Predecessor("job-10", 10, 9, 5, 7, "job", 0, UNKNOWN_JOB_SEQUENCE);
+    var ownership =
+        new ShardOwnership(
+            "job", status, List.of(predecessor), Permission.NONE, "", 0, UNKNOWN_JOB_SEQUENCE);
     assertThat(new ProgressCheck(SHARD, ownership, 1, 2, 0).mayHoldChunk(parseProgress(progress)))
         .isEqualTo(expected);
   }
@@ -125,17 +129,25 @@ final class ProgressCheckTest {
   })
   void reportsTheCommittedChunksWithoutAConfirmation(
       long confirmedSequence, String progress, boolean expected) {
-    var predecessors = List.of(new Predecessor("job-10", 10, 9, 5, 7, "job", 0));
+    var predecessors =
+        List.of(new Predecessor("job-10", 10, 9, 5, 7, "job", 0, UNKNOWN_JOB_SEQUENCE));
     var ownership =
-        new ShardOwnership("job", Status.RECORDED, predecessors, Permission.NONE, "", 0);
+        new ShardOwnership(
+            "job", Status.RECORDED, predecessors, Permission.NONE, "", 0, UNKNOWN_JOB_SEQUENCE);
     var check = new ProgressCheck(SHARD, ownership, 1, 3, confirmedSequence);
     assertThat(check.isPublicationUnconfirmed(parseProgress(progress))).isEqualTo(expected);
   }
 
   private static ShardOwnership createRepeatingOwnership() {
-    var job = new Predecessor("job-10", 10, 9, 7, 7, "job", 0);
+    var job = new Predecessor("job-10", 10, 9, 7, 7, "job", 0, UNKNOWN_JOB_SEQUENCE);
     return new ShardOwnership(
-        "job", Status.UNRECORDED, List.of(job.toCheckOnly(), job), Permission.REPEAT_OUTPUT, "", 0);
+        "job",
+        Status.UNRECORDED,
+        List.of(job.toCheckOnly(), job),
+        Permission.REPEAT_OUTPUT,
+        "",
+        0,
+        UNKNOWN_JOB_SEQUENCE);
   }
 
   private static void assertOutcome(

@@ -62,6 +62,21 @@ final class SharedSourceRepairTest {
   }
 
   @SeededTest(seedCount = 2)
+  void keepsOnlyTheSkippedOffsetsBelowTheRepairOfAnotherCopy(long seed) {
+    startJobWithLaggingRegion(seed);
+    assertThat(repairSource(SKIP_RECORD, "readings", 0, 2)).isCompleted();
+    assertThat(repairSource(SKIP_RECORD, "readings", 0, 3)).isCompleted();
+    scenario.readings.truncatePartition(0, 3);
+
+    assertThat(repairSource(SET_POSITION, "side/readings", 0, 3)).isCompleted();
+    scenario.pausedRegionName = "";
+    scenario.appendReading(0);
+    scenario.appendReading(0);
+
+    waitForIds("first", 0, 1, 6, 7);
+  }
+
+  @SeededTest(seedCount = 2)
   void showsTheRefusalOfOneCopyAfterAResumption(long seed) {
     startJobWithLaggingRegion(seed);
     assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();

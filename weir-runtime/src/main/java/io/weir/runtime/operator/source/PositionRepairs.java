@@ -158,19 +158,27 @@ final class PositionRepairs {
     return repair.coversRegion(context.deployment().job().region());
   }
 
-  /** Keeps the position and the log identity, with the offset base of the copy that moves. */
+  /**
+   * Keeps the position and the log identity, with the offset base of the copy that moves. Drops the
+   * skipped offsets at which the log may have other records: those from the offset of {@code
+   * repair}, or all if that offset is symbolic.
+   */
   private PartitionStart advanceOffsetBase(Repair repair, PartitionStart start) {
     OffsetAdjustment adjustment = start.adjustment();
-    if (start.position().finished()
-        || !mayRewindAnotherCopy(repair)
-        || !OrderedOffsets.canRewind(adjustment.offsetBase(), start.position().nextOffset())) {
+    if (start.position().finished() || !mayRewindAnotherCopy(repair)) {
       return start;
     }
+    long offsetBase = adjustment.offsetBase();
+    if (OrderedOffsets.canRewind(offsetBase, start.position().nextOffset())) {
+      offsetBase = OrderedOffsets.computeNextBase(offsetBase);
+    }
+    long repairOffset = requireNonNull(repair.offset());
     return new PartitionStart(
         start.position(),
         start.logIdentity(),
         new OffsetAdjustment(
-            OrderedOffsets.computeNextBase(adjustment.offsetBase()), adjustment.skippedOffsets()));
+            offsetBase,
+            adjustment.skippedOffsets().stream().filter(offset -> offset < repairOffset).toList()));
   }
 
   private static boolean skipsBacklog(Repair repair) {

@@ -32,13 +32,17 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restores savepoints that lack information about their sink's destination. */
 final class RestoreDestinationTest {
   private static final String NO_OUTPUT_PARAMETER = "no-output";
+  private static final String FAILING_PARAMETER = "failing";
+  private static final String START_ERROR = "injected failure at the start";
   private static final String REFUSED_LINE = "0/400";
 
-  private record NonClaimableSink(Sink<String> delegate) implements Sink<String> {
+  private record NonClaimableSink(Sink<String> delegate, boolean failing) implements Sink<String> {
     @Override
     public int getShardCount() {
       return delegate.getShardCount();
@@ -56,6 +60,9 @@ final class RestoreDestinationTest {
 
     @Override
     public SinkEncoder<String> createEncoder() {
+      if (failing) {
+        throw new IllegalStateException(START_ERROR);
+      }
       return delegate.createEncoder();
     }
 
@@ -91,11 +98,12 @@ final class RestoreDestinationTest {
 
     @Override
     public void buildGraph(Graph graph, Parameters parameters) {
+      boolean failing = parameters.asMap().containsKey(FAILING_PARAMETER);
       boolean hasOutput = !parameters.asMap().containsKey(NO_OUTPUT_PARAMETER);
       graph
           .readFrom("source0", source)
           .filter(_ -> hasOutput)
-          .writeTo("sink", claimable ? sink : new NonClaimableSink(sink));
+          .writeTo("sink", claimable ? sink : new NonClaimableSink(sink, failing));
     }
   }
 
@@ -113,6 +121,37 @@ final class RestoreDestinationTest {
     restoreToAnotherServer(ALLOW_REPEATED_OUTPUT);
 
     assertThat(getPartitionCount()).isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"log=output, 3", "log=moved, 8"})
+  void keepsTheRestoredPartitionCountInAnUpdateBeforeTheFirstCheckpoint(
+      String destination, int expectedCount) {
+    claimable = false;
+    cluster = new SimulatedCluster(queue, directory, CopyJob::new);
+    job = (CopyJob) cluster.job;
+    job.sink.destination = "log=output";
+    job.sink.partitionCount = 3;
+    runFor(600);
+    callLeader(leader -> leader.submitJob(createSpec("job", NO_OUTPUT_PARAMETER))).join();
+    runFor(2000);
+    MemoryStore savepoint = stopWithSavepoint("job");
+    cancelJob("job");
+    job.sink.destination = destination;
+    job.sink.partitionCount = 8;
+    cluster.expectedErrors.add(START_ERROR);
+    restoreJob("job", savepoint, FAILING_PARAMETER).join();
+    waitUntil(() -> hasError(START_ERROR));
+
+    callLeader(
+            leader ->
+                leader.updateJob(
+                    "job", spec -> spec.withParameters(Map.of(NO_OUTPUT_PARAMETER, "updated"))))
+        .join();
+
+    assertThat(getPartitionCount()).isEqualTo(expectedCount);
+    assertThat(cluster.getLastRecord().deployment().job().parameters())
+        .isEqualTo(Map.of(NO_OUTPUT_PARAMETER, "updated"));
   }
 
   @Test

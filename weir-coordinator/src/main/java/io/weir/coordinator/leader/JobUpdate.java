@@ -134,6 +134,18 @@ final class JobUpdate {
     if (keepsCheckedSinks()) {
       parameters.put(RuntimeParameters.UNCHANGED_SINKS, "true");
     }
+    // The plan of a savepoint's base may lack the descriptions of its sinks.
+    for (Deployment deployment : deployments.values()) {
+      Deployment.Base base = deployment.base();
+      Deployment.Origin origin = base == null ? null : base.origin();
+      if (origin != null) {
+        origin
+            .destinationBySinkId()
+            .forEach(
+                (sinkId, name) ->
+                    parameters.put(RuntimeParameters.SAVED_DESTINATION_PREFIX + sinkId, name));
+      }
+    }
     return spec.withParameters(parameters);
   }
 

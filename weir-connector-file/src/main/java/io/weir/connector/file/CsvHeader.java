@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,8 @@ record CsvHeader(
     @Nullable String ambiguity) {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   static final int MAX_ROW_COUNT = 100;
+  private static final Pattern COLUMN_NAME_PATTERN =
+      Pattern.compile("\\x{feff}?\"?[\\p{L}_][\\p{L}\\p{M}\\p{N} _.%+-]*([(\\[].*[)\\]])?\"?");
   private static final String BYTE_ORDER_MARK = CsvRows.encodeCell("\ufeff");
 
   /** Names match without their punctuation, so a row can also match at a wrong delimiter. */
@@ -207,14 +210,45 @@ record CsvHeader(
   }
 
   /**
-   * Returns true if {@code row} names two columns, or one of only two, and has another name in the
-   * position of a column.
+   * Returns true if {@code row} names two columns, or one of only two required ones, and has
+   * another name in the position of a column.
    */
   boolean isPartlyRenamedBy(CsvRows.Row row) {
     CsvHeader other =
         matchColumns(
             delimiter, row.end(), List.of(row.cells()).subList(0, row.countUsedCells()), columns);
-    return other.countMatches() >= (columns.size() == 2 ? 1 : 2) && isContradictedBy(other);
+    return (other.countMatches() >= 2 || isColumnPairRenamedBy(other)) && isContradictedBy(other);
+  }
+
+  /**
+   * One name of two also occurs in malformed records, such as {@code Total,$1.50}. So it must have
+   * this header's spelling and cell index, unless the cells of both columns have the form of a
+   * name.
+   */
+  private boolean isColumnPairRenamedBy(CsvHeader other) {
+    List<Integer> columnIndexes =
+        IntStream.range(0, columns.size())
+            .filter(index -> columns.size() == 2 || !columns.get(index).nullable())
+            .boxed()
+            .toList();
+    if (columnIndexes.size() != 2
+        || columnIndexes.stream().allMatch(index -> other.cellIndexes.get(index) < 0)) {
+      return false;
+    }
+    boolean hasEqualCell = false;
+    boolean hasOnlyNames = true;
+    for (int columnIndex : columnIndexes) {
+      int cellIndex = cellIndexes.get(columnIndex);
+      if (cellIndex >= 0) {
+        String cell = cellIndex < other.cells.size() ? other.cells.get(cellIndex) : "";
+        if (cell.isBlank()) {
+          return false;
+        }
+        hasEqualCell |= cell.equals(cells.get(cellIndex));
+        hasOnlyNames &= COLUMN_NAME_PATTERN.matcher(CsvRows.decodeCell(cell)).matches();
+      }
+    }
+    return hasEqualCell || hasOnlyNames;
   }
 
   /**

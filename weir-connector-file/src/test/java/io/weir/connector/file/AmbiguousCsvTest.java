@@ -30,6 +30,8 @@ class AmbiguousCsvTest {
 
   record Order(String shop, double amount, @Nullable String note) {}
 
+  record ShopTotal(String shop, double total) {}
+
   record Word(String word) {}
 
   record Assignment(@JsonName("zähler") String meter, String feederId) {}
@@ -439,6 +441,31 @@ class AmbiguousCsvTest {
 
     assertThat(output.listValues()).containsExactly(new Order("Oslo", 1, null));
     assertThat(output.errors).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Total,$1.50", "Total,", "Total,=SUM(B2:B2)", "Shop,n/a"})
+  void rejectsAMalformedRowWithOneOfTwoColumnNames(String row) throws IOException {
+    RecordingOutput<ShopTotal> output =
+        readText("shop,total\n" + row + "\nOslo,1\n", ShopTotal.class);
+
+    assertThat(output.listValues()).containsExactly(new ShopTotal("Oslo", 1));
+    assertThat(output.errors).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "shop,discount",
+        "shop,discount,comment",
+        "Shop,Discount",
+        "shop,%",
+        "discount,shop"
+      })
+  void failsAtAFurtherHeaderWithOneOfTwoRequiredColumns(String header) {
+    assertThatThrownBy(
+            () -> readText("shop,amount,note\nOslo,1,x\n" + header + "\nOslo,99\n", Order.class))
+        .hasMessageContainingAll("line=3", "a further header");
   }
 
   @Test

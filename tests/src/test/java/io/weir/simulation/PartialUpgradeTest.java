@@ -6,10 +6,13 @@ import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.DataStream;
+import io.weir.protocol.job.JobSpec;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
+import io.weir.store.MemoryStore;
 import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +71,30 @@ final class PartialUpgradeTest {
     scenario.checkReadings("counted");
     scenario.waitUntil(() -> scenario.readRows("copied").size() >= 3);
     assertThat(scenario.readColumn("copied", "id")).containsExactly(0, 0, 1);
+  }
+
+  @SeededTest(seedCount = 4)
+  void restoresASavepointWithANewSharedSourceThatOneRegionHasCommitted(long seed) {
+    String sourceIds = seed % 2 == 0 ? "versions" : "readings,versions";
+    UpdateScenario scenario = startPartialUpgrade(seed, sourceIds, true);
+    scenario.waitUntil(() -> scenario.readRows("copied").size() >= 2);
+    var savepoint = new MemoryStore(() -> {});
+    scenario.callLeader(leader -> leader.stopJob("job")).join();
+    scenario.callLeader(leader -> leader.createSavepoint("job", savepoint)).join();
+    scenario.callLeader(leader -> leader.cancelJob("job", false)).join();
+    scenario.advanceClock(10_000);
+    scenario.failingRegionName = "";
+
+    var spec = new JobSpec("", 0, "job", "", createParameters(sourceIds, 2), List.of(), 0);
+    scenario.callLeader(leader -> leader.restoreJob(spec, savepoint, null)).join();
+
+    scenario.appendVersion();
+    scenario.waitUntil(() -> scenario.readRows("counted").size() >= 3);
+    scenario.waitUntil(() -> scenario.readRows("copied").size() >= 3);
+    assertThat(scenario.readRows("counted"))
+        .map(row -> row.get("id") + ":" + row.get("count"))
+        .containsExactlyInAnyOrder("0:1", "0:2", "1:3");
+    assertThat(scenario.readColumn("copied", "id")).containsExactlyInAnyOrder(0, 0, 1);
   }
 
   private UpdateScenario startPartialUpgrade(long seed, String sourceIds, boolean shared) {

@@ -3,6 +3,7 @@ package io.weir.coordinator.leader;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.LimitRemovals;
 import io.weir.protocol.job.Savepoint;
@@ -36,10 +37,7 @@ final class SavepointImport {
     codeDigests =
         regions.values().stream().map(Savepoint::codeDigest).filter(Objects::nonNull).toList();
     regions.forEach((name, region) -> bases.put(name, region.createBase()));
-    plans =
-        new RegionPlans(
-            bases.entrySet().stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, base -> base.getValue().plan())));
+    plans = new RegionPlans(collectBasePlans());
   }
 
   RegionPlans getPlans() {
@@ -108,7 +106,11 @@ final class SavepointImport {
                 .max()
                 .orElseThrow();
     var transfer =
-        new StateTransfer(context, plans, donors, CheckpointIds.createAssembledId(attempt, 0));
+        new StateTransfer(
+            context,
+            addDeployedPlans(planned),
+            donors,
+            CheckpointIds.createAssembledId(attempt, 0));
     return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
         .thenComposeAsync(_ -> transfer.transferState(planned.regions()), context)
         .thenApply(
@@ -130,6 +132,27 @@ final class SavepointImport {
               }
             },
             context);
+  }
+
+  private Map<String, JobPlan> collectBasePlans() {
+    return bases.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, base -> base.getValue().plan()));
+  }
+
+  /**
+   * A savepoint has no deployed plans. If it has the code digest of {@code planned}, its regions
+   * had deployed the same operators, including those that their checkpoints lack.
+   */
+  private RegionPlans addDeployedPlans(PlannedRegions planned) {
+    JobSpec spec = planned.regions().getFirst().spec();
+    if (codeDigests.isEmpty() || !codeDigests.stream().allMatch(spec::matchesCodeDigest)) {
+      return plans;
+    }
+    return new RegionPlans(
+        collectBasePlans(),
+        planned.regions().stream()
+            .filter(region -> bases.containsKey(region.spec().region().name()))
+            .collect(Collectors.toMap(region -> region.spec().region().name(), JobChange::plan)));
   }
 
   private static JobChange adaptToBase(JobChange change, Deployment.@Nullable Base base) {

@@ -7,11 +7,14 @@ import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.io.Decoder;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,11 @@ import org.jspecify.annotations.Nullable;
  * reads the topic too.
  */
 public final class KafkaSource<T> implements Source<T> {
+  /** Kafka's default `broker.session.timeout.ms` replaces a dead leader after about 9 s. */
+  private static final long FAILOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final KafkaSettings settings;
   private final String topic;
   private final Class<T> type;
@@ -128,12 +136,25 @@ public final class KafkaSource<T> implements Source<T> {
     }
   }
 
-  /** A partition whose leader does not answer starts at 0, so that no removal goes undetected. */
+  /**
+   * Retries with new metadata during a failover. A partition for which no leader answers within
+   * {@link #FAILOVER_TIMEOUT_NANOS} starts at 0, so that no removal goes undetected.
+   */
   @Override
   public SequencedMap<String, String> fetchInitialIdentities() throws IOException {
+    long deadlineNanos = System.nanoTime() + FAILOVER_TIMEOUT_NANOS;
     try (var client = new BrokerClient(settings)) {
       TopicLayout layout = client.fetchLayout(topic);
-      Map<Integer, Long> offsets = TopicMonitor.fetchStartOffsets(client, layout);
+      Map<Integer, Long> offsets = new HashMap<>(TopicMonitor.fetchStartOffsets(client, layout));
+      while (offsets.size() < layout.leaders().size() && System.nanoTime() - deadlineNanos < 0) {
+        LockSupport.parkNanos(RETRY_INTERVAL_NANOS);
+        TopicLayout current = client.fetchLayout(topic);
+        if (!current.topicId().equals(layout.topicId())) {
+          offsets.clear();
+        }
+        layout = current;
+        TopicMonitor.fetchStartOffsets(client, layout).forEach(offsets::putIfAbsent);
+      }
       PartitionIdentity identity = PartitionIdentity.UNKNOWN.withTopicId(layout.topicId());
       var identities = new LinkedHashMap<String, String>();
       for (int index = 0; index < layout.leaders().size(); index++) {

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -65,6 +67,43 @@ final class StartOffsetTest {
       assertThatCode(() -> assertThat(readFirstValue(identity)).isEqualTo("b"))
           .doesNotThrowAnyException();
     }
+  }
+
+  @Test
+  void fetchesTheStartOffsetFromTheNextLeaderAfterAFailover() throws Exception {
+    kafka.deleteRecords(topic, 0, 1);
+    try (var formerLeader = new FakeBroker(1);
+        var nextLeader = new FakeBroker(2)) {
+      formerLeader.topicId = fetchTopicId();
+      nextLeader.topicId = formerLeader.topicId;
+      nextLeader.setMetadata(1, nextLeader, formerLeader);
+      nextLeader.handlers.put(ApiKeys.LIST_OFFSETS, _ -> createOffsetResponse(Errors.NONE, 1));
+      formerLeader.handlers.put(
+          ApiKeys.LIST_OFFSETS,
+          _ -> {
+            formerLeader.setMetadata(1, nextLeader, formerLeader);
+            return createOffsetResponse(Errors.NOT_LEADER_OR_FOLLOWER, -1);
+          });
+      KafkaSettings settings = FakeBroker.createSettings(Map.of(), formerLeader);
+
+      String identity =
+          TestReader.createSource(settings, topic).fetchInitialIdentities().firstEntry().getValue();
+
+      assertThat(readFirstValue(identity)).isEqualTo("b");
+    }
+  }
+
+  private ListOffsetsResponseData createOffsetResponse(Errors error, long offset) {
+    var partition =
+        new ListOffsetsResponseData.ListOffsetsPartitionResponse()
+            .setErrorCode(error.code())
+            .setOffset(offset);
+    return new ListOffsetsResponseData()
+        .setTopics(
+            List.of(
+                new ListOffsetsResponseData.ListOffsetsTopicResponse()
+                    .setName(topic)
+                    .setPartitions(List.of(partition))));
   }
 
   private Uuid fetchTopicId() throws IOException {

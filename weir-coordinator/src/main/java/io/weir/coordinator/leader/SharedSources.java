@@ -100,12 +100,24 @@ final class SharedSources {
         .flatMap(SharedSources::streamPositions)
         .filter(position -> position.phase() == SharedPosition.Phase.READING)
         .collect(
-            Collectors.groupingBy(
-                position -> List.of(position.sourceId(), position.partition()),
-                Collectors.mapping(SharedPosition::logTime, Collectors.toSet())))
+            Collectors.groupingBy(position -> List.of(position.sourceId(), position.partition())))
         .values()
         .stream()
-        .allMatch(logTimes -> logTimes.size() == 1);
+        .allMatch(SharedSources::hasConsistentLogTimes);
+  }
+
+  /**
+   * Release 0.2.0 could set a copy back to its start time after its last record. If all {@code
+   * copies} have the same task time, that log time withholds no record and no watermark.
+   */
+  private static boolean hasConsistentLogTimes(List<SharedPosition> copies) {
+    boolean equalTaskTimes = copies.stream().map(SharedPosition::taskTime).distinct().count() == 1;
+    return copies.stream()
+            .filter(copy -> !(equalTaskTimes && copy.remainsAtStartTime()))
+            .map(SharedPosition::logTime)
+            .distinct()
+            .count()
+        <= 1;
   }
 
   /** Describes each partition that one copy has read beyond the end that another found. */

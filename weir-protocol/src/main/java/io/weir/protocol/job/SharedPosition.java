@@ -9,6 +9,7 @@ package io.weir.protocol.job;
  * @param logTime that of the partition, which the wall clock can advance at one offset
  * @param taskTime the time that the partition's task has sent. It follows the offsets only once a
  *     partition count has confirmed it.
+ * @param hasProvisionalTime true if the wall clock may still confirm a jump at {@code nextOffset}
  */
 public record SharedPosition(
     String sourceId,
@@ -18,13 +19,22 @@ public record SharedPosition(
     long processedOffset,
     long startTime,
     long logTime,
-    long taskTime) {
+    long taskTime,
+    boolean hasProvisionalTime) {
   /** Whether the partition is read. */
   public enum Phase {
     /** Not before all regions have committed a start time, of which each takes the maximum. */
     PROPOSED,
     READING,
     FINISHED
+  }
+
+  /** Returns true if only a further record can advance the start time, and no record is held. */
+  public boolean remainsAtStartTime() {
+    return logTime == startTime
+        && startTime != Long.MIN_VALUE
+        && !hasProvisionalTime
+        && processedOffset == nextOffset;
   }
 
   /** Returns the offset up to which another region must read to be at this position. */

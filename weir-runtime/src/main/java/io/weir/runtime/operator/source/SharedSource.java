@@ -69,6 +69,7 @@ public final class SharedSource implements LimitedReader.Limits {
     var state = new RestoredState(List.of(snapshot), false);
     Map<Integer, Start> starts = readStarts(state);
     Map<Integer, Long> heldOffsets = StoredTimeJumps.readFirstHeldOffsets(state);
+    Set<Integer> provisionalPartitions = StoredTimeJumps.readProvisionalPartitions(state);
     var result = new ArrayList<SharedPosition>();
     SourcePositions.State source =
         state.readSections(SourcePositions.SECTION, SourcePositions.State.class).getFirst().value();
@@ -89,7 +90,8 @@ public final class SharedSource implements LimitedReader.Limits {
                   heldOffsets.getOrDefault(position.partition(), Long.MAX_VALUE)),
               start.logTime(),
               position.logTime(),
-              source.time()));
+              source.time(),
+              provisionalPartitions.contains(position.partition())));
     }
     return result;
   }

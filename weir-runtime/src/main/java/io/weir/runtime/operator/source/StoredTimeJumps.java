@@ -11,10 +11,12 @@ import io.weir.runtime.upgrade.RetentionRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * Stores and restores the histories and undecided runs of a source task's {@link TimeJumpFilter}s.
@@ -98,6 +100,15 @@ final class StoredTimeJumps {
       }
     }
     return offsets;
+  }
+
+  /** Returns the partitions in {@code state} with a jump that the wall clock may confirm. */
+  static Set<Integer> readProvisionalPartitions(RestoredState state) {
+    return state.readSections(EVIDENCE_SECTION, EvidenceState.class).stream()
+        .flatMap(section -> section.value().partitions().entrySet().stream())
+        .filter(entry -> entry.getValue().provisionalTime() != TimeJumpFilter.NO_TIME)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   void restoreHistories(IntFunction<SourcePartition> getPartition) {

@@ -1,0 +1,88 @@
+package io.weir.simulation;
+
+import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weir.api.DataStream;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Repair;
+import io.weir.simulation.ScriptedLog.Item;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * One copy of an added partition is at its end offset and at its start time, as release 0.2.0 can
+ * store it. Here, {@code skip-record} in one region produces that position.
+ */
+final class AddedPartitionCutTest {
+  private static final int ADDED_PARTITION = 2;
+
+  /** Keeps the task of {@link #ADDED_PARTITION} at the start time in both regions. */
+  private static final int EMPTY_PARTITION = 4;
+
+  private static final Map<String, String> UPDATED_PARAMETERS = Map.of(REGION_PARAMETER, "copy");
+
+  @TempDir private Path directory;
+
+  @SeededTest(seedCount = 4)
+  void reachesACutIfTheTaskTimesAreEqual(long seed) {
+    UpdateScenario scenario = createUnequalLogTimes(seed);
+
+    assertThat(scenario.updateJob(UPDATED_PARAMETERS)).isCompleted();
+
+    for (int partition = 0; partition <= EMPTY_PARTITION; partition++) {
+      scenario.appendReading(partition);
+    }
+    scenario.releaseAllReadings();
+    List.of("main", "copy", "moved").forEach(scenario::checkReadings);
+  }
+
+  @SeededTest(seedCount = 2)
+  void refusesAnUpdateIfOneTaskHasUnequalTimes(long seed) {
+    UpdateScenario scenario = createUnequalLogTimes(seed);
+    // Partition 1 belongs to the other task, and keeps the source's minimum time equal.
+    scenario.appendReading(EMPTY_PARTITION);
+    scenario.appendReading(0);
+
+    assertThatThrownBy(scenario.updateJob(UPDATED_PARAMETERS)::join)
+        .hasMessageContaining("unequal log times");
+  }
+
+  private UpdateScenario createUnequalLogTimes(long seed) {
+    int skippedId = 3;
+    var scenario =
+        new UpdateScenario(
+            seed,
+            directory,
+            (_, builder) -> {
+              DataStream<Item> joined =
+                  builder.joinItems(
+                      builder.getReadings().filter(item -> item.id() != skippedId), seed % 2 == 0);
+              for (String sinkId : List.of("main", "copy", "moved")) {
+                builder.writeRows(joined, sinkId, Item.class);
+              }
+            });
+    var spec = new JobSpec("", 0, "job", "", Map.of(REGION_PARAMETER, "copy,moved"), List.of(), 2);
+    assertThat(scenario.callLeader(leader -> leader.submitJob(spec))).isCompleted();
+    scenario.appendReading(1);
+    scenario.appendReading(0);
+    scenario.advanceClock(5_000);
+    for (int partition = ADDED_PARTITION; partition <= EMPTY_PARTITION; partition++) {
+      scenario.readings.addPartition();
+    }
+    // A task discovers partitions when its time advances.
+    scenario.appendReading(0);
+    scenario.advanceClock(5_000);
+    scenario.pausedRegionName = "main";
+    assertThat(scenario.readings.appendItem(ADDED_PARTITION).id()).isEqualTo(skippedId);
+    scenario.advanceClock(5_000);
+    var repair = new Repair(0, Repair.Action.SKIP_RECORD, "readings", ADDED_PARTITION, 0L, null);
+    assertThat(scenario.callLeader(leader -> leader.repairJob("job", repair))).isCompleted();
+    scenario.pausedRegionName = "";
+    scenario.advanceClock(5_000);
+    return scenario;
+  }
+}

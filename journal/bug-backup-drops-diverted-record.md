@@ -14,5 +14,5 @@ A shard whose store lacks that marker does not release such a chunk (`MetadataCl
 **Tests.** `SinkProgressSimulationTest.divertsARecordAgainAfterABackupIsRestored` and `stopsAtADiversionThatTheStoreLacks`, and `SinkContract.keepsTheMetadataOfTheLastClaim`.
 The first now expects the output since the backup exactly once more. As an expected failure, it had forbidden that repetition.
 
-**Cost.** The accepted records of those chunks repeat, like all output since the backup. Another cluster also stops at a savepoint's chunks that were published with diversions, since its store lacks the marker too.
+**Cost.** The accepted records of those chunks repeat, like all output since the backup.
 Each connector's progress gains a text, which a custom `ClaimableSink` must store. After a shard's first diversion, each claim lists one marker.

@@ -10,4 +10,5 @@
 
 **Test.** `SinkProgressSimulationTest.checksTheDiversionsOfASavepointOnlyInTheStoreOfItsJob`.
 
-**Cost.** A backup from before the job's submission counts as another cluster's store: the job's diverted records are only in the store that it has replaced.
+**Cost, still open.** A backup from before the job's submission counts as another cluster's store: the job's diverted records are only in the store that it has replaced.
+No error reports them: `reportsADiversionThatABackupFromBeforeTheSubmissionLacks` is an expected failure.

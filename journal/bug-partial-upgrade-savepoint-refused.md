@@ -5,4 +5,6 @@
 - **Cause.** A savepoint has only the plans of its checkpoints, so the new source [seemed to move](bug-partial-upgrade-locks-region.md) to the failing region.
 - **Fix.** If the restore has the savepoint's code digest, its plans count as the deployed ones.
 - **Test.** `PartialUpgradeTest.restoresASavepointWithANewSharedSourceThatOneRegionHasCommitted`.
-- **Cost.** None. With other code, a new source cannot be told from a moved one, so a correction takes a `job update` after the restore.
+- **Cost.** None.
+- **Open.** With other code or parameters, a new source cannot be told from a moved one, so a correction takes a `job update` after the restore.
+  `restoresTheSavepointOfAPartialUpgradeWithCorrectedParameters` is an expected failure.

@@ -15,3 +15,4 @@
 **Tests.** `SinkProgressSimulationTest.continuesAPermittedRepetitionInAStagingDestination`, and the expected failure `continuesInAStagingDestinationWhoseJobPrecedesTheDisplacedOne`.
 
 **Cost.** One more field in the shard's checkpoint section. If a job has started in a destination without progress, a backup from before that progress was deleted counts as another destination.
+Its gap is then not reported, which is still open: `reportsTheGapOfABackupFromBeforeTheProgressWasDeleted` is an expected failure.

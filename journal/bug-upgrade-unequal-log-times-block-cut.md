@@ -6,4 +6,6 @@
 - **Fix.** The cut ignores the log time of a copy that is at its start time, if it holds no record, has no jump that the wall clock may confirm, and the partition's tasks have sent the same time in all regions.
 - **Other attempts.** The first fix assumed an undecided jump, and still left 1 of 4 upgrades without a cut. It stays: `StoredTimeJumps` derives the provisional time of a run from an earlier release, which it identifies by the absent section `time-evidence`. The correct log time cannot be restored, since that region's checkpoint lacks it.
 - **Test.** `AddedPartitionCutTest`, which produces the position with `skip-record`, and `StoredTimeJumpsTest`.
-- **Cost.** [The trust in early jumps](bug-trusted-early-jump.md) also applies to those that are undecided at the upgrade. `SharedPosition` has a further field. If the copy does withhold a record or its task's time, the regions' states differ, so an update still needs a further row or `--allow-unequal-offsets`.
+- **Cost.** [The trust in early jumps](bug-trusted-early-jump.md) also applies to those that are undecided at the upgrade. `SharedPosition` has a further field.
+- **Open.** If the copy does withhold a record or its task's time, the regions' states differ, so an update still needs a further row or `--allow-unequal-offsets`.
+  `reachesACutIfTheCopyHoldsARecord` and `reachesACutIfTheCopyLimitsItsTaskTime` are expected failures. `refusesAnUpdateIfOneTaskHasUnequalTimes` requires the refusal in the latter case, as long as the states differ.

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.DataStream;
+import io.weir.api.EventTime;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
 import io.weir.simulation.ScriptedLog.Item;
+import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -26,6 +30,7 @@ final class AddedPartitionCutTest {
   private static final Map<String, String> UPDATED_PARAMETERS = Map.of(REGION_PARAMETER, "copy");
 
   @TempDir private Path directory;
+  private boolean confirmsJumps;
 
   @SeededTest(seedCount = 4)
   void reachesACutIfTheTaskTimesAreEqual(long seed) {
@@ -51,16 +56,43 @@ final class AddedPartitionCutTest {
         .hasMessageContaining("unequal log times");
   }
 
+  @Test
+  @ExpectedFailure("upgrade-unequal-log-times-block-cut")
+  void reachesACutIfTheCopyLimitsItsTaskTime() {
+    UpdateScenario scenario = createUnequalLogTimes(0);
+    scenario.appendReading(EMPTY_PARTITION);
+    scenario.appendReading(0);
+
+    assertThat(scenario.updateJob(UPDATED_PARAMETERS)).isCompleted();
+  }
+
+  @Test
+  @ExpectedFailure("upgrade-unequal-log-times-block-cut")
+  void reachesACutIfTheCopyHoldsARecord() {
+    confirmsJumps = true;
+    UpdateScenario scenario = createUnequalLogTimes(0);
+    scenario.readings.clockOffsetMillis = Duration.ofDays(1).toMillis();
+    scenario.appendReading(ADDED_PARTITION);
+
+    assertThat(scenario.updateJob(UPDATED_PARAMETERS)).isCompleted();
+  }
+
   private UpdateScenario createUnequalLogTimes(long seed) {
     int skippedId = 3;
     var scenario =
         new UpdateScenario(
             seed,
             directory,
-            (_, builder) -> {
+            (self, builder) -> {
+              DataStream<Item> readings =
+                  confirmsJumps
+                      ? builder.readLog(
+                          "readings",
+                          self.readings,
+                          EventTime.withBoundedDisorder(Item::timestamp, Duration.ZERO))
+                      : builder.getReadings();
               DataStream<Item> joined =
-                  builder.joinItems(
-                      builder.getReadings().filter(item -> item.id() != skippedId), seed % 2 == 0);
+                  builder.joinItems(readings.filter(item -> item.id() != skippedId), seed % 2 == 0);
               for (String sinkId : List.of("main", "copy", "moved")) {
                 builder.writeRows(joined, sinkId, Item.class);
               }

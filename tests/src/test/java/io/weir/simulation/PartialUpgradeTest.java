@@ -75,6 +75,16 @@ final class PartialUpgradeTest {
 
   @SeededTest(seedCount = 4)
   void restoresASavepointWithANewSharedSourceThatOneRegionHasCommitted(long seed) {
+    assertRestoreOfPartialUpgrade(seed, 2);
+  }
+
+  @Test
+  @ExpectedFailure("partial-upgrade-savepoint-refused")
+  void restoresTheSavepointOfAPartialUpgradeWithCorrectedParameters() {
+    assertRestoreOfPartialUpgrade(0, 3);
+  }
+
+  private void assertRestoreOfPartialUpgrade(long seed, int revision) {
     String sourceIds = seed % 2 == 0 ? "versions" : "readings,versions";
     UpdateScenario scenario = startPartialUpgrade(seed, sourceIds, true);
     scenario.waitUntil(() -> scenario.readRows("copied").size() >= 2);
@@ -85,8 +95,9 @@ final class PartialUpgradeTest {
     scenario.advanceClock(10_000);
     scenario.failingRegionName = "";
 
-    var spec = new JobSpec("", 0, "job", "", createParameters(sourceIds, 2), List.of(), 0);
-    scenario.callLeader(leader -> leader.restoreJob(spec, savepoint, null)).join();
+    var spec = new JobSpec("", 0, "job", "", createParameters(sourceIds, revision), List.of(), 0);
+    assertThat(scenario.callLeader(leader -> leader.restoreJob(spec, savepoint, null)))
+        .isCompleted();
 
     scenario.appendVersion();
     scenario.waitUntil(() -> scenario.readRows("counted").size() >= 3);

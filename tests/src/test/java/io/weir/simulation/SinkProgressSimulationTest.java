@@ -128,6 +128,7 @@ final class SinkProgressSimulationTest {
   private CopyJob job;
   private String destination = "log=output";
   private Map<String, String> parameters = Map.of();
+  private Runnable restoreInitialStore;
   private Runnable deleteProgress;
   private long savepointCheckpointId;
 
@@ -604,18 +605,7 @@ final class SinkProgressSimulationTest {
 
   @SeededTest(seedCount = 4)
   void checksTheDiversionsOfASavepointOnlyInTheStoreOfItsJob(long seed) throws IOException {
-    inputScale = 8;
-    startJob(seed, true);
-    job.sink.refusedLine = CopyJob.formatLine(400);
-    waitForError("divert-record");
-    updateJob(Map.of(NO_OUTPUT_PARAMETER, "true"));
-    waitForError("divert-record");
-    MemoryStore savepoint = stopWithSavepoint();
-    var divert = new Repair(0, Repair.Action.DIVERT_RECORD, "sink", null, null, null);
-    callLeader(leader -> leader.repairJob("job", divert));
-    callLeader(leader -> leader.cancelJob("job", false));
-    runFor(5000);
-    assertThat(readDivertedRecords()).contains(job.sink.refusedLine);
+    MemoryStore savepoint = divertRecordAfterSavepoint(seed);
     long lineCount = job.sink.lineCount;
     deleteObjects("restores/");
     boolean otherCluster = seed % 2 == 0;
@@ -632,6 +622,27 @@ final class SinkProgressSimulationTest {
     } else {
       waitForError("may have been diverted");
     }
+  }
+
+  @Test
+  @ExpectedFailure("diverted-savepoint-stops-other-cluster")
+  void reportsADiversionThatABackupFromBeforeTheSubmissionLacks() throws IOException {
+    MemoryStore savepoint = divertRecordAfterSavepoint(0);
+    cluster.acceptsLostCommits = true;
+    cluster.nodes.keySet().forEach(id -> cluster.restartNode(id, 100));
+    restoreInitialStore.run();
+    runFor(5000);
+    long lineCount = job.sink.lineCount;
+    cluster.expectedErrors.add("may have been diverted");
+
+    restoreJob("job", savepoint);
+    runFor(5000);
+
+    assertThat(cluster.getLastRecord().errors())
+        .as(
+            "errors with newLineCount=%d, divertedRecords=[%s]",
+            job.sink.lineCount - lineCount, readDivertedRecords())
+        .anyMatch(failure -> failure.error().message().contains("may have been diverted"));
   }
 
   @ParameterizedTest
@@ -671,6 +682,34 @@ final class SinkProgressSimulationTest {
     startJob(0, true);
 
     assertOutputInStagingDestination("renamed", runSuccessor());
+  }
+
+  @Test
+  @ExpectedFailure("staging-restore-false-gap")
+  void reportsTheGapOfABackupFromBeforeTheProgressWasDeleted() {
+    inputScale = 4;
+    startJob(0, true);
+    MemoryStore firstSavepoint = stopWithSavepoint();
+    cancelJob("job");
+    Runnable restoreBackup = job.sink.createBackup();
+    deleteProgress.run();
+    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
+    long backupLineCount = job.sink.lineCount;
+    restoreJob("job", firstSavepoint);
+    runFor(3000);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    restoreBackup.run();
+    long lineCount = job.sink.lineCount;
+    cluster.expectedErrors.add("has gone back");
+
+    restoreJob("job", savepoint);
+    runFor(5000);
+
+    assertThat(job.sink.lineCount - lineCount)
+        .as("lines published after a gap of lineCount=%d", lineCount - backupLineCount)
+        .isZero();
+    assertStopped("has gone back");
   }
 
   @Test
@@ -1183,6 +1222,7 @@ final class SinkProgressSimulationTest {
     job.sink.destination = destination;
     deleteProgress = job.sink.createBackup();
     runFor(600);
+    restoreInitialStore = cluster.store.createBackup();
     callLeader(leader -> leader.submitJob(createSpec("job")));
     runFor(1000 + queue.random.nextInt(1000));
   }
@@ -1226,6 +1266,22 @@ final class SinkProgressSimulationTest {
     runFor(3000);
     MemoryStore savepoint = stopWithSavepoint();
     cancelJob("job");
+    return savepoint;
+  }
+
+  private MemoryStore divertRecordAfterSavepoint(long seed) throws IOException {
+    inputScale = 8;
+    startJob(seed, true);
+    job.sink.refusedLine = CopyJob.formatLine(400);
+    waitForError("divert-record");
+    updateJob(Map.of(NO_OUTPUT_PARAMETER, "true"));
+    waitForError("divert-record");
+    MemoryStore savepoint = stopWithSavepoint();
+    var divert = new Repair(0, Repair.Action.DIVERT_RECORD, "sink", null, null, null);
+    callLeader(leader -> leader.repairJob("job", divert));
+    callLeader(leader -> leader.cancelJob("job", false));
+    runFor(5000);
+    assertThat(readDivertedRecords()).contains(job.sink.refusedLine);
     return savepoint;
   }
 

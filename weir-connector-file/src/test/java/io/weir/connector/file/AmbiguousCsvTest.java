@@ -469,6 +469,21 @@ class AmbiguousCsvTest {
   }
 
   @Test
+  @ExpectedFailure("csv-total-row-stops-job")
+  void failsAtAFurtherHeaderWithARespelledNameAndAUnit() {
+    assertThatThrownBy(
+            () -> readText("shop,total\nOslo,1\nShop,EUR/kg\nOslo,99\n", ShopTotal.class))
+        .hasMessageContainingAll("line=3", "a further header");
+  }
+
+  @Test
+  @ExpectedFailure("csv-total-row-stops-job")
+  void rejectsAMalformedRowOfAColumnNameAndAWord() {
+    assertThatCode(() -> rejectsAMalformedRowWithOneOfTwoColumnNames("Total,unknown"))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void rejectsRecordsAboveTheHeader() throws IOException {
     RecordingOutput<Order> output =
         readText("aid\nOslo,1,paid\nOslo,2,\nshop,amount,note\nTurku,3,\n", Order.class);

@@ -6,6 +6,7 @@ import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Savepoint;
+import io.weir.runtime.record.TypedValue;
 import io.weir.state.checkpoint.CheckpointReferences;
 import io.weir.store.MemoryStore;
 import io.weir.testing.TemporaryDirectories;
@@ -151,7 +152,7 @@ public final class JobTestDriver implements AutoCloseable {
   public void stopWithSavepoint(ObjectStore target) throws IOException {
     runUntilIdle();
     Deployment.Base base = worker.stopAtCheckpoint();
-    var valuesBySinkId = new TreeMap<String, List<SavedOutputs.Value>>();
+    var valuesBySinkId = new TreeMap<String, List<TypedValue>>();
     outputs.forEach((id, output) -> valuesBySinkId.put(id, output.encodeUnpublishedValues()));
     new SavedOutputs(savedOutputs.ordersAllSinks(), valuesBySinkId).writeTo(target);
     for (String name :

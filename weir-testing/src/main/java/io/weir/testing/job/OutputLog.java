@@ -7,6 +7,7 @@ import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
+import io.weir.runtime.record.TypedValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -36,16 +37,16 @@ final class OutputLog {
     this.alwaysKeyed = alwaysKeyed;
   }
 
-  void restoreValues(List<SavedOutputs.Value> values, ClassLoader loader) {
-    for (SavedOutputs.Value value : values) {
+  void restoreValues(List<TypedValue> values, ClassLoader loader) {
+    for (TypedValue value : values) {
       unpublishedValues.put(value.id(), value.decodeValue(loader));
       lastValueId = Math.min(lastValueId, value.id());
     }
   }
 
-  List<SavedOutputs.Value> encodeUnpublishedValues() {
+  List<TypedValue> encodeUnpublishedValues() {
     return unpublishedValues.entrySet().stream()
-        .map(entry -> SavedOutputs.Value.encodeValue(entry.getKey(), entry.getValue()))
+        .map(entry -> TypedValue.encodeValue(entry.getKey(), entry.getValue()))
         .toList();
   }
 

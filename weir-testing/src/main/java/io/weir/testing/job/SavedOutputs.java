@@ -2,9 +2,9 @@ package io.weir.testing.job;
 
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
-import io.weir.codec.Codecs;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.StoredFormat;
+import io.weir.runtime.record.TypedValue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -16,32 +16,8 @@ import java.util.Map;
  *     sink as keyed, so that its state includes their reorder buffers
  * @param valuesBySinkId the records that are encoded and not yet published
  */
-record SavedOutputs(boolean ordersAllSinks, Map<String, List<Value>> valuesBySinkId) {
+record SavedOutputs(boolean ordersAllSinks, Map<String, List<TypedValue>> valuesBySinkId) {
   private static final String OBJECT_NAME = "test-outputs";
-
-  @SuppressWarnings("ArrayRecordComponent")
-  record Value(int id, String className, String schema, byte[] bytes) {
-    static Value encodeValue(int id, Object value) {
-      Class<?> type =
-          value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
-      return new Value(id, type.getName(), Codecs.getSchema(type), encodeAs(type, value));
-    }
-
-    private static <T> byte[] encodeAs(Class<T> type, Object value) {
-      return Codecs.forType(type).toBytes(type.cast(value));
-    }
-
-    Object decodeValue(ClassLoader loader) {
-      try {
-        return Codecs.forStoredSchema(Class.forName(className, false, loader), schema)
-            .fromBytes(bytes);
-      } catch (ClassNotFoundException exception) {
-        throw new IllegalArgumentException(
-            "the savepoint has unpublished output of the missing className=" + className,
-            exception);
-      }
-    }
-  }
 
   static SavedOutputs readFrom(ObjectStore store) throws IOException {
     if (!store.listObjects(OBJECT_NAME, "").isEmpty()) {

@@ -37,10 +37,17 @@ record PartitionIdentity(
    * The last stable offset was at most {@code offset} at the wall-clock {@code timeMillis}, and
    * {@code delete.retention.ms} was {@code retentionMillis}. The start of a first read also counts
    * as a sample.
+   *
+   * @param hasPassedGap true if a source without a key decoder has passed a gap after this sample
+   *     had expired
    */
-  record EndSample(long offset, long timeMillis, long retentionMillis) {
+  record EndSample(long offset, long timeMillis, long retentionMillis, boolean hasPassedGap) {
+    EndSample(long offset, long timeMillis, long retentionMillis) {
+      this(offset, timeMillis, retentionMillis, false);
+    }
+
     EndSample withMaxRetention(long millis) {
-      return new EndSample(offset, timeMillis, Math.min(retentionMillis, millis));
+      return new EndSample(offset, timeMillis, Math.min(retentionMillis, millis), hasPassedGap);
     }
   }
 
@@ -68,7 +75,10 @@ record PartitionIdentity(
         header.length < 5
             ? null
             : new EndSample(
-                Long.parseLong(header[2]), Long.parseLong(header[3]), Long.parseLong(header[4])));
+                Long.parseLong(header[2]),
+                Long.parseLong(header[3]),
+                Long.parseLong(header[4]),
+                header.length > 5 && Boolean.parseBoolean(header[5])));
   }
 
   PartitionIdentity withTopicId(Uuid id) {
@@ -124,7 +134,8 @@ record PartitionIdentity(
                                 + ","
                                 + endSample.timeMillis
                                 + ","
-                                + endSample.retentionMillis),
+                                + endSample.retentionMillis
+                                + (endSample.hasPassedGap ? ",true" : "")),
                     lastBatch.leaderEpoch(),
                     lastBatch.baseOffset(),
                     lastBatch.lastOffset(),

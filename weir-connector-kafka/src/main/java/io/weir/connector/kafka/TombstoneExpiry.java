@@ -40,6 +40,9 @@ final class TombstoneExpiry {
 
   private @Nullable EndSample refusal;
 
+  /** The sample with {@link EndSample#hasPassedGap}. Only a repair discards it. */
+  private volatile @Nullable EndSample passedGapSample;
+
   /** Null if the position was restored with a sample. */
   private @Nullable FetchedRange fetchedRange;
 
@@ -52,6 +55,9 @@ final class TombstoneExpiry {
         new EndSample(
             Math.min(sample.offset(), nextOffset), sample.timeMillis(), sample.retentionMillis()));
     mustFetchRefusal = true;
+    if (sample.hasPassedGap()) {
+      passedGapSample = sample;
+    }
   }
 
   synchronized void addSample(EndSample sample) {
@@ -81,6 +87,9 @@ final class TombstoneExpiry {
 
   /** Returns the sample for a checkpoint of the task's position, which trails the fetches. */
   synchronized @Nullable EndSample getFirstSample() {
+    if (passedGapSample != null) {
+      return passedGapSample;
+    }
     return samples.isEmpty() ? null : samples.getFirst();
   }
 
@@ -92,6 +101,12 @@ final class TombstoneExpiry {
       PartitionCursor cursor,
       FetchResponseData.PartitionData data)
       throws IOException {
+    if (passedGapSample instanceof EndSample expired) {
+      String description =
+          "compaction removed unread records of topic=%s partition=%d while the source had no key decoder"
+              .formatted(retention.topic, cursor.partition);
+      throw createFailure(cursor.partition, new Gap(expired, description), expired);
+    }
     long retentionMillis = retention.fetchMillis(client);
     if (getFirstSample() == null) {
       boolean startsLog =
@@ -105,9 +120,7 @@ final class TombstoneExpiry {
       if (fetchedRange == null
           || !fetchedRange.verifyRecords(client, leader, retention.topic, cursor.partition)) {
         retention.refusals.storeRefusal(client, cursor.partition, expired);
-        throw new UncheckedIOException(
-            new InvalidPositionException(
-                cursor.partition, Reason.TOMBSTONES_REMOVED, describeExpiry(gap, expired)));
+        throw createFailure(cursor.partition, gap, expired);
       }
       // The job has the same keys as a first read that started with this fetch.
       addSample(new EndSample(cursor.offset, getRequestMillis(cursor), retentionMillis));
@@ -118,8 +131,33 @@ final class TombstoneExpiry {
     sampleResponse(cursor, data, retentionMillis);
   }
 
-  /** Like {@link #checkResponse}, but accepts every gap. */
-  void sampleResponse(
+  /**
+   * Like {@link #checkResponse}, but only records an expired gap, for an update that adds a key
+   * decoder.
+   */
+  void recordResponse(
+      TombstoneRetention retention, PartitionCursor cursor, FetchResponseData.PartitionData data) {
+    long retentionMillis = retention.getCachedMillis();
+    addMissingSample(cursor, retentionMillis);
+    // No sample expires before the first, so most responses need no search.
+    if (passedGapSample == null
+        && getFirstSample() instanceof EndSample first
+        && hasExpired(first.withMaxRetention(retentionMillis))
+        && findFetchedGap(retention.topic, cursor, data) instanceof Gap gap) {
+      EndSample sample = gap.sample.withMaxRetention(retentionMillis);
+      if (hasExpired(sample)) {
+        passedGapSample =
+            new EndSample(sample.offset(), sample.timeMillis(), sample.retentionMillis(), true);
+      }
+    }
+    sampleResponse(cursor, data, retentionMillis);
+  }
+
+  private static boolean hasExpired(EndSample sample) {
+    return System.currentTimeMillis() - sample.timeMillis() > sample.retentionMillis();
+  }
+
+  private void sampleResponse(
       PartitionCursor cursor, FetchResponseData.PartitionData data, long retentionMillis) {
     addMissingSample(cursor, retentionMillis);
     if (data.lastStableOffset() >= cursor.offset) {
@@ -226,10 +264,16 @@ final class TombstoneExpiry {
       refusedMillis = refusal.timeMillis();
       minRetentionMillis = Math.min(minRetentionMillis, refusal.retentionMillis());
     }
-    if (System.currentTimeMillis() - sample.timeMillis() <= minRetentionMillis) {
+    if (!hasExpired(sample.withMaxRetention(minRetentionMillis))) {
       return null;
     }
     return new EndSample(sample.offset(), refusedMillis, minRetentionMillis);
+  }
+
+  private static UncheckedIOException createFailure(int partition, Gap gap, EndSample expired) {
+    return new UncheckedIOException(
+        new InvalidPositionException(
+            partition, Reason.TOMBSTONES_REMOVED, describeExpiry(gap, expired)));
   }
 
   private static String describeExpiry(Gap gap, EndSample expired) {

@@ -91,15 +91,21 @@ record TopicDefinition(
 
   static Map<String, String> fetchConfiguration(BrokerClient client, String topic)
       throws IOException {
+    return parseConfiguration(client.sendToAnyBroker(createConfigurationRequest(topic)), topic);
+  }
+
+  static DescribeConfigsRequest.Builder createConfigurationRequest(String topic) {
     var resource =
         new DescribeConfigsRequestData.DescribeConfigsResource()
             .setResourceType(ConfigResource.Type.TOPIC.id())
             .setResourceName(topic)
             .setConfigurationKeys(SETTINGS);
-    DescribeConfigsResponse response =
-        client.sendToAnyBroker(
-            new DescribeConfigsRequest.Builder(
-                new DescribeConfigsRequestData().setResources(List.of(resource))));
+    return new DescribeConfigsRequest.Builder(
+        new DescribeConfigsRequestData().setResources(List.of(resource)));
+  }
+
+  static Map<String, String> parseConfiguration(DescribeConfigsResponse response, String topic)
+      throws IOException {
     var result = response.data().results().getFirst();
     if (result.errorCode() != Errors.TOPIC_AUTHORIZATION_FAILED.code()) {
       BrokerClient.checkError(result.errorCode(), "read the configuration of topic " + topic);

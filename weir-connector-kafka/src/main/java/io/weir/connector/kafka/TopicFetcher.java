@@ -352,6 +352,10 @@ final class TopicFetcher {
     if (selected.size() < due.size()) {
       waitMillis = 0;
     }
+    if (!readsTombstones) {
+      // The leader responds in order, so the sample of this fetch has the setting.
+      retention.startRefreshIfDue(client, leader);
+    }
     client.startFallibleRequest(
         leader,
         FetchRequest.Builder.forConsumer(FETCH_VERSION, waitMillis, 1, partitions)
@@ -480,8 +484,7 @@ final class TopicFetcher {
         cursor.tombstoneExpiry.checkResponse(
             client, layout.leaders().get(cursor.partition), retention, cursor, data);
       } else {
-        // An update may add a key decoder, which then applies the retention of that time.
-        cursor.tombstoneExpiry.sampleResponse(cursor, data, Long.MAX_VALUE);
+        cursor.tombstoneExpiry.recordResponse(retention, cursor, data);
       }
       fetched = cursor.acceptData(data);
     } catch (CorruptRecordException exception) {

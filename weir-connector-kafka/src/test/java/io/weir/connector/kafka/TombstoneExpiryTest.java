@@ -20,6 +20,7 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfi
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -229,6 +230,50 @@ final class TombstoneExpiryTest {
   }
 
   @Test
+  void refusesAGapAfterTheRetentionWasRaisedAndAKeyDecoderAdded() throws Exception {
+    identity = readBeforeCompaction(plainSource);
+    advanceTime(2 * RETENTION_MILLIS);
+    setRetention(10 * RETENTION_MILLIS);
+
+    assertThatThrownBy(this::readAfterCompaction)
+        .hasMessageContaining("delete.retention.ms=" + RETENTION_MILLIS + " ");
+  }
+
+  @Test
+  void refusesAKeyDecoderAfterAnExpiredGapWasPassed() throws Exception {
+    advanceTime(2 * RETENTION_MILLIS);
+    readRange(plainSource, 1, 4, "1", "3");
+    readRange(plainSource, 4, 5, "4");
+    setRetention(10 * RETENTION_MILLIS);
+
+    assertThatThrownBy(() -> readRange(source, 5, 6, "5"))
+        .isInstanceOf(InvalidPositionException.class)
+        .hasMessageContainingAll("no key decoder", "delete.retention.ms=" + RETENTION_MILLIS + " ");
+  }
+
+  @Test
+  void acceptsAKeyDecoderAfterARecentGapWasPassed() throws Exception {
+    advanceTime(RETENTION_MILLIS / 2);
+    readRange(plainSource, 1, 4, "1", "3");
+    advanceTime(2 * RETENTION_MILLIS);
+    readRange(plainSource, 4, 5, "4");
+
+    readRange(source, 5, 6, "5");
+  }
+
+  @Test
+  void continuesWithoutAKeyDecoderIfTheRetentionRequestFails() throws Exception {
+    for (Errors error : List.of(Errors.REQUEST_TIMED_OUT, Errors.INVALID_REQUEST)) {
+      var result = new DescribeConfigsResult().setErrorCode(error.code());
+      broker.handlers.put(
+          ApiKeys.DESCRIBE_CONFIGS,
+          _ -> new DescribeConfigsResponseData().setResults(List.of(result)));
+
+      assertThat(readValues(plainSource, 2)).containsExactly("1", "3");
+    }
+  }
+
+  @Test
   void readsACompactedTopicForTheFirstTime() throws Exception {
     setRetention(0);
     broker.fetchByteDelay = Duration.ofMillis(1);
@@ -344,6 +389,18 @@ final class TombstoneExpiryTest {
     try (var reader = new TestReader(source)) {
       reader.restorePartition(2, identity.formatText());
       return reader.readValues(1);
+    }
+  }
+
+  /** Replaces {@link #identity} with the one at {@code endOffset}. */
+  private void readRange(
+      KafkaSource<String> restoredSource, int startOffset, int endOffset, String... expectedValues)
+      throws Exception {
+    broker.setRecordCount(endOffset);
+    try (var reader = new TestReader(restoredSource)) {
+      reader.restorePartition(startOffset, identity.formatText());
+      assertThat(reader.readValues(expectedValues.length)).containsExactly(expectedValues);
+      identity = PartitionIdentity.parseText(reader.reader.getLogIdentity(0));
     }
   }
 

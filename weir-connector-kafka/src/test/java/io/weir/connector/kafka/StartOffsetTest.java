@@ -106,6 +106,17 @@ final class StartOffsetTest {
                     .setPartitions(List.of(partition))));
   }
 
+  /** Offset 0 was deleted before the job was submitted with release 0.2.0. */
+  @Test
+  @ExpectedFailure("upgrade-false-retention")
+  void readsALogThatWasTrimmedBeforeTheSubmissionWithAnEarlierRelease() throws IOException {
+    kafka.deleteRecords(topic, 0, 1);
+    String identity = fetchTopicId().toString();
+
+    assertThatCode(() -> assertThat(readFirstValue(identity)).isEqualTo("b"))
+        .doesNotThrowAnyException();
+  }
+
   private Uuid fetchTopicId() throws IOException {
     try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
       return client.fetchLayout(topic).topicId();

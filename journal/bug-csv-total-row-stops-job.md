@@ -7,4 +7,4 @@
 - **Rejected.** Requiring the exact cell would misread the rows after `Shop,Discount`.
 - **Test.** `AmbiguousCsvTest.rejectsAMalformedRowWithOneOfTwoColumnNames`.
 - **Cost.** `Total,unknown` cannot be told from a header, and still stops the job. `Shop,EUR/kg` cannot be told from `Shop,n/a`, so it is one reject, and the rows after it are read as before it.
-- **Open.** `rejectsAMalformedRowOfAColumnNameAndAWord` and `failsAtAFurtherHeaderWithARespelledNameAndAUnit` are the expected failures of these two cases.
+- **Open.** `rejectsAMalformedRowOfAColumnNameAndAWord` and `failsAtAFurtherHeaderWithARespelledNameAndAUnit` are the expected failures of these two cases. Likewise, the header `,shop` looks like the row `Total,`: `failsAtAFurtherHeaderWithAnUnnamedColumn`.

@@ -14,9 +14,10 @@ Where that proves nothing, the error says to raise the setting before the repair
 
 **Rejected.** The job's submission does not bound the age of a position, which can come from another job's savepoint. Timestamps are the producer's.
 
-**Cost.** Three more numbers in the identities of sources without a key decoder. These do not read `delete.retention.ms`, so the value at the update applies to their samples.
+**Cost.** Three more numbers in the identities of sources without a key decoder.
 Each fetch with an expired gap reads up to 64 MiB again.
 
 **Open.** The count proves nothing above 64 MiB, after a restart or a change of the leader, or once a read record was removed. A first read that outlasts the retention then stops.
 So does a position of 0.2.0 with a gap, even after a short stop: it has no age, and Kafka's responses are the same for an overwritten value and for an expired tombstone.
 `continuesWithoutASampleAfterAReadValueWasOverwritten` is the expected failure, and `refusesAGapAfterAnIdentityWithoutASample` the other case.
+The same gap stops a job that adds its key decoder later; `acceptsAKeyDecoderAfterARecentGapWasPassedWithoutASample` is expected to fail.

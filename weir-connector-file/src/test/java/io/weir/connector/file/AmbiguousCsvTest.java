@@ -478,6 +478,13 @@ class AmbiguousCsvTest {
 
   @Test
   @ExpectedFailure("csv-total-row-stops-job")
+  void failsAtAFurtherHeaderWithAnUnnamedColumn() {
+    assertThatThrownBy(() -> readText("shop,total\nOslo,1\n,shop\n0,99\n", ShopTotal.class))
+        .hasMessageContainingAll("line=3", "a further header");
+  }
+
+  @Test
+  @ExpectedFailure("csv-total-row-stops-job")
   void rejectsAMalformedRowOfAColumnNameAndAWord() {
     assertThatCode(() -> rejectsAMalformedRowWithOneOfTwoColumnNames("Total,unknown"))
         .doesNotThrowAnyException();

@@ -93,6 +93,10 @@ final class TombstoneExpiry {
     return samples.isEmpty() ? null : samples.getFirst();
   }
 
+  boolean hasPassedGap() {
+    return passedGapSample != null;
+  }
+
   /** Must precede {@link PartitionCursor#acceptData}. Fails like {@link PositionValidator}. */
   void checkResponse(
       BrokerClient client,

@@ -441,7 +441,7 @@ final class TopicFetcher {
       return validator.checkResponse(client, layout, cursor, data);
     } catch (UncheckedIOException exception) {
       // The repair of the position also discards the evidence of an expired tombstone.
-      if (readsTombstones
+      if ((readsTombstones || cursor.tombstoneExpiry.hasPassedGap())
           && exception.getCause() instanceof InvalidPositionException invalid
           && cursor.tombstoneExpiry.describeExpiredGap(client, retention, cursor, data)
               instanceof String gap) {

@@ -252,6 +252,25 @@ final class TombstoneExpiryTest {
   }
 
   @Test
+  void reportsAPassedGapTogetherWithAnInvalidPosition() throws Exception {
+    advanceTime(2 * RETENTION_MILLIS);
+    readRange(plainSource, 1, 4, "1", "3");
+    broker.batches = offset -> createBatch(offset, 1);
+
+    assertThatThrownBy(() -> readRange(plainSource, 4, 5, "4"))
+        .hasMessageContainingAll("truncated and written again", "write the tombstones");
+  }
+
+  @Test
+  @ExpectedFailure("false-tombstone-expiry")
+  void acceptsAKeyDecoderAfterARecentGapWasPassedWithoutASample() throws Exception {
+    identity = identity.withEndSample(null);
+    readRange(plainSource, 1, 4, "1", "3");
+
+    assertThatCode(() -> readRange(source, 4, 5, "4")).doesNotThrowAnyException();
+  }
+
+  @Test
   void acceptsAKeyDecoderAfterARecentGapWasPassed() throws Exception {
     advanceTime(RETENTION_MILLIS / 2);
     readRange(plainSource, 1, 4, "1", "3");

@@ -69,11 +69,12 @@ record TopicDump(
 
   static void appendEntries(String bootstrapServers, String name, List<Entry> entries)
       throws Exception {
+    var settings = new HashMap<String, Object>(createClientSettings(bootstrapServers));
+    // A new partition can refuse the first batch and take the second. The first one's retry is then
+    // out of sequence until it expires.
+    settings.put("max.in.flight.requests.per.connection", 1);
     try (var producer =
-        new KafkaProducer<>(
-            createClientSettings(bootstrapServers),
-            new StringSerializer(),
-            new StringSerializer())) {
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
       for (var result :
           entries.stream()
               .map(

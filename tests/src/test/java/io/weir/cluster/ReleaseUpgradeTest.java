@@ -3,6 +3,7 @@ package io.weir.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.http.JsonFormat;
+import io.weir.http.Polling;
 import io.weir.testing.server.PostgresServer;
 import io.weir.testing.server.TestPorts;
 import java.io.IOException;
@@ -62,8 +63,7 @@ final class ReleaseUpgradeTest {
               "job submit %s --name saved --savepoint %s/savepoint --parallelism 3 --param destination=saved --param costs-directory=%2$s/costs/saved"
                   .formatted(usesRegions ? regionalJar : directory.resolve("job.jar"), directory));
       if (needsRepair) {
-        assertThat(submission.exitCode()).as("%s", submission).isEqualTo(1);
-        assertThat(submission.toString()).contains("keeps restarting", "belongs to topicId");
+        assertCopiedTopicIsRefused(cluster, submission);
         acceptCopiedTopic(cluster, "saved");
       } else {
         submission.requireSuccess();
@@ -106,6 +106,31 @@ final class ReleaseUpgradeTest {
     }
     assertPrivateFiles(directory.resolve("cluster/store"));
     assertPrivateFiles(directory.resolve("cluster/nodes/coordinator-1"));
+  }
+
+  /** The command returns once all tasks run, which can precede the broker's first response. */
+  private static void assertCopiedTopicIsRefused(TestCluster cluster, TestCluster.Result submission)
+      throws IOException {
+    if (submission.exitCode() == 0) {
+      assertThat(submission.output()).contains("job saved is RUNNING");
+    } else {
+      assertThat(submission.exitCode()).as("%s", submission).isEqualTo(1);
+      assertThat(submission.output()).contains("keeps restarting", "belongs to topicId");
+    }
+    Polling.waitUntil(
+        TestCluster.TIMEOUT,
+        "the topic id has not failed two attempts of job=saved",
+        () ->
+            cluster
+                    .getJobStatus("saved")
+                    .path("errors")
+                    .valueStream()
+                    .filter(error -> error.path("caused_by_job").asBoolean())
+                    .filter(error -> error.path("message").asText().contains("belongs to topicId"))
+                    .map(error -> error.path("attempt").asInt())
+                    .distinct()
+                    .count()
+                > 1);
   }
 
   private static void acceptCopiedTopic(TestCluster cluster, String jobName) throws IOException {

@@ -7,9 +7,8 @@
 **Cause.** The opening of a sink that is not claimable displaces the predecessor's progress, and only a publication records the job's own. In between, the progress was only in memory.
 
 **Fix.** The shard writes it to the store before that opening, as `DisplacedProgress`, and reads it if the predecessor is fenced.
+A savepoint with unpublished output carries these objects as `DisplacedProgressCopies`, since another cluster's store lacks them.
 
-**Test.** `SinkProgressSimulationTest.publishesInheritedChunksAfterARestartThatFollowsTheFirstOpening`, and the even seeds of `repeatsNoInheritedChunkInTheSavepointOfARestoredJob`.
+**Test.** `SinkProgressSimulationTest.publishesInheritedChunksAfterARestartThatFollowsTheFirstOpening`, the even seeds of `repeatsNoInheritedChunkInTheSavepointOfARestoredJob`, and `RestoreDestinationTest.findsDisplacedProgressInAnotherCluster`.
 
-**Cost.** One small object per shard under `restores/`, for a savepoint with unpublished output.
-
-**Open.** Another cluster lacks that object, and still reports absent progress: `RestoreDestinationTest.findsDisplacedProgressInAnotherCluster` is an expected failure. The savepoint would have to carry a copy, which has not been attempted.
+**Cost.** For a savepoint with unpublished output: one small object per shard under `restores/`, one in the savepoint, and one listing for each job whose output it may hold. Not measured.

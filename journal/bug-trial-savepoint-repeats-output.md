@@ -6,16 +6,17 @@
 
 **Cause.** Any destination of another name counted as a new one, whose earlier owner a first claim displaces.
 
-**Fix.** `RestoreCheck` refuses such a destination if it has progress under the savepoint's progress name, from a job that the savepoint does not continue.
+**Fix.** A shard's checkpoint lists its `FormerDestinations`, each with a progress name. `ShardClaimer` refuses a new destination that has progress under one of those names, from a job that the savepoint does not continue.
 Two jobs number their chunks independently, so no exact continuation is possible.
+The check also precedes the first claim, since an update before the first checkpoint can change the destination.
 
-**Test.** `SinkProgressSimulationTest.refusesATrialsSavepointAtTheDestinationOfTheOriginalJob`.
+**Rejected.** Probing a sink that is not claimable: a writer that is not fenced displaces the original job. Such a sink is refused at every former destination.
 
-**Cost.** A return to a former destination needs `--allow-repeated-output`.
+**Tests.** `SinkProgressSimulationTest.refusesATrialsSavepointAtTheDestinationOfTheOriginalJob`, and those of trials in `RestoreDestinationTest`.
 
-**Open.** `RestoreDestinationTest` has an expected failure for each of two cases. Neither fix has been attempted.
+**Cost.** One more checkpoint section for a restored shard. A return to a former destination needs `--allow-repeated-output`; for a sink that is not claimable, even if it has been emptied.
 
-- A sink that is not claimable shows an earlier job's progress only to a writer that opens as that job. The trial's savepoint no longer names the original.
-- A trial with another job name and `--allow-repeated-output` has its own progress name, and a claim reads only one name.
+**Open** where the trial's savepoint cannot identify the original's destination:
 
-Both need the original's identity in the stored `ShardOwnership`, which drops its predecessors once its own progress is recorded.
+- The trial ran on 0.2.0 or earlier, which stored no such list. Only a claimable sink with the original's progress name is then checked.
+- The sink is not claimable, and the original's savepoint names no destination, or the same as the trial's. `refusesTheSavepointOfATrialWhoseOriginalNamesNoDestination` is an expected failure. Refusing this would also refuse every move of such a job to a new destination.

@@ -112,6 +112,7 @@ final class RestoreDestinationTest {
   private SimulatedCluster cluster;
   private CopyJob job;
   private boolean claimable = true;
+  private String originalDestination = "log=output";
   private long savepointCheckpointId;
   private Runnable deleteProgress;
 
@@ -191,16 +192,71 @@ final class RestoreDestinationTest {
   }
 
   @Test
-  @ExpectedFailure("trial-savepoint-repeats-output")
   void refusesTheSavepointOfATrialWithASinkThatIsNotClaimable() {
     claimable = false;
     assertRefused(runTrial(NO_OUTPUT_PARAMETER));
   }
 
   @Test
-  @ExpectedFailure("trial-savepoint-repeats-output")
   void refusesTheSavepointOfATrialThatAllowedRepeatedOutput() {
     assertRefused(runTrial(NO_OUTPUT_PARAMETER, ALLOW_REPEATED_OUTPUT));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void acceptsTheSavepointOfATrialInAThirdDestination(boolean claimableSink) {
+    claimable = claimableSink;
+    MemoryStore savepoint = runTrial(NO_OUTPUT_PARAMETER, ALLOW_REPEATED_OUTPUT);
+    deleteProgress.run();
+    job.sink.destination = "log=third";
+
+    restoreJob("job", savepoint, NO_OUTPUT_PARAMETER).join();
+
+    waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    assertThat(cluster.getLastRecord().errors()).isEmpty();
+  }
+
+  /** With {@code outage}, the job commits a checkpoint and restarts before it reaches the sink. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void stopsATrialThatAnUpdateDirectsToTheOriginalDestination(
+      boolean claimableSink, boolean outage) {
+    claimable = claimableSink;
+    MemoryStore savepoint = runTrial(NO_OUTPUT_PARAMETER);
+    Runnable restoreProgress = job.sink.createBackup();
+    deleteProgress.run();
+    job.sink.destination = "log=third";
+    job.sink.encoderFails = true;
+    String error = "which the savepoint does not continue";
+    cluster.expectedErrors.addAll(List.of("injected failure", error));
+    restoreJob("job", savepoint, NO_OUTPUT_PARAMETER).join();
+    waitUntil(() -> hasError("injected failure"));
+    callLeader(leader -> leader.stopJob("job")).join();
+    restoreProgress.run();
+    job.sink.destination = "log=output";
+    job.sink.encoderFails = false;
+    job.sink.available = !outage;
+
+    callLeader(leader -> leader.updateJob("job", spec -> spec)).join();
+    if (outage) {
+      waitUntil(() -> job.commits.getCommittedId() > savepointCheckpointId);
+      cluster.workerIds.forEach(id -> cluster.restartNode(id, 100));
+      job.sink.available = true;
+    }
+
+    waitUntil(() -> hasError(error) || cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    assertThat(hasError(error)).as(error).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("trial-savepoint-repeats-output")
+  void refusesTheSavepointOfATrialWhoseOriginalNamesNoDestination() {
+    claimable = false;
+    originalDestination = "";
+    MemoryStore savepoint = runTrial(NO_OUTPUT_PARAMETER, ALLOW_REPEATED_OUTPUT);
+    job.sink.destination = "log=output";
+
+    assertRefused(savepoint);
   }
 
   @Test
@@ -210,7 +266,6 @@ final class RestoreDestinationTest {
 
   /** Another cluster's store has no object under {@code restores/}. */
   @Test
-  @ExpectedFailure("custom-sink-absent-progress")
   void findsDisplacedProgressInAnotherCluster() throws IOException {
     MemoryStore savepoint = createSavepointWithInheritedChunks();
     cluster.store.deleteObjects(
@@ -295,6 +350,7 @@ final class RestoreDestinationTest {
     cluster = new SimulatedCluster(queue, directory, CopyJob::new);
     job = (CopyJob) cluster.job;
     job.sink.identity = new DestinationIdentity("first", List.of());
+    job.sink.destination = originalDestination;
     deleteProgress = job.sink.createBackup();
     runFor(600);
     callLeader(leader -> leader.submitJob(createSpec("job"))).join();

@@ -7,6 +7,7 @@ import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.JobStore;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.DisplacedProgressCopies;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.LimitRemovals;
 import io.weir.protocol.job.Savepoint;
@@ -134,8 +135,11 @@ final class Savepoints {
         spec.region().isDeclared()
             ? CompletableFuture.completedFuture(null)
             : context.runInStore(
-                () ->
-                    JumpDecisionLog.copyDecisions(source, Savepoint.JOB_ID, target.store(), jobId));
+                () -> {
+                  JumpDecisionLog.copyDecisions(source, Savepoint.JOB_ID, target.store(), jobId);
+                  DisplacedProgressCopies.readFrom(source, Savepoint.JOB_ID)
+                      .writeTo(target.store(), jobId);
+                });
     return CompletableFuture.allOf(linked, decided)
         .thenCompose(
             _ ->
@@ -220,7 +224,10 @@ final class Savepoints {
                         _ -> exportCheckpoint(record, base.withPlan(plan), target, names)));
   }
 
-  /** A region without a checkpoint of its own has the limits of the job's savepoint. */
+  /**
+   * Also exports the {@link DisplacedProgressCopies}. A region without a checkpoint of its own has
+   * the limits of the job's savepoint.
+   */
   private void exportLimitRemovals(List<PinnedRegion> regions, ObjectStore target)
       throws IOException {
     if (regions.stream().noneMatch(region -> region.base().unpublished())) {
@@ -242,6 +249,7 @@ final class Savepoints {
       markerNames.addAll(LimitRemovals.readFrom(store, jobId).markerNames());
     }
     new LimitRemovals(markerNames).writeTo(target, Savepoint.JOB_ID);
+    DisplacedProgressCopies.collectObjects(store, jobId).writeTo(target, Savepoint.JOB_ID);
   }
 
   private CompletableFuture<Savepoint> exportCheckpoint(

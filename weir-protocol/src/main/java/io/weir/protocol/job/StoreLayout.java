@@ -102,8 +102,16 @@ public final class StoreLayout {
 
   /** Returns the object with the sink progress that a job has displaced. It outlasts the job. */
   public static String getDisplacedProgressObject(String jobId, String shardKey) {
-    return "restores/displaced-progress/%s/%s"
-        .formatted(jobId, UUID.nameUUIDFromBytes(shardKey.getBytes(StandardCharsets.UTF_8)));
+    return getDisplacedProgressPrefix(jobId)
+        + UUID.nameUUIDFromBytes(shardKey.getBytes(StandardCharsets.UTF_8));
+  }
+
+  static String getDisplacedProgressPrefix(String jobId) {
+    return "restores/displaced-progress/" + jobId + "/";
+  }
+
+  static String getDisplacedProgressCopiesObject(String jobId) {
+    return getJobPrefix(jobId) + "displaced-progress";
   }
 
   /** Returns the empty object that precedes a shard's diversions. It outlasts the job. */

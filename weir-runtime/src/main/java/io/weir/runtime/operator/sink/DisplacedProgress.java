@@ -3,6 +3,7 @@ package io.weir.runtime.operator.sink;
 import io.weir.api.connector.SinkProgress;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
+import io.weir.protocol.job.DisplacedProgressCopies;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.protocol.job.StoredFormat;
 import java.io.IOException;
@@ -29,13 +30,20 @@ record DisplacedProgress(ObjectStore store, String jobId, String shardKey) {
         getObjectName(), ObjectContent.wrapBytes(StoredFormat.encodeValue(Stored.class, stored)));
   }
 
-  @Nullable SinkProgress readProgress() throws IOException {
+  /** Falls back to the copy from the savepoint of the job {@code readerJobId}. */
+  @Nullable SinkProgress readProgress(String readerJobId) throws IOException {
+    byte[] content;
     try {
-      Stored stored = StoredFormat.decodeValue(Stored.class, store.readObject(getObjectName()));
-      return new SinkProgress(stored.jobSequence(), stored.attempt(), stored.sequence());
+      content = store.readObject(getObjectName());
     } catch (NoSuchFileException _) {
+      content =
+          DisplacedProgressCopies.readFrom(store, readerJobId).contentByName().get(getObjectName());
+    }
+    if (content == null) {
       return null;
     }
+    Stored stored = StoredFormat.decodeValue(Stored.class, content);
+    return new SinkProgress(stored.jobSequence(), stored.attempt(), stored.sequence());
   }
 
   private String getObjectName() {

@@ -120,6 +120,11 @@ record ProgressCheck(
         confirmedSequence);
   }
 
+  /** Returns a check that only reads the progress under {@code name}. */
+  ProgressCheck selectProgressName(String name) {
+    return new ProgressCheck(shard, ownership.selectProgressName(name), 0, 0, 0);
+  }
+
   static ProgressConflictException createRepetitionError(String evidence) {
     return new ProgressConflictException(
         evidence

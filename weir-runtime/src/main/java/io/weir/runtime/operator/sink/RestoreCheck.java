@@ -28,7 +28,7 @@ public final class RestoreCheck {
         || ownership.permission() != ShardOwnership.Permission.NONE) {
       return Optional.empty();
     }
-    var claimer = new ShardClaimer(context, sink, ownership.progressName());
+    var claimer = new ShardClaimer(context, sink, state);
     try {
       claimer.checkShard(
           new ProgressCheck(
@@ -37,9 +37,6 @@ public final class RestoreCheck {
               0,
               state.getLastSequence(),
               ConfirmedOutput.readConfirmedSequence(context, state)));
-      if (ShardState.hasNewDestination(context)) {
-        claimer.checkNewDestination(ownership);
-      }
     } catch (ProgressConflictException conflict) {
       if (!imported && claimer.importCheckedChunks(ownership.predecessors().getLast())) {
         return findRepetition(context, sink, true);

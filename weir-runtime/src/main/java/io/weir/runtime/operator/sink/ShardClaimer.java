@@ -35,6 +35,8 @@ final class ShardClaimer {
   private final Sink<?> sink;
   private final ConnectorContext context;
   private final JobStorage storage;
+  private final String submissionId;
+  private final FormerDestinations formerDestinations;
 
   /** False as long as this job has certainly opened no writer. */
   private boolean opened;
@@ -44,19 +46,22 @@ final class ShardClaimer {
   /** The owner's progress at the last {@link #checkShard}. */
   private @Nullable SinkProgress checkedProgress;
 
+  private boolean shardChecked;
   private boolean savepointOutputChecked;
 
-  ShardClaimer(OperatorContext operator, Sink<?> sink, String progressName) {
+  ShardClaimer(OperatorContext operator, Sink<?> sink, ShardState state) {
+    formerDestinations = state.formerDestinations();
     storage = operator.storage();
     Deployment deployment = operator.deployment();
+    submissionId = deployment.job().getSubmissionId();
     Deployment.Base base = deployment.base();
     this.sink = sink.withDefaultShardCount(operator.vertex().parallelism());
     Deployment.Origin origin = deployment.findWriterOrigin();
     var shard = ShardIdentity.of(operator, sink.isKeyed());
     context =
         new ConnectorContext(
-            progressName,
-            origin == null ? deployment.job().getSubmissionId() : origin.getJobId(),
+            state.ownership().progressName(),
+            origin == null ? submissionId : origin.getJobId(),
             shard.jobSequence(),
             shard.attempt(),
             operator.vertex().id(),
@@ -73,33 +78,84 @@ final class ShardClaimer {
       return;
     }
     var _ = checkFirstRestore(check);
-    if (!(sink instanceof ClaimableSink<?> claimable)) {
+    if (sink instanceof ClaimableSink<?> claimable) {
+      readProgress(
+          claimable,
+          check,
+          (current, history) -> {
+            checkedProgress = current;
+            var _ = check.resolveSequence(current, history);
+          });
+      if (startsInNewDestination(check)) {
+        checkNewDestination(claimable, check);
+      }
+    } else {
+      if (startsInNewDestination(check)) {
+        checkFormerDestinations(check);
+      }
       var _ = checkPredecessor(check);
-      return;
     }
-    readProgress(
-        claimable,
-        check,
-        (current, history) -> {
-          checkedProgress = current;
-          var _ = check.resolveSequence(current, history);
-        });
+    shardChecked = true;
+  }
+
+  /** Returns true if the shard must continue its savepoint exactly, in another destination. */
+  private boolean startsInNewDestination(ProgressCheck check) {
+    return check.ownership().permission() == Permission.NONE
+        && !check.ownership().predecessors().isEmpty()
+        && formerDestinations.isNewDestination(sink.getDestination());
   }
 
   /**
-   * Refuses a destination other than the savepoint's if {@link #checkShard} has found the progress
-   * of a job there that is no predecessor. Its output may end before or after the savepoint.
+   * Refuses the progress of a job that is no predecessor, under the shard's progress name or a
+   * former one. That job's output may end before or after the savepoint.
    */
-  void checkNewDestination(ShardOwnership ownership) {
-    SinkProgress owner = checkedProgress;
-    if (owner != null
-        && ownership.predecessors().stream()
-            .noneMatch(job -> job.jobSequence() == owner.jobSequence())) {
-      throw new ProgressConflictException(
-          ("%s has the progress of job %s-%d, which the savepoint does not continue, so this job may repeat or omit output there."
-                  + " Use that job's savepoint, or --allow-repeated-output")
-              .formatted(sink.getDestination(), ownership.progressName(), owner.jobSequence()));
+  private void checkNewDestination(ClaimableSink<?> claimable, ProgressCheck check)
+      throws IOException {
+    ShardOwnership ownership = check.ownership();
+    if (checkedProgress != null) {
+      checkOwner(check, ownership.progressName(), checkedProgress);
+      return;
     }
+    for (FormerDestinations.Entry entry : formerDestinations.entries()) {
+      String name = entry.progressName();
+      if (!name.equals(ownership.progressName())
+          && (entry.destination().isEmpty() || entry.destination().equals(sink.getDestination()))) {
+        readProgress(
+            claimable,
+            check.selectProgressName(name),
+            (owner, _) -> checkOwner(check, name, owner));
+      }
+    }
+  }
+
+  private void checkOwner(ProgressCheck check, String progressName, @Nullable SinkProgress owner) {
+    if (owner != null
+        && !check.isOwn(owner)
+        && !check.ownership().hasPredecessor(owner.jobSequence())) {
+      throw createDestinationError("has the progress", progressName, owner.jobSequence());
+    }
+  }
+
+  /**
+   * A sink that is not claimable would displace a job by the opening that looks for its progress.
+   */
+  private void checkFormerDestinations(ProgressCheck check) {
+    for (FormerDestinations.Entry entry : formerDestinations.entries()) {
+      if (!entry.destination().isEmpty()
+          && entry.destination().equals(sink.getDestination())
+          && !check.ownership().hasPredecessor(entry.jobSequence())) {
+        throw createDestinationError(
+            "was the destination", entry.progressName(), entry.jobSequence());
+      }
+    }
+  }
+
+  private ProgressConflictException createDestinationError(
+      String relation, String progressName, long jobSequence) {
+    return new ProgressConflictException(
+        ("%s %s of job %s-%d, which the savepoint does not continue, so this job may repeat or omit output there."
+                + " Use that job's savepoint, or --allow-repeated-output")
+            .formatted(sink.getDestination(), relation, progressName, jobSequence));
   }
 
   /**
@@ -123,6 +179,9 @@ final class ShardClaimer {
       throws IOException {
     RestoreRecords records = checkFirstRestore(check);
     if (!savepointOutputChecked && !check.isReset()) {
+      if (!shardChecked && startsInNewDestination(check)) {
+        checkShard(check);
+      }
       checkSavepointOutput(check);
       savepointOutputChecked = true;
     }
@@ -192,8 +251,7 @@ final class ShardClaimer {
             .distinct()
             .toList();
     for (String name : otherNames) {
-      var formerCheck =
-          new ProgressCheck(check.shard(), ownership.selectProgressName(name), 0, 0, 0);
+      ProgressCheck formerCheck = check.selectProgressName(name);
       readProgress(claimable, formerCheck, formerCheck::checkSavepointOutput);
     }
   }
@@ -314,7 +372,7 @@ final class ShardClaimer {
   private long resolveResetSequence(ProgressCheck check, SinkProgress progress) throws IOException {
     DisplacedProgress replacement =
         locateDisplacedProgress(check, context.jobId()).selectReset(progress.sequence());
-    SinkProgress stored = replacement.readProgress();
+    SinkProgress stored = replacement.readProgress(submissionId);
     long sequence = check.resolveSequence(stored == null ? progress : stored, _ -> null);
     if (stored == null && sequence < progress.sequence()) {
       replacement.writeProgress(
@@ -378,7 +436,8 @@ final class ShardClaimer {
         return new SinkProgress(job.jobSequence(), job.attempt(), job.lastSequence());
       }
       if (predecessorProgress == null) {
-        predecessorProgress = locateDisplacedProgress(check, context.jobId()).readProgress();
+        predecessorProgress =
+            locateDisplacedProgress(check, context.jobId()).readProgress(submissionId);
       }
     }
     return predecessorProgress;
@@ -402,7 +461,7 @@ final class ShardClaimer {
           displaced.writeProgress(inherited);
         }
       } catch (FencedException _) {
-        inherited = displaced.readProgress();
+        inherited = displaced.readProgress(submissionId);
       }
     }
     boolean permitted = check.ownership().permission() != Permission.NONE;

@@ -137,6 +137,10 @@ record ShardOwnership(
         : this;
   }
 
+  boolean hasPredecessor(long jobSequence) {
+    return predecessors.stream().anyMatch(job -> job.jobSequence() == jobSequence);
+  }
+
   boolean sharesProgressName(Predecessor job) {
     return job.progressName().equals(progressName);
   }

@@ -96,7 +96,7 @@ final class ShardPublisher {
     limit = new PublicationLimit(context, state);
     divertSequence = state.divertSequence();
     restoredState = state;
-    claimer = new ShardClaimer(context, sink, ownership.progressName());
+    claimer = new ShardClaimer(context, sink, state);
     mailbox = new Mailbox(context.scheduler()::executeBlocking);
   }
 

@@ -26,7 +26,11 @@ import java.util.stream.Stream;
  * @param divertSequence the last chunk whose refused records may be diverted
  */
 record ShardState(
-    long releasedSequence, List<ChunkPack> packs, ShardOwnership ownership, long divertSequence) {
+    long releasedSequence,
+    List<ChunkPack> packs,
+    ShardOwnership ownership,
+    long divertSequence,
+    FormerDestinations formerDestinations) {
   private static final String SECTION = "shard-3";
   private static final String VERSION_1_SECTION = "sink";
 
@@ -65,6 +69,7 @@ record ShardState(
                     .map(section -> migrateSection(section, deployment)))
             .flatMap(Function.identity())
             .findFirst()
+            .map(stored -> stored.withFormerDestinations(FormerDestinations.readFrom(context)))
             .map(
                 stored ->
                     deployment.startsFromSavepoint() && deployment.findWriterOrigin() == null
@@ -97,19 +102,25 @@ record ShardState(
         SECTION,
         Stored.class,
         new Stored(releasedSequence, storedPacks, ownership, divertSequence));
+    formerDestinations.writeTo(snapshot);
   }
 
   private ShardState applyRepair(Repair.Action action) {
     return switch (action) {
       case TAKE_OVER_SINK -> withOwnership(ownership.withPermission(Permission.TAKE_OVER));
       case RESET_SINK -> withOwnership(ownership.withConflict("").withPermission(Permission.RESET));
-      case DIVERT_RECORD -> new ShardState(releasedSequence, packs, ownership, getLastSequence());
+      case DIVERT_RECORD ->
+          new ShardState(releasedSequence, packs, ownership, getLastSequence(), formerDestinations);
       default -> this;
     };
   }
 
   private ShardState withOwnership(ShardOwnership replacement) {
-    return new ShardState(releasedSequence, packs, replacement, divertSequence);
+    return new ShardState(releasedSequence, packs, replacement, divertSequence, formerDestinations);
+  }
+
+  private ShardState withFormerDestinations(FormerDestinations replacement) {
+    return new ShardState(releasedSequence, packs, ownership, divertSequence, replacement);
   }
 
   /** Returns a savepoint's state for a new job, whose first chunks are the unpublished ones. */
@@ -139,7 +150,17 @@ record ShardState(
             ownership.displacedJobSequence()));
     predecessors.replaceAll(predecessor -> predecessor.skipChunks(offset));
     String progressName = repeating ? job.name() : ownership.progressName();
-    if (!hasNewDestination(context)) {
+    String sinkId = context.vertex().id();
+    FormerDestinations destinations =
+        formerDestinations.addEntry(
+            origin.destinationBySinkId().getOrDefault(sinkId, ""),
+            ownership.progressName(),
+            origin.jobSequence());
+    // Only another name tells a new destination from one whose progress was deleted.
+    boolean newDestination =
+        deployment.plan().findOperator(sinkId) instanceof OperatorDescription.Sink sink
+            && destinations.isNewDestination(sink.destination());
+    if (!newDestination) {
       // These entries outlast repairs and further savepoints, until a claim has passed the check.
       if (repeating) {
         predecessors.addAll(0, predecessors.stream().map(Predecessor::toCheckOnly).toList());
@@ -147,7 +168,7 @@ record ShardState(
       predecessors.addAll(0, ownership.listCheckOnlyPredecessors());
     }
     boolean recorded =
-        (unpublished || (!repeating && !hasNewDestination(context)))
+        (unpublished || (!repeating && !newDestination))
             && (offset > 0 || ownership.status() == Status.RECORDED);
     return new ShardState(
         0,
@@ -164,21 +185,13 @@ record ShardState(
             repeating ? "" : ownership.conflict(),
             0,
             ShardOwnership.UNKNOWN_JOB_SEQUENCE),
-        0);
-  }
-
-  /** Only another name tells a new destination from one whose progress was deleted. */
-  static boolean hasNewDestination(OperatorContext context) {
-    Deployment.Origin origin = requireNonNull(context.deployment().base()).origin();
-    String sinkId = context.vertex().id();
-    String savedDestination = origin == null ? null : origin.destinationBySinkId().get(sinkId);
-    return savedDestination != null
-        && context.deployment().plan().findOperator(sinkId) instanceof OperatorDescription.Sink sink
-        && !savedDestination.equals(sink.destination());
+        0,
+        destinations);
   }
 
   private static ShardState createEmpty(String jobName, Status status) {
-    return new ShardState(0, List.of(), ShardOwnership.of(jobName, status), 0);
+    return new ShardState(
+        0, List.of(), ShardOwnership.of(jobName, status), 0, FormerDestinations.EMPTY);
   }
 
   private static ShardState decodeSection(Section<Stored> section) {
@@ -193,7 +206,11 @@ record ShardState(
                         section.blobs().get(pack.blobIndex())))
             .toList();
     return new ShardState(
-        stored.releasedSequence(), packs, stored.ownership(), stored.divertSequence());
+        stored.releasedSequence(),
+        packs,
+        stored.ownership(),
+        stored.divertSequence(),
+        FormerDestinations.EMPTY);
   }
 
   private static ShardState migrateSection(Section<StoredVersion1> section, Deployment deployment) {
@@ -207,6 +224,10 @@ record ShardState(
           new ChunkPack(releasedSequence + packs.size() + 1, 1, section.blobs().get(blobIndex)));
     }
     return new ShardState(
-        releasedSequence, packs, ShardOwnership.of(jobName, Status.UNRECORDED), 0);
+        releasedSequence,
+        packs,
+        ShardOwnership.of(jobName, Status.UNRECORDED),
+        0,
+        FormerDestinations.EMPTY);
   }
 }

@@ -44,6 +44,7 @@ public final class SinkOperator implements Operator {
   private final StagedChunks staged;
   private final ShardPublisher publisher;
   private final long divertSequence;
+  private final FormerDestinations formerDestinations;
 
   /** The last chunk that an earlier attempt has published, or 0 if that is unconfirmed. */
   private final long restoredSequence;
@@ -104,6 +105,7 @@ public final class SinkOperator implements Operator {
       throw createConflictError();
     }
     divertSequence = state.divertSequence();
+    formerDestinations = state.formerDestinations();
     restoredSequence = unconfirmed ? 0 : state.releasedSequence();
     state.packs().forEach(pack -> pack.blob().retainBlob());
     staged =
@@ -191,7 +193,11 @@ public final class SinkOperator implements Operator {
     }
     snapshotState =
         new ShardState(
-            staged.getReleasedSequence(), staged.takeSnapshot(), ownership, divertSequence);
+            staged.getReleasedSequence(),
+            staged.takeSnapshot(),
+            ownership,
+            divertSequence,
+            formerDestinations);
     snapshotState.writeTo(snapshot);
     snapshotUnconfirmed = hasUnconfirmedPublication();
     if (snapshotUnconfirmed) {

@@ -14,7 +14,7 @@ A source with a key decoder fails at a gap, between batches or inside one, whose
 
 **Second fix.** The first one exempted the offsets that predate the first read, an upgrade or a repair, so a long first read still kept a deleted key. Now no offset is exempt.
 Kafka starts a tombstone's retention when it removes the key's earlier values. If a read has seen such a value, the tombstone outlasts the read's start by `delete.retention.ms`, so that start is the first sample.
-A position of 0.2.0 has no sample, and counts as expired. A repair accepts the log as it is, and starts a first read.
+A position of 0.2.0 has no sample, and counts as expired. `accept-log` accepts the log as it is, and starts a first read.
 
 **Test.** `TombstoneExpiryTest`; for the second fix, `refusesAGapOnceAFirstReadHasOutlastedTheRetention`, `refusesAGapThatAppearsDuringALongFirstRead` and `refusesAGapAfterAnIdentityWithoutASample`.
 That fix also [stopped correct jobs](bug-false-tombstone-expiry.md). With a real broker, a first read that was stopped until the expiry joined the deleted key before the fix, and fails after it.

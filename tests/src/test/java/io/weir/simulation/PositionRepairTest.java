@@ -48,6 +48,20 @@ final class PositionRepairTest {
     assertThat(run.waitForFailure()).contains("injected replacement");
   }
 
+  @SeededTest(seedCount = 2)
+  void keepsTheIdentityThatASourceMergesIntoARepair(long seed) {
+    startJob(seed);
+    run.log.requiresAcceptLog = true;
+    run.log.reachable = false;
+    run.log.replaceLog();
+    run.repairSource(SET_POSITION, null, Repair.EARLIEST_OFFSET).join();
+    run.log.reachable = true;
+    assertThat(run.waitForFailure()).contains("injected replacement");
+
+    run.repairSource(ACCEPT_LOG, null, null).join();
+    checkOutputAfterRestart();
+  }
+
   @SeededTest(seedCount = 4)
   void skipsOnlyRemovedRecordsAndOnlyOnce(long seed) {
     startJob(seed);

@@ -43,6 +43,9 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   /** If false, checkpoints have no log identities, as in release 0.1.0. */
   boolean reportsIdentities = true;
 
+  /** If true, only accept-log resets a log identity, as with Kafka's expired tombstones. */
+  boolean requiresAcceptLog;
+
   long clockOffsetMillis;
   int valueBytes = 1;
 
@@ -124,6 +127,12 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   @Override
   public String createStartIdentity(long startOffset) {
     return checksStartOffsets ? "@" + startOffset : "";
+  }
+
+  @Override
+  public String mergeRepairedIdentity(
+      String previousIdentity, String repairedIdentity, boolean acceptsLog) {
+    return requiresAcceptLog && !acceptsLog ? previousIdentity : repairedIdentity;
   }
 
   @Override

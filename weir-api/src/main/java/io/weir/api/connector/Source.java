@@ -100,6 +100,18 @@ public interface Source<T> {
   }
 
   /**
+   * Returns the log identity with which a partition continues after {@code set-position} or {@code
+   * accept-log}: {@code repairedIdentity}, with the parts of {@code previousIdentity} that the
+   * repair does not resolve. Each may be "". Performs no I/O.
+   *
+   * @param acceptsLog true for {@code accept-log}
+   */
+  default String mergeRepairedIdentity(
+      String previousIdentity, String repairedIdentity, boolean acceptsLog) {
+    return repairedIdentity;
+  }
+
+  /**
    * Returns this source, adapted to the {@code otherSources} of its job. Two that read one log must
    * not overwrite each other's acknowledgments. Performs no I/O.
    */

@@ -56,13 +56,16 @@ final class KafkaReader<T> implements SourceReader<T> {
   @Override
   public String getLogIdentity(int partition) {
     PartitionCursor partitionCursor = requireNonNull(cursors.get(partition));
-    return partitionCursor
-        .identity
-        .withEndSample(partitionCursor.tombstoneExpiry.getFirstSample())
-        .withLastBatch(
-            current != null && current.partition() == partition
-                ? current.findBatch(records.record.offset)
-                : lastBatches.get(partition))
+    PartitionIdentity identity = partitionCursor.identity;
+    BatchSignature lastBatch =
+        current != null && current.partition() == partition
+            ? current.findBatch(records.record.offset)
+            : lastBatches.get(partition);
+    // A job that has never read the partition has no key for a tombstone to delete.
+    boolean mayHaveKeys = lastBatch != null || identity.endSample() != null;
+    return identity
+        .withEndSample(mayHaveKeys ? partitionCursor.tombstoneExpiry.getCheckpointSample() : null)
+        .withLastBatch(lastBatch)
         .formatText();
   }
 

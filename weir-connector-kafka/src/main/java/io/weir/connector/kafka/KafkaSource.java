@@ -171,6 +171,18 @@ public final class KafkaSource<T> implements Source<T> {
     return PartitionIdentity.UNKNOWN.withStartOffset(startOffset).formatText();
   }
 
+  /** Only {@code accept-log} in a source with a key decoder accepts expired tombstones. */
+  @Override
+  public String mergeRepairedIdentity(
+      String previousIdentity, String repairedIdentity, boolean acceptsLog) {
+    PartitionIdentity.EndSample sample =
+        TombstoneExpiry.selectRepairedSample(
+            PartitionIdentity.parseText(previousIdentity), acceptsLog && keyDecoder != null);
+    return sample == null
+        ? repairedIdentity
+        : PartitionIdentity.parseText(repairedIdentity).withEndSample(sample).formatText();
+  }
+
   @Override
   public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
     String group = "weir-" + context.jobName() + (sharesTopic ? "." + context.operatorId() : "");

@@ -64,7 +64,7 @@ final class PartitionCursor {
     this.offset = offset;
     this.identity = identity;
     if (identity.endSample() != null) {
-      tombstoneExpiry.restoreSample(identity.endSample(), offset);
+      tombstoneExpiry.restoreSample(identity.endSample(), offset, identity.lastBatch() == null);
     }
   }
 

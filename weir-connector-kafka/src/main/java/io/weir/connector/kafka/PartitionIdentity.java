@@ -52,6 +52,9 @@ record PartitionIdentity(
   }
 
   static PartitionIdentity parseText(String text) {
+    if (text.isEmpty()) {
+      return UNKNOWN;
+    }
     String[] fields = text.split(" ", 9);
     // The group's name may have any character, so later additions extend the first field.
     String[] header = fields[0].split(",", -1);
@@ -121,21 +124,22 @@ record PartitionIdentity(
   }
 
   String formatText() {
+    String header =
+        ","
+            + groupOffset
+            + (endSample == null
+                ? ""
+                : ","
+                    + endSample.offset
+                    + ","
+                    + endSample.timeMillis
+                    + ","
+                    + endSample.retentionMillis
+                    + (endSample.hasPassedGap ? ",true" : ""));
     return lastBatch == null
-        ? topicId + (startOffset < 0 ? "" : "@" + startOffset)
+        ? topicId + (startOffset < 0 ? "" : "@" + startOffset) + (endSample == null ? "" : header)
         : Stream.of(
-                    topicId
-                        + ","
-                        + groupOffset
-                        + (endSample == null
-                            ? ""
-                            : ","
-                                + endSample.offset
-                                + ","
-                                + endSample.timeMillis
-                                + ","
-                                + endSample.retentionMillis
-                                + (endSample.hasPassedGap ? ",true" : "")),
+                    topicId + header,
                     lastBatch.leaderEpoch(),
                     lastBatch.baseOffset(),
                     lastBatch.lastOffset(),

@@ -40,8 +40,19 @@ final class TombstoneExpiry {
 
   private @Nullable EndSample refusal;
 
-  /** The sample with {@link EndSample#hasPassedGap}. Only a repair discards it. */
+  /** The sample with {@link EndSample#hasPassedGap}. Only {@code accept-log} discards it. */
   private volatile @Nullable EndSample passedGapSample;
+
+  /**
+   * The sample of the position before a rewind. It applies from its offset to {@link
+   * #rewindEndOffset}. Lower offsets were read before, and count as a first read.
+   */
+  private @Nullable EndSample rewindSample;
+
+  /** The last stable offset of the first fetch. */
+  private long rewindEndOffset = Long.MAX_VALUE;
+
+  private long taskOffset = -1;
 
   /** Null if the position was restored with a sample. */
   private @Nullable FetchedRange fetchedRange;
@@ -49,11 +60,33 @@ final class TombstoneExpiry {
   /** Unread offsets that compaction may have removed, and the sample that bounds their age. */
   private record Gap(EndSample sample, String description) {}
 
-  /** A later sample must not replace {@code sample} while offsets before it are unread. */
-  void restoreSample(EndSample sample, long nextOffset) {
-    addSample(
-        new EndSample(
-            Math.min(sample.offset(), nextOffset), sample.timeMillis(), sample.retentionMillis()));
+  /**
+   * Returns the sample for a repaired position, or null if the job has never read the partition.
+   * With {@code acceptsExpiry}, it applies to no offset, so the next fetch starts a first read.
+   */
+  static @Nullable EndSample selectRepairedSample(
+      PartitionIdentity previous, boolean acceptsExpiry) {
+    EndSample sample = previous.endSample();
+    if (sample == null && previous.lastBatch() instanceof BatchSignature batch) {
+      sample = new EndSample(batch.baseOffset(), UNKNOWN_TIME_MILLIS, Long.MAX_VALUE);
+    }
+    return sample != null && acceptsExpiry
+        ? new EndSample(Long.MAX_VALUE, System.currentTimeMillis(), Long.MAX_VALUE)
+        : sample;
+  }
+
+  /**
+   * A later sample must not replace {@code sample} while offsets before it are unread.
+   *
+   * @param repaired true if no batch was read since a repair
+   */
+  synchronized void restoreSample(EndSample sample, long nextOffset, boolean repaired) {
+    taskOffset = nextOffset;
+    if (repaired && nextOffset < sample.offset()) {
+      rewindSample = sample;
+    } else {
+      addSample(new EndSample(nextOffset, sample.timeMillis(), sample.retentionMillis()));
+    }
     mustFetchRefusal = true;
     if (sample.hasPassedGap()) {
       passedGapSample = sample;
@@ -64,6 +97,9 @@ final class TombstoneExpiry {
     samples.removeIf(each -> each.offset() >= sample.offset());
     samples.replaceAll(each -> each.withMaxRetention(sample.retentionMillis()));
     samples.add(sample);
+    if (rewindSample != null) {
+      rewindSample = rewindSample.withMaxRetention(sample.retentionMillis());
+    }
     if (samples.size() > MAX_SAMPLE_COUNT) {
       int densestIndex =
           IntStream.range(1, MAX_SAMPLE_COUNT)
@@ -80,16 +116,22 @@ final class TombstoneExpiry {
 
   /** The task has read all records before {@code nextOffset}. */
   synchronized void advanceOffset(long nextOffset) {
+    taskOffset = nextOffset;
     while (samples.size() > 1 && samples.get(1).offset() <= nextOffset) {
       samples.removeFirst();
     }
   }
 
   /** Returns the sample for a checkpoint of the task's position, which trails the fetches. */
-  synchronized @Nullable EndSample getFirstSample() {
+  synchronized @Nullable EndSample getCheckpointSample() {
     if (passedGapSample != null) {
       return passedGapSample;
     }
+    EndSample sample = findSample(taskOffset, Long.MAX_VALUE);
+    return sample == null ? rewindSample : sample;
+  }
+
+  synchronized @Nullable EndSample getFirstSample() {
     return samples.isEmpty() ? null : samples.getFirst();
   }
 
@@ -106,10 +148,8 @@ final class TombstoneExpiry {
       FetchResponseData.PartitionData data)
       throws IOException {
     if (passedGapSample instanceof EndSample expired) {
-      String description =
-          "compaction removed unread records of topic=%s partition=%d while the source had no key decoder"
-              .formatted(retention.topic, cursor.partition);
-      throw createFailure(cursor.partition, new Gap(expired, description), expired);
+      throw createFailure(
+          cursor.partition, createPassedGap(retention.topic, cursor, expired), expired);
     }
     long retentionMillis = retention.fetchMillis(client);
     if (getFirstSample() == null) {
@@ -121,7 +161,9 @@ final class TombstoneExpiry {
     if (findFetchedGap(retention.topic, cursor, data) instanceof Gap gap
         && findRefusal(client, retention, cursor.partition, gap.sample)
             instanceof EndSample expired) {
+      // The range lacks the records that were read before a rewind.
       if (fetchedRange == null
+          || isRewindSample(gap.sample)
           || !fetchedRange.verifyRecords(client, leader, retention.topic, cursor.partition)) {
         retention.refusals.storeRefusal(client, cursor.partition, expired);
         throw createFailure(cursor.partition, gap, expired);
@@ -143,10 +185,10 @@ final class TombstoneExpiry {
       TombstoneRetention retention, PartitionCursor cursor, FetchResponseData.PartitionData data) {
     long retentionMillis = retention.getCachedMillis();
     addMissingSample(cursor, retentionMillis);
-    // No sample expires before the first, so most responses need no search.
+    // No sample expires before the checkpoint's, so most responses need no search.
     if (passedGapSample == null
-        && getFirstSample() instanceof EndSample first
-        && hasExpired(first.withMaxRetention(retentionMillis))
+        && getCheckpointSample() instanceof EndSample oldest
+        && hasExpired(oldest.withMaxRetention(retentionMillis))
         && findFetchedGap(retention.topic, cursor, data) instanceof Gap gap) {
       EndSample sample = gap.sample.withMaxRetention(retentionMillis);
       if (hasExpired(sample)) {
@@ -157,11 +199,15 @@ final class TombstoneExpiry {
     sampleResponse(cursor, data, retentionMillis);
   }
 
+  private synchronized boolean isRewindSample(EndSample sample) {
+    return sample.equals(rewindSample);
+  }
+
   private static boolean hasExpired(EndSample sample) {
     return System.currentTimeMillis() - sample.timeMillis() > sample.retentionMillis();
   }
 
-  private void sampleResponse(
+  private synchronized void sampleResponse(
       PartitionCursor cursor, FetchResponseData.PartitionData data, long retentionMillis) {
     addMissingSample(cursor, retentionMillis);
     if (data.lastStableOffset() >= cursor.offset) {
@@ -170,6 +216,7 @@ final class TombstoneExpiry {
         addSample(new EndSample(cursor.offset, timeMillis, retentionMillis));
       }
       addSample(new EndSample(data.lastStableOffset(), timeMillis, retentionMillis));
+      rewindEndOffset = Math.min(rewindEndOffset, data.lastStableOffset());
     }
   }
 
@@ -195,8 +242,11 @@ final class TombstoneExpiry {
       PartitionCursor cursor,
       FetchResponseData.PartitionData data)
       throws IOException {
+    if (passedGapSample instanceof EndSample expired) {
+      return describeExpiry(createPassedGap(retention.topic, cursor, expired), expired);
+    }
     Gap gap = findFetchedGap(retention.topic, cursor, data);
-    if (gap == null && getFirstSample() instanceof EndSample sample) {
+    if (gap == null && getCheckpointSample() instanceof EndSample sample) {
       gap =
           new Gap(sample, "compaction may have removed unread records of topic=" + retention.topic);
     }
@@ -209,8 +259,17 @@ final class TombstoneExpiry {
     return null;
   }
 
+  private static Gap createPassedGap(String topic, PartitionCursor cursor, EndSample sample) {
+    return new Gap(
+        sample,
+        "compaction removed unread records of topic=%s partition=%d while the source had no key decoder"
+            .formatted(topic, cursor.partition));
+  }
+
+  /** Returns the first gap with the oldest sample. */
   private @Nullable Gap findFetchedGap(
       String topic, PartitionCursor cursor, FetchResponseData.PartitionData data) {
+    Gap oldest = null;
     long nextOffset = cursor.offset;
     for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
       if (nextOffset >= cursor.endOffset) {
@@ -219,16 +278,16 @@ final class TombstoneExpiry {
       long gapEndOffset =
           lacksUnreadRecords(cursor, batch) ? batch.nextOffset() : batch.baseOffset();
       EndSample sample = findSample(nextOffset, Math.min(gapEndOffset, cursor.endOffset));
-      if (sample != null) {
-        // No later gap is older.
-        return new Gap(
-            sample,
-            "compaction has removed unread records at or after offset=%d of topic=%s partition=%d"
-                .formatted(nextOffset, topic, cursor.partition));
+      if (sample != null && (oldest == null || sample.timeMillis() < oldest.sample.timeMillis())) {
+        oldest =
+            new Gap(
+                sample,
+                "compaction has removed unread records at or after offset=%d of topic=%s partition=%d"
+                    .formatted(nextOffset, topic, cursor.partition));
       }
       nextOffset = Math.max(nextOffset, batch.nextOffset());
     }
-    return null;
+    return oldest;
   }
 
   /** The gaps of a partly read batch that has not changed since were checked at that time. */
@@ -241,6 +300,10 @@ final class TombstoneExpiry {
 
   /** Returns the sample that bounds the age of a range of offsets, or null if none is sampled. */
   synchronized @Nullable EndSample findSample(long startOffset, long endOffset) {
+    if (rewindSample != null
+        && Math.max(startOffset, rewindSample.offset()) < Math.min(endOffset, rewindEndOffset)) {
+      return rewindSample;
+    }
     EndSample result = getFirstSample();
     if (result == null || startOffset >= endOffset) {
       return null;

@@ -440,7 +440,7 @@ final class TopicFetcher {
     try {
       return validator.checkResponse(client, layout, cursor, data);
     } catch (UncheckedIOException exception) {
-      // The repair of the position also discards the evidence of an expired tombstone.
+      // accept-log for the position may also discard the evidence of an expired tombstone.
       if ((readsTombstones || cursor.tombstoneExpiry.hasPassedGap())
           && exception.getCause() instanceof InvalidPositionException invalid
           && cursor.tombstoneExpiry.describeExpiredGap(client, retention, cursor, data)

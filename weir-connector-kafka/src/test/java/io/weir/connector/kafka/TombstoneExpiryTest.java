@@ -1,5 +1,6 @@
 package io.weir.connector.kafka;
 
+import static io.weir.api.connector.SourceReader.EARLIEST_OFFSET;
 import static io.weir.connector.kafka.FakeBroker.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -8,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weir.api.connector.InvalidPositionException;
 import io.weir.connector.kafka.PartitionIdentity.EndSample;
 import io.weir.testing.ExpectedFailure;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -28,6 +31,9 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job has read offset 0 at the log's end. Compaction has since removed offset 2 of 4. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -262,6 +268,129 @@ final class TombstoneExpiryTest {
   }
 
   @Test
+  void reportsAPassedGapWithoutARequestForTheRefusalsGroup() throws Exception {
+    reportsAPassedGapTogetherWithAnInvalidPosition();
+
+    assertThat(broker.countRequests(ApiKeys.OFFSET_COMMIT)).isZero();
+  }
+
+  /** The repairs are skip-removed, a rewind and accept-log. */
+  @ParameterizedTest
+  @CsvSource({"6, false", "0, false", "4, true"})
+  void refusesAKeyDecoderAfterAPassedGapAndARepair(int offset, boolean acceptsLog)
+      throws Exception {
+    advanceTime(2 * RETENTION_MILLIS);
+    readRange(plainSource, 1, 4, "1", "3");
+    repairPosition(plainSource, offset, acceptsLog);
+    readRange(plainSource, offset, offset + 1, Integer.toString(offset));
+
+    broker.setRecordCount(8);
+    assertThatThrownBy(
+            () -> readRange(source, offset + 1, offset + 2, Integer.toString(offset + 1)))
+        .isInstanceOf(InvalidPositionException.class)
+        .hasMessageContaining("no key decoder");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "1, false", "2, false"})
+  void refusesAKeyDecoderAfterARepairAndAPassedGap(int offset, boolean acceptsLog)
+      throws Exception {
+    advanceTime(2 * RETENTION_MILLIS);
+    broker.batches = each -> each == 1 || each == 2 ? null : createBatch(each, 0);
+    repairPosition(plainSource, offset, acceptsLog);
+    readRange(plainSource, offset, 4, "3");
+
+    assertThatThrownBy(() -> readRange(source, 4, 5, "4")).hasMessageContaining("no key decoder");
+  }
+
+  @Test
+  void acceptsAPassedGapOnlyWithAcceptLog() throws Exception {
+    advanceTime(2 * RETENTION_MILLIS);
+    readRange(plainSource, 1, 4, "1", "3");
+    repairPosition(source, 6, false);
+    assertThatThrownBy(() -> readRange(source, 6, 7, "6")).hasMessageContaining("no key decoder");
+
+    repairPosition(source, 6, true);
+
+    readRange(source, 6, 7, "6");
+    readRange(source, 7, 8, "7");
+  }
+
+  @Test
+  void passesAnExpiredGapAfterAcceptLogWithAnyRetention() throws Exception {
+    advanceTime(2 * RETENTION_MILLIS);
+    assertRefusal();
+    setRetention(0);
+    repairPosition(source, 2, true);
+
+    readRange(source, 2, 4, "3");
+  }
+
+  /** No batch precedes the position, as in a log whose records retention has all removed. */
+  @Test
+  void storesASampleAfterAcceptLogInAnEmptyLog() throws Exception {
+    repairPosition(source, 0, true);
+    broker.setRecordCount(0);
+    try (var reader = new TestReader(source)) {
+      reader.restorePartition(0, identity.formatText());
+      reader.reader.pollRecords(reader);
+      TestKafka.waitUntil(
+          "a sample at offset=0",
+          () -> {
+            identity = parseIdentity(reader);
+            return identity.endSample() != null && identity.endSample().offset() == 0;
+          });
+    }
+    advanceTime(2 * RETENTION_MILLIS);
+    removeEvenOffsets();
+
+    assertThatThrownBy(() -> readRange(source, 0, 2, "1")).hasMessageContaining("may have expired");
+  }
+
+  /** Offset 2 may have had a tombstone for the key of offset 0, which the job has read. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesAnExpiredGapAfterARewind(boolean hasSample) throws Exception {
+    advanceTime(2 * RETENTION_MILLIS);
+    identity = hasSample ? identity : identity.withEndSample(null);
+    removeEvenOffsets();
+    repairPosition(source, EARLIEST_OFFSET, false);
+
+    assertThatThrownBy(() -> readRange(source, (int) EARLIEST_OFFSET, 4, "1", "3"))
+        .hasMessageContaining("may have expired");
+  }
+
+  @Test
+  void refusesAnExpiredGapAfterARewindAndARestart() throws Exception {
+    advanceTime(2 * RETENTION_MILLIS);
+    repairPosition(source, 0, false);
+    broker.batches = offset -> createBatch(offset, 0);
+    broker.setRecordCount(20);
+    try (var reader = new TestReader(source)) {
+      reader.restorePartition(0, identity.formatText());
+      int recordCount = reader.readValues(1).size();
+      identity = parseIdentity(reader);
+      broker.batches = offset -> offset == recordCount ? null : createBatch(offset, 0);
+
+      assertThatThrownBy(
+              () ->
+                  readRange(
+                      source, recordCount, recordCount + 2, Integer.toString(recordCount + 1)))
+          .hasMessageContaining("may have expired");
+    }
+  }
+
+  @Test
+  void passesAGapBeforeTheFormerPositionAfterARewind() throws Exception {
+    readRange(source, 1, 4, "1", "3");
+    readRange(source, 4, 5, "4");
+    advanceTime(2 * RETENTION_MILLIS);
+    repairPosition(source, 0, false);
+
+    readRange(source, 0, 6, "0", "1", "3", "4", "5");
+  }
+
+  @Test
   @ExpectedFailure("false-tombstone-expiry")
   void acceptsAKeyDecoderAfterARecentGapWasPassedWithoutASample() throws Exception {
     identity = identity.withEndSample(null);
@@ -420,6 +549,28 @@ final class TombstoneExpiryTest {
       reader.restorePartition(startOffset, identity.formatText());
       assertThat(reader.readValues(expectedValues.length)).containsExactly(expectedValues);
       identity = PartitionIdentity.parseText(reader.reader.getLogIdentity(0));
+    }
+  }
+
+  /**
+   * Replaces {@link #identity} with that of a checkpoint between the repair and the first fetch.
+   */
+  private void repairPosition(KafkaSource<String> repairedSource, long offset, boolean acceptsLog)
+      throws IOException {
+    String startIdentity = offset < 0 ? repairedSource.createStartIdentity(0) : "";
+    try (var reader = new TestReader(repairedSource)) {
+      reader.restorePartition(
+          offset,
+          repairedSource.mergeRepairedIdentity(identity.formatText(), startIdentity, acceptsLog));
+      identity = parseIdentity(reader);
+    }
+  }
+
+  private static PartitionIdentity parseIdentity(TestReader reader) {
+    try {
+      return PartitionIdentity.parseText(reader.reader.getLogIdentity(0));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 

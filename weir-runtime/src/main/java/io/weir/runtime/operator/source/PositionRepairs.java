@@ -147,7 +147,10 @@ final class PositionRepairs {
     if (repair.action() == Repair.Action.ACCEPT_LOG) {
       // The log has the same records at the same offsets, so the skipped ones stay skipped.
       String identity = offset < 0 ? source.createStartIdentity(0) : "";
-      return new PartitionStart(position, identity, start.adjustment());
+      return new PartitionStart(
+          position,
+          source.mergeRepairedIdentity(start.logIdentity(), identity, true),
+          start.adjustment());
     }
     return skipsRemovedRecords(repair) && offset == position.nextOffset()
         ? start
@@ -280,7 +283,7 @@ final class PositionRepairs {
         .orElse("");
   }
 
-  /** Drops the identity, and the skipped offsets if {@code repair} may lead to another log. */
+  /** Resets the identity. Drops the skipped offsets if {@code repair} may lead to another log. */
   private PartitionStart movePosition(Repair repair, PartitionStart start, long offset) {
     Position position = start.position();
     long offsetBase = start.adjustment().offsetBase();
@@ -301,7 +304,8 @@ final class PositionRepairs {
     }
     return new PartitionStart(
         new Position(position.partition(), offset, position.logTime(), false),
-        offset < 0 ? fetchStartIdentity(position.partition()) : "",
+        source.mergeRepairedIdentity(
+            start.logIdentity(), offset < 0 ? fetchStartIdentity(position.partition()) : "", false),
         new OffsetAdjustment(
             offsetBase,
             skipsRemovedRecords(repair) ? start.adjustment().skippedOffsets() : List.of()));

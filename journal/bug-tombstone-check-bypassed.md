@@ -16,5 +16,10 @@ After a restore, a partition's first gap waits for one `OffsetFetch` request.
 **Still open.** The setting is lowered and raised while the source does not fetch, as during a stop. A refusal that the source may not commit is lost too.
 Compare that with a constant setting, under which compaction removes an overwritten value at the same offset. Kafka keeps no history of a setting and no trace of a removed record, so its responses from the position on are equal.
 The first job must stop, and the second must continue, or no compacted topic could be read after a stop. So no check of the position can be right for both.
-Only a second read of the whole topic after each gap, compared with the join's keys, could tell them apart. That has not been attempted.
-`refusesAGapAfterTheRetentionWasLoweredAndRaisedDuringAStop` is the expected failure, and `continuesAfterAShorterStop` the other case.
+
+**Failed attempt.** At the first gap after a restore, the source read the offsets before its position again, and stopped unless all were present.
+That detected the expired tombstone. But it also stopped a job after a short stop in which one read value was overwritten, which is the normal use of a compacted topic.
+
+A second read must therefore compare keys: the job may continue only if the log still has each key that it has read and not deleted. The log also gains keys, so this is a subset test, and no digest of a bounded size decides it.
+A checkpoint's identity cannot hold a table's keys. The join's state has them, but a source cannot query it. A protocol for that has not been attempted.
+`refusesAGapAfterTheRetentionWasLoweredAndRaisedDuringAStop` is the expected failure, and `continuesAfterAnUpdateAddsAKeyDecoder` the other case.

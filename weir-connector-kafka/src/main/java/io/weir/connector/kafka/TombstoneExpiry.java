@@ -85,7 +85,11 @@ final class TombstoneExpiry {
     if (repaired && nextOffset < sample.offset()) {
       rewindSample = sample;
     } else {
-      addSample(new EndSample(nextOffset, sample.timeMillis(), sample.retentionMillis()));
+      addSample(
+          new EndSample(
+              Math.min(sample.offset(), nextOffset),
+              sample.timeMillis(),
+              sample.retentionMillis()));
     }
     mustFetchRefusal = true;
     if (sample.hasPassedGap()) {
@@ -161,15 +165,10 @@ final class TombstoneExpiry {
     if (findFetchedGap(retention.topic, cursor, data) instanceof Gap gap
         && findRefusal(client, retention, cursor.partition, gap.sample)
             instanceof EndSample expired) {
-      // The range lacks the records that were read before a rewind.
-      if (fetchedRange == null
-          || isRewindSample(gap.sample)
-          || !fetchedRange.verifyRecords(client, leader, retention.topic, cursor.partition)) {
+      if (!verifyGap(client, leader, retention, cursor, gap)) {
         retention.refusals.storeRefusal(client, cursor.partition, expired);
         throw createFailure(cursor.partition, gap, expired);
       }
-      // The job has the same keys as a first read that started with this fetch.
-      addSample(new EndSample(cursor.offset, getRequestMillis(cursor), retentionMillis));
     }
     if (fetchedRange != null) {
       fetchedRange.addBatches(leader, data);
@@ -179,11 +178,19 @@ final class TombstoneExpiry {
 
   /**
    * Like {@link #checkResponse}, but only records an expired gap, for an update that adds a key
-   * decoder.
+   * decoder. It reads the log again at most once, and only for a position of release 0.2.0.
    */
   void recordResponse(
-      TombstoneRetention retention, PartitionCursor cursor, FetchResponseData.PartitionData data) {
+      BrokerClient client,
+      Node leader,
+      TombstoneRetention retention,
+      PartitionCursor cursor,
+      FetchResponseData.PartitionData data)
+      throws IOException {
     long retentionMillis = retention.getCachedMillis();
+    if (getFirstSample() == null && cursor.identity.lastBatch() != null) {
+      fetchedRange = new FetchedRange(leader, 0, cursor.offset);
+    }
     addMissingSample(cursor, retentionMillis);
     // No sample expires before the checkpoint's, so most responses need no search.
     if (passedGapSample == null
@@ -192,11 +199,36 @@ final class TombstoneExpiry {
         && findFetchedGap(retention.topic, cursor, data) instanceof Gap gap) {
       EndSample sample = gap.sample.withMaxRetention(retentionMillis);
       if (hasExpired(sample)) {
-        passedGapSample =
-            new EndSample(sample.offset(), sample.timeMillis(), sample.retentionMillis(), true);
+        if (!verifyGap(client, leader, retention, cursor, gap)) {
+          passedGapSample =
+              new EndSample(sample.offset(), sample.timeMillis(), sample.retentionMillis(), true);
+        }
+        fetchedRange = null;
       }
     }
+    if (fetchedRange != null) {
+      fetchedRange.addBatches(leader, data);
+    }
     sampleResponse(cursor, data, retentionMillis);
+  }
+
+  /** Returns true, and renews the sample, if the log has all records that the job has read. */
+  private boolean verifyGap(
+      BrokerClient client,
+      Node leader,
+      TombstoneRetention retention,
+      PartitionCursor cursor,
+      Gap gap)
+      throws IOException {
+    // The range lacks the records that were read before a rewind.
+    if (fetchedRange == null
+        || isRewindSample(gap.sample)
+        || !fetchedRange.verifyRecords(client, leader, retention.topic, cursor.partition)) {
+      return false;
+    }
+    // The job has the same keys as a first read that started with this fetch.
+    addSample(new EndSample(cursor.offset, getRequestMillis(cursor), retention.getCachedMillis()));
+    return true;
   }
 
   private synchronized boolean isRewindSample(EndSample sample) {

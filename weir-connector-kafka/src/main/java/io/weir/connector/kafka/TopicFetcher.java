@@ -484,7 +484,8 @@ final class TopicFetcher {
         cursor.tombstoneExpiry.checkResponse(
             client, layout.leaders().get(cursor.partition), retention, cursor, data);
       } else {
-        cursor.tombstoneExpiry.recordResponse(retention, cursor, data);
+        cursor.tombstoneExpiry.recordResponse(
+            client, layout.leaders().get(cursor.partition), retention, cursor, data);
       }
       fetched = cursor.acceptData(data);
     } catch (CorruptRecordException exception) {

@@ -131,15 +131,19 @@ final class TombstoneExpiryTest {
     assertThatThrownBy(() -> readValues(source, 2)).isInstanceOf(InvalidPositionException.class);
   }
 
-  /** Kafka's responses equal those in {@link #continuesAfterAShorterStop}. */
+  /**
+   * Offset 2 had a tombstone for the key of offset 0. Kafka's responses equal those in {@link
+   * #continuesAfterAnUpdateAddsAKeyDecoder}.
+   */
   @Test
   @ExpectedFailure("tombstone-check-bypassed")
-  void refusesAGapAfterTheRetentionWasLoweredAndRaisedDuringAStop() {
+  void refusesAGapAfterTheRetentionWasLoweredAndRaisedDuringAStop() throws Exception {
+    identity = readBeforeCompaction(source);
     advanceTime(RETENTION_MILLIS / 2);
     setRetention(1);
     setRetention(RETENTION_MILLIS);
 
-    assertThatThrownBy(() -> readValues(source, 2)).isInstanceOf(InvalidPositionException.class);
+    assertThatThrownBy(this::readAfterCompaction).isInstanceOf(InvalidPositionException.class);
   }
 
   @Test
@@ -391,7 +395,14 @@ final class TombstoneExpiryTest {
   }
 
   @Test
-  @ExpectedFailure("false-tombstone-expiry")
+  void refusesAKeyDecoderAfterAReadValueWasRemovedWithoutASample() throws Exception {
+    identity = readBeforeCompaction(plainSource).withEndSample(null);
+    readRange(plainSource, 2, 4, "3");
+
+    assertThatThrownBy(() -> readRange(source, 4, 6, "5")).hasMessageContaining("no key decoder");
+  }
+
+  @Test
   void acceptsAKeyDecoderAfterARecentGapWasPassedWithoutASample() throws Exception {
     identity = identity.withEndSample(null);
     readRange(plainSource, 1, 4, "1", "3");

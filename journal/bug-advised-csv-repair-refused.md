@@ -6,3 +6,4 @@
 - **Fix.** The advice includes `accept-log`. It proposes a new file only for a followed directory, since no other source would read it.
 - **Rejected.** Accepting a truncation at a further header would let a `readOnce` job finish without the moved rows, and without an error.
 - **Test.** `ChangedInputTest.acceptsTheAdvisedRepairOfAFurtherCsvHeader` moves the rows, runs `accept-log`, and requires each row once. `ChangedFileTest.requiresAcceptLogAfterAFurtherCsvHeaderWasMoved` covers the reader.
+- **Cost.** The repair takes one more command.

@@ -11,3 +11,5 @@
 **Failed attempt.** A version above only the backup's regions left a later region with a higher one, as an independent review (a model) showed.
 
 **Test.** `RegionUpdateTest.revivesNoRegionThatARestoredBackupLacks`, `revivesNoRegionWithANewerRecordThanThoseOfARestoredBackup` and `revivesNoRegionThatARestoredLaterStoreHasRemoved`.
+
+**Cost.** Not measured; the change is off the data path.

@@ -9,3 +9,5 @@
 **Fix.** The component is nullable, and the constructor replaces null by "".
 
 **Test.** `ProgressMetadataTest.decodesTheJsonProgressOfASinkFromRelease020`.
+
+**Cost.** None.

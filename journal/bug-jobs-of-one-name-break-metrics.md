@@ -9,3 +9,5 @@
 **Fix.** Jobs that share a name also have the label `job_id`. The series of other jobs are unchanged.
 
 **Test.** `PrometheusMetricsTest`.
+
+**Cost.** A job's series gain a label while another job has its name.

@@ -5,3 +5,4 @@
 - **Cause.** Such a file finishes at offset 0, so its 3 bytes counted as further content.
 - **Fix.** Only bytes after the mark count.
 - **Test.** `MovedFileTest.countsNoByteOrderMarkAsUnreadContent`.
+- **Cost.** Not measured; it runs only in a restore.

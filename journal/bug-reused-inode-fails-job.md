@@ -5,3 +5,4 @@
 - **Cause.** `RotationDetector.checkFiles` accepts an equal file key and header as proof of a rotation.
 - **Fix.** A replacement that extends the file no longer counts. If it is a rotation, [the file's own task prevents the commit](bug-rotation-repeats-file.md).
 - **Test.** `ChangedFileTest.acceptsANewFileWithTheInodeAndHeaderOfAnExtendedOne`. It reuses the inode through a hard link.
+- **Cost.** Not measured.

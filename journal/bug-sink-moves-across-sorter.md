@@ -5,3 +5,4 @@
 - **Cause.** The records that waited in the function's `LogTimeSorter` followed the new edges. `JoinPathRules` checked only temporal joins.
 - **Fix.** That of [a move across a window](bug-consumer-moves-across-window.md): the rule covers each operator that retains records, and refuses the update.
 - **Test.** The cases `sorter` and `reorder` of `OperatorBypassTest.refusesAMoveInPlansOfAllReleases`.
+- **Cost.** Such updates are refused.

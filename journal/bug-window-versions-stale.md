@@ -6,3 +6,4 @@
 - **Fix.** A window or interval join whose results become versions numbers them in the offset field (`ResultSequencer`). Only the versions compare those numbers; reorder buffers, sorters and functions still see the offset -1.
 - **Rejected.** Refusing such a graph, as behind a stateful function: it would stop correct jobs whose windows emit one result for each key.
 - **Test.** `WindowVersionsTest`. 6 of its 12 seeds fail without the fix.
+- **Cost.** Numbering each such result; not measured.

@@ -18,6 +18,11 @@ public final class KafkaTransport implements LogTransportProvider {
           "compression.type",
           "producer");
 
+  // A worker loads this class at its start, before any job's code.
+  static {
+    SaslClientProvider.registerProvider();
+  }
+
   @Override
   public String getName() {
     return "kafka";

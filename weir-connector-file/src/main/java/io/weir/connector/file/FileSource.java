@@ -123,7 +123,9 @@ public final class FileSource<T extends Record> implements Source<T> {
   public SequencedMap<String, String> fetchInitialIdentities() throws IOException {
     var identities = new LinkedHashMap<String, String>();
     for (Path file : listFiles()) {
-      identities.put(file.normalize().toString(), createUnreadPartition(file).getLogIdentity());
+      // A URI escapes the bytes that the locale cannot decode, so different names stay different.
+      identities.put(
+          file.normalize().toUri().getRawPath(), createUnreadPartition(file).getLogIdentity());
     }
     return identities;
   }

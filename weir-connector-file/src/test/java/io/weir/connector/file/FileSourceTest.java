@@ -12,6 +12,7 @@ import io.weir.testing.connector.RecordingOutput;
 import io.weir.testing.connector.Sample;
 import io.weir.testing.connector.SourceContract;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -36,6 +37,15 @@ class FileSourceTest extends SourceContract {
       Files.write(getFile(partition), getFormat().createHeader());
     }
     return FileSource.followFiles(directory, getFormat());
+  }
+
+  @Test
+  void hasAnIdentityForEachFileWhoseNameCannotBeDecoded() throws IOException {
+    for (String name : List.of("%FE", "%FF")) {
+      Files.write(Path.of(URI.create(directory.toUri() + name)), getFormat().createHeader());
+    }
+
+    assertThat(FileSource.readOnce(directory, getFormat()).fetchInitialIdentities()).hasSize(2);
   }
 
   @Override

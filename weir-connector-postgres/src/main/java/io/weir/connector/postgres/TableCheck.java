@@ -225,7 +225,9 @@ final class TableCheck {
             .executeSql(FIND_CATEGORY, sqlType)
             .getFirst()
             .getFirst()
-            .matches(samples.getFirst().startsWith("[") ? "[ERG]" : "E")) {
+            .matches(samples.getFirst().startsWith("[") ? "[ERG]" : "E")
+        || (samples.getFirst().startsWith("[")
+            && !session.executeSql(LIST_LABELS, sqlType).isEmpty())) {
       return;
     }
     for (String sample : samples) {
@@ -310,7 +312,7 @@ final class TableCheck {
         (Class<?>) (type instanceof ParameterizedType generic ? generic.getRawType() : type);
     return switch (raw.getName()) {
       case "long", "java.lang.Long" -> List.of("1");
-      case "int", "java.lang.Integer" -> List.of("1", "20270104");
+      case "int", "java.lang.Integer" -> List.of("1", "20270104", "123000");
       case "double", "java.lang.Double" -> List.of("1.0");
       case "boolean", "java.lang.Boolean" -> List.of("true");
       default -> raw.isRecord() || raw == Map.class ? List.of("{}") : List.of();

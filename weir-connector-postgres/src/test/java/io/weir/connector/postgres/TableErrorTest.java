@@ -29,6 +29,8 @@ class TableErrorTest extends TableTest {
 
   record Interval(List<Long> bounds) {}
 
+  record Shift(int start, List<Integer> levels) {}
+
   private static final String CREATE_TABLE =
       """
       CREATE TABLE target (meter text PRIMARY KEY, time bigint, energy float8);
@@ -111,6 +113,17 @@ class TableErrorTest extends TableTest {
         .hasMessageContainingAll("column=history.", "fields=[meter, time]");
     server.executeSql("ALTER TYPE reading ADD ATTRIBUTE energy float8");
     assertThat(sink.fetchPartitionCount()).isOne();
+  }
+
+  @Test
+  void acceptsIntegersForATimeAndForNumericLabels() throws Exception {
+    server.executeSql(
+        "CREATE TYPE level AS ENUM ('10', '20'); CREATE TABLE target (start time, levels level[])");
+    Sink<Shift> sink = createAppendSink(Shift.class);
+
+    assertThat(sink.fetchPartitionCount()).isOne();
+    publishRecords(sink, new Shift(184500, List.of(20, 10)));
+    assertThat(readRows().toString()).contains("18:45:00", "{20,10}");
   }
 
   @ParameterizedTest

@@ -13,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
@@ -51,13 +52,13 @@ final class ParallelUploader {
             .uploadId();
     try {
       List<CompletedPart> parts = uploadParts(key, uploadId, content);
-      client.completeMultipartUpload(
-          request ->
-              request
-                  .bucket(location.bucket())
-                  .key(key)
-                  .uploadId(uploadId)
-                  .multipartUpload(upload -> upload.parts(parts)));
+      uploadClient.completeUpload(
+          CompleteMultipartUploadRequest.builder()
+              .bucket(location.bucket())
+              .key(key)
+              .uploadId(uploadId)
+              .multipartUpload(upload -> upload.parts(parts)),
+          content.getSizeBytes());
     } catch (IOException | RuntimeException exception) {
       abortUpload(key, uploadId);
       throw exception;

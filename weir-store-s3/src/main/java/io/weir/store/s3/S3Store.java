@@ -24,6 +24,7 @@ import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -120,13 +121,13 @@ final class S3Store implements ScanningStore {
     translateErrors(
         name,
         () ->
-            client.copyObject(
-                request ->
-                    request
-                        .sourceBucket(other.bucket)
-                        .sourceKey(other.getKey(object.name()))
-                        .destinationBucket(bucket)
-                        .destinationKey(getKey(name))));
+            uploadClient.copyObject(
+                CopyObjectRequest.builder()
+                    .sourceBucket(other.bucket)
+                    .sourceKey(other.getKey(object.name()))
+                    .destinationBucket(bucket)
+                    .destinationKey(getKey(name)),
+                object.sizeBytes()));
   }
 
   @Override

@@ -2,11 +2,15 @@ package io.weir.store.s3;
 
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
+import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
+import software.amazon.awssdk.services.s3.model.CopyObjectResponse;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -14,21 +18,32 @@ import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 
 /**
- * Sends large bodies, and others on a slow link, with the timeouts of an {@link UploadPacer}. Its
- * connections have no socket timeout, which would start while a body is still in the kernel's
- * buffers. Thread-safe.
+ * Sends large bodies, others on a slow link, and requests that make the server write an object,
+ * with the timeouts of an {@link UploadPacer}. Its connections have no socket timeout, which would
+ * start while a body is still in the kernel's buffers. Thread-safe.
  */
 final class UploadClient implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
 
+  /** How many times faster than an upload the server is first assumed to write an object. */
+  private static final int SERVER_SPEEDUP = 16;
+
   private final S3Location location;
   private final UploadPacer pacer;
+
+  /** The rates of copies and of completions depend neither on the link nor on each other. */
+  private final UploadPacer copyPacer;
+
+  private final UploadPacer completionPacer;
   private @Nullable S3Client client;
   private boolean closed;
 
   UploadClient(S3Location location, S3Client probeClient) {
     this.location = location;
-    pacer = new UploadPacer(() -> probeServer(probeClient, location));
+    BooleanSupplier serverProbe = () -> probeServer(probeClient, location);
+    pacer = new UploadPacer(serverProbe);
+    copyPacer = new UploadPacer(serverProbe);
+    completionPacer = new UploadPacer(serverProbe);
   }
 
   boolean isLinkSlow(long sizeBytes) {
@@ -67,6 +82,28 @@ final class UploadClient implements AutoCloseable {
                         .overrideConfiguration(override -> override.apiCallTimeout(timeout))
                         .build(),
                     body));
+  }
+
+  CopyObjectResponse copyObject(CopyObjectRequest.Builder request, long sizeBytes) {
+    return copyPacer.sendObject(
+        sizeBytes / SERVER_SPEEDUP,
+        timeout ->
+            openClient()
+                .copyObject(
+                    request
+                        .overrideConfiguration(override -> override.apiCallTimeout(timeout))
+                        .build()));
+  }
+
+  void completeUpload(CompleteMultipartUploadRequest.Builder request, long sizeBytes) {
+    completionPacer.sendObject(
+        sizeBytes / SERVER_SPEEDUP,
+        timeout ->
+            openClient()
+                .completeMultipartUpload(
+                    request
+                        .overrideConfiguration(override -> override.apiCallTimeout(timeout))
+                        .build()));
   }
 
   @Override

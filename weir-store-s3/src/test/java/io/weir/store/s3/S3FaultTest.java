@@ -1,6 +1,7 @@
 package io.weir.store.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpHandler;
@@ -111,6 +112,40 @@ class S3FaultTest {
     responses.addAll(Collections.nCopies(100, slowResponse));
 
     store.putObject("a", ObjectContent.wrapBytes(new byte[200_000]));
+  }
+
+  /** Each copy and each completion of an upload outlasts the socket timeout of 10 s. */
+  @ParameterizedTest
+  @ValueSource(strings = {"CopyObjectResult", "CompleteMultipartUploadResult"})
+  @Timeout(300)
+  void waitsWhileTheServerWritesALargeObject(String resultTag) throws IOException {
+    boolean isCopy = resultTag.equals("CopyObjectResult");
+    int sizeBytes = 17 << 20;
+    byte[] body =
+        "<%1$s><ETag>e</ETag></%1$s>".formatted(resultTag).getBytes(StandardCharsets.UTF_8);
+    HttpHandler slowResponse =
+        exchange -> {
+          if (exchange.getRequestMethod().equals(isCopy ? "PUT" : "POST")) {
+            new CompletableFuture<Boolean>().completeOnTimeout(true, 14, TimeUnit.SECONDS).join();
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+          } else {
+            exchange.sendResponseHeaders(200, -1);
+          }
+        };
+    if (!isCopy) {
+      addResponse(
+          200,
+          "<InitiateMultipartUploadResult><UploadId>u1</UploadId></InitiateMultipartUploadResult>",
+          0);
+    }
+    responses.addAll(Collections.nCopies(100, slowResponse));
+
+    assertThatNoException()
+        .isThrownBy(
+            isCopy
+                ? () -> store.copyObject(store, new ObjectInfo("a", sizeBytes), "b")
+                : () -> store.putObject("a", ObjectContent.wrapBytes(new byte[sizeBytes])));
   }
 
   /** No part is answered before all four have arrived. */

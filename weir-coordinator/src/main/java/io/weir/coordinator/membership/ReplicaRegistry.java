@@ -8,8 +8,10 @@ import io.weir.protocol.job.StoredFormat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 
 /**
  * Records in the store which process holds each replica id. Before another one takes its place, it
@@ -19,6 +21,13 @@ final class ReplicaRegistry {
   static final String REGISTRATION_PREFIX = "coordinator/registrations/";
 
   private static final String CHALLENGE_PREFIX = "coordinator/challenges/";
+
+  /**
+   * Each answer also has a unique name, since a delayed duplicate of the challenge can overwrite
+   * {@link #ANSWER}. Release 0.2.0 writes and reads only that value.
+   */
+  private static final String ANSWER_PREFIX = "coordinator/answers/";
+
   private static final Duration CHALLENGE_TIMEOUT = Membership.RENEWAL_INTERVAL.multipliedBy(4);
   private static final byte[] CHALLENGE = {0};
   private static final byte[] ANSWER = {1};
@@ -49,12 +58,15 @@ final class ReplicaRegistry {
   /** Fails if the holder of one of {@code replicaIds} answers a challenge. */
   static void checkStopped(ObjectStore store, List<String> replicaIds, Sleeper sleeper)
       throws IOException, InterruptedException {
+    var earlierAnswers = new HashSet<ObjectInfo>();
     for (String replicaId : replicaIds) {
+      earlierAnswers.addAll(listAnswers(store, replicaId));
       store.putObject(CHALLENGE_PREFIX + replicaId, ObjectContent.wrapBytes(CHALLENGE));
     }
     sleeper.sleepFor(replicaIds.isEmpty() ? Duration.ZERO : CHALLENGE_TIMEOUT);
     for (String replicaId : replicaIds) {
-      if (!isChallenged(store, replicaId)) {
+      if (!isChallenged(store, replicaId)
+          || !earlierAnswers.containsAll(listAnswers(store, replicaId))) {
         throw new IOException(
             "coordinator id=%s is running on this store at address=%s: stop it, or choose another --store"
                 .formatted(
@@ -82,8 +94,16 @@ final class ReplicaRegistry {
 
   static void answerChallenge(ObjectStore store, String replicaId) throws IOException {
     if (isChallenged(store, replicaId)) {
+      store.putObject(
+          ANSWER_PREFIX + replicaId + "/" + UUID.randomUUID(),
+          ObjectContent.wrapBytes(new byte[0]));
       store.putObject(CHALLENGE_PREFIX + replicaId, ObjectContent.wrapBytes(ANSWER));
     }
+  }
+
+  private static List<ObjectInfo> listAnswers(ObjectStore store, String replicaId)
+      throws IOException {
+    return store.listObjects(ANSWER_PREFIX + replicaId + "/", "");
   }
 
   private static boolean isChallenged(ObjectStore store, String replicaId) throws IOException {

@@ -107,6 +107,33 @@ class MembershipTest {
     renewRegistrations(Duration.ZERO);
   }
 
+  /** The duplicate of a hedged or retried write can take effect after the call has returned. */
+  @Test
+  void detectsRunningReplicaWhoseAnswerADuplicateChallengeOverwrites() throws Exception {
+    String challengeName = "coordinator/challenges/a";
+    running.removeLast();
+    Sleeper duplicatingSleeper =
+        duration -> {
+          try {
+            byte[] challenge = store.readObject(challengeName);
+            renewRegistrations(duration);
+            store.putObject(challengeName, ObjectContent.wrapBytes(challenge));
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+          }
+        };
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> ClusterIdentity.adoptStore(store, IDS, duplicatingSleeper))
+          .hasMessageContaining("id=a is running");
+    }
+    assertThat(store.readObject(ClusterIdentity.OBJECT_NAME)).isEqualTo(identity);
+
+    running.clear();
+    ClusterIdentity.adoptStore(store, IDS, duplicatingSleeper);
+    assertThat(store.readObject(ClusterIdentity.OBJECT_NAME)).isNotEqualTo(identity);
+  }
+
   @Test
   void admitsNewSecretAndAddressWithIntactDiskAndFencesPausedHolder() throws Exception {
     Membership paused = running.removeFirst();

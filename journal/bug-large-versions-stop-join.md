@@ -3,8 +3,9 @@
 - **Found by** an independent test of the core (a model).
 - **Symptom.** With 27 retained versions of 800 kB for one key, each attempt on a `512m` worker failed with `cannot read a list of table=versions`.
 - **Cause.** A segment of a version history is read whole, and only its count of versions was limited.
-- **Fix.** A segment also ends at 256 KiB. One that grows by replacements or unordered versions is split when its size passes a higher power of two. The stored format is unchanged.
-- **Open.** A key's versions of one log time, one for each partition, stay in one segment: `VersionSegmentLimitTest` is an expected failure.
-- **Limit.** A segment that an earlier release stored needs its heap until it is split or pruned.
-- **Test.** `VersionHistoryTest.limitsTheSizeOfStoredSegments`.
-- **Cost.** More index entries for versions above 8 KiB.
+- **Fix.** A segment also ends at 256 KiB. One that grows by replacements or unordered versions is split when its size passes a higher power of two.
+  No split separates the versions of one log time, one for each partition. In a full segment they are references, and their values are in the table `version-values`.
+  A segment is read in batches of a thirty-second of the heap. One of several batches, as earlier releases stored them, is rewritten with references at its first use.
+- **Limit.** A run of an earlier release has a list as one entry, so the heap must hold that part of a segment once. That release needed several copies.
+- **Test.** `VersionHistoryTest.limitsTheSizeOfStoredSegments` and `matchesAModelWithTiesAndOversizedSegments`, `VersionSegmentLimitTest` and `LongListHeapTest`.
+- **Cost.** More index entries for versions above 8 KiB, a new form of list element, and a second read for a reference. Each batch reads past the newer ones, so the one rewrite of a segment is quadratic in its batches. Not measured.

@@ -17,6 +17,7 @@ import io.weir.store.DirectoryStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,6 +93,27 @@ final class LongListHeapTest {
     assertThatIllegalStateException()
         .isThrownBy(() -> table.openCursor(0, null).readEntry())
         .withMessageContaining("maxReadBytes=");
+    checkBatchReads(table);
+  }
+
+  private static void checkBatchReads(StateTable table) {
+    int batchLength = 1500;
+    for (int skippedCount = 0;
+        skippedCount < ELEMENT_COUNT + batchLength;
+        skippedCount += batchLength) {
+      var value = new ByteWriter();
+      table.readListBatch(0, KEY, skippedCount, batchLength * (ELEMENT_BYTES + 2), value);
+      var elements = new ByteReader().wrapRange(value.getArray(), 0, value.getPosition());
+      int end = ELEMENT_COUNT - skippedCount;
+      for (int index = Math.max(0, end - batchLength); index < end; index++) {
+        assertThat(Bytes.getLong(value.getArray(), elements.skipBytes(elements.readVarInt())))
+            .isEqualTo(index);
+      }
+      assertThat(elements.getRemaining()).isZero();
+    }
+    var visitedHashes = new HashSet<Long>();
+    table.visitKeys(0, key -> visitedHashes.add(key.hash));
+    assertThat(visitedHashes).containsExactly(KEY.hash);
   }
 
   /** Opens the store of the task that has {@code KEY}, among {@code taskCount} tasks. */

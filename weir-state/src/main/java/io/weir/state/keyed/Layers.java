@@ -12,6 +12,7 @@ import io.weir.state.memory.ListParts;
 import io.weir.state.memory.MemoryTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,8 +78,24 @@ final class Layers {
       MemoryTable.copyValue(address, value);
       return MemoryTable.getKind(address) == Entry.PUT;
     }
-    return (address != MemoryTable.NO_ENTRY || frozen != null || !resident)
-        && mergeLayers(address, key, value);
+    if (!mayHaveEntries(address)) {
+      return false;
+    }
+    reads.merger.startRead(id);
+    return mergeLayers(address, key, value);
+  }
+
+  void readListBatch(StateKey key, int skippedCount, int batchBytes, ByteWriter value) {
+    recentLookupCount++;
+    long address = active == null ? MemoryTable.NO_ENTRY : active.findEntry(key);
+    if (!drain.coversKey(key) && mayHaveEntries(address)) {
+      reads.merger.startBatch(skippedCount, batchBytes);
+      mergeLayers(address, key, value);
+    }
+  }
+
+  private boolean mayHaveEntries(long activeAddress) {
+    return activeAddress != MemoryTable.NO_ENTRY || frozen != null || !resident;
   }
 
   /** Returns false if no layer has {@code key}, as far as the active table alone can tell. */
@@ -90,6 +107,28 @@ final class Layers {
 
   /** Returns one of {@code cursorCount} cursors that share the store's heap for scans. */
   EntryCursor createCursor(@Nullable StateKey skippedThrough, int cursorCount) {
+    var merged = new MergingCursor(openLayerCursors(skippedThrough, cursorCount), id);
+    return () -> {
+      Entry entry = merged.readEntry();
+      while (entry != null
+          && skippedThrough != null
+          && Entry.compareKeys(entry.key, skippedThrough) <= 0) {
+        entry = merged.readEntry();
+      }
+      return entry;
+    };
+  }
+
+  void visitKeys(Consumer<StateKey> visitor) {
+    var parts = new MergingCursor(openLayerCursors(null, 1), maxListLength, true);
+    for (Entry entry = parts.readEntry(); entry != null; entry = parts.readEntry()) {
+      if (!drain.coversKey(entry.key)) {
+        visitor.accept(entry.key);
+      }
+    }
+  }
+
+  private List<EntryCursor> openLayerCursors(@Nullable StateKey skippedThrough, int cursorCount) {
     List<Run> scanned = resident ? List.of() : runs;
     long bufferBytes = resources.divideScanBytes((long) cursorCount * Math.max(1, scanned.size()));
     long minOrder = skippedThrough == null ? 0 : Entry.toOrder(skippedThrough.hash);
@@ -102,16 +141,7 @@ final class Layers {
     if (active != null) {
       cursors.addFirst(active.createCursor(minOrder, bufferBytes, parts));
     }
-    var merged = new MergingCursor(cursors, id);
-    return () -> {
-      Entry entry = merged.readEntry();
-      while (entry != null
-          && skippedThrough != null
-          && Entry.compareKeys(entry.key, skippedThrough) <= 0) {
-        entry = merged.readEntry();
-      }
-      return entry;
-    };
+    return cursors;
   }
 
   /** Returns the active table, which it creates if necessary. */
@@ -331,7 +361,6 @@ final class Layers {
 
   private boolean mergeLayers(long activeAddress, StateKey key, ByteWriter value) {
     ValueMerger merger = reads.merger;
-    merger.startRead(id);
     boolean isList = maxListLength != KeyedStore.NO_LIST;
     if (activeAddress != MemoryTable.NO_ENTRY) {
       reads.mergeEntry(activeAddress, isList);

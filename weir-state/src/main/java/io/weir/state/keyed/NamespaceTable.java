@@ -9,6 +9,7 @@ import io.weir.state.memory.EntryCursor;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A table's namespaces in ascending order. */
@@ -64,6 +65,15 @@ final class NamespaceTable implements StateTable {
   }
 
   @Override
+  public void readListBatch(
+      long namespace, StateKey key, int skippedCount, int batchBytes, ByteWriter value) {
+    Namespace found = lookUpNamespace(namespace);
+    if (found != null) {
+      found.layers.readListBatch(key, skippedCount, batchBytes, value);
+    }
+  }
+
+  @Override
   public void putValue(long namespace, StateKey key, byte[] array, int offset, int length) {
     openNamespace(namespace).writeValue(key, Entry.PUT, array, offset, length);
   }
@@ -96,6 +106,14 @@ final class NamespaceTable implements StateTable {
   public EntryCursor openCursor(long namespace, @Nullable StateKey previousKey, int cursorCount) {
     Namespace found = lookUpNamespace(namespace);
     return found == null ? () -> null : found.openCursor(previousKey, cursorCount);
+  }
+
+  @Override
+  public void visitKeys(long namespace, Consumer<StateKey> visitor) {
+    Namespace found = lookUpNamespace(namespace);
+    if (found != null) {
+      found.layers.visitKeys(visitor);
+    }
   }
 
   @Override

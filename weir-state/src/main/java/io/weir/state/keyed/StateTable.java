@@ -4,6 +4,7 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.state.StateKey;
 import io.weir.state.memory.EntryCursor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,13 @@ public interface StateTable {
    */
   boolean getValue(long namespace, StateKey key, ByteWriter value);
 
+  /**
+   * Like {@link #getValue} for a list without a maximum length, but omits its newest {@code
+   * skippedCount} elements, and ends with the older element at which it reaches {@code batchBytes}.
+   */
+  void readListBatch(
+      long namespace, StateKey key, int skippedCount, int batchBytes, ByteWriter value);
+
   /** Sets a value. Cheapest directly after {@link #getValue} of the same entry. */
   void putValue(long namespace, StateKey key, byte[] array, int offset, int length);
 
@@ -66,6 +74,9 @@ public interface StateTable {
   default EntryCursor openCursor(long namespace, @Nullable StateKey previousKey) {
     return openCursor(namespace, previousKey, 1);
   }
+
+  /** Visits each key at least once, and reads no list whole. {@code visitor} must not write. */
+  void visitKeys(long namespace, Consumer<StateKey> visitor);
 
   /** Returns the smallest namespace at or above {@code minimum} that may have entries. */
   long findNamespace(long minimum);

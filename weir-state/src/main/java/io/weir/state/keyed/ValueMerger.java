@@ -1,5 +1,6 @@
 package io.weir.state.keyed;
 
+import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
@@ -30,11 +31,25 @@ final class ValueMerger {
 
   private int elementCount;
 
+  /** How many of the newest elements remain to be skipped. */
+  private int skippedCount;
+
+  private int batchBytes = Integer.MAX_VALUE;
+
   void startKey() {
     merged = ScratchBuffers.recycleBuffer(merged);
     valueStart = merged.getArray().length;
     kind = Entry.ABSENT;
     listId = null;
+    skippedCount = 0;
+    batchBytes = Integer.MAX_VALUE;
+  }
+
+  /** Starts a key for {@link StateTable#readListBatch}. */
+  void startBatch(int skippedCount, int batchBytes) {
+    startKey();
+    this.skippedCount = skippedCount;
+    this.batchBytes = batchBytes;
   }
 
   /** Starts a key of {@code id} whose whole value is needed, and must fit the heap. */
@@ -47,7 +62,7 @@ final class ValueMerger {
 
   /** Returns true while an older entry can still contribute. */
   boolean needsOlderEntries() {
-    return kind == Entry.ABSENT || kind == Entry.APPEND;
+    return (kind == Entry.ABSENT || kind == Entry.APPEND) && getByteCount() < batchBytes;
   }
 
   int getByteCount() {
@@ -55,22 +70,42 @@ final class ValueMerger {
   }
 
   void addOlderEntry(Entry entry) {
-    if (entry.valueLength > valueStart) {
+    int start = entry.getValueOffset();
+    if (batchBytes == Integer.MAX_VALUE) {
+      prependBytes(entry.key.array, start, entry.valueLength);
+    } else {
+      extendBatch(entry.key.array, start, start + entry.valueLength);
+    }
+    kind = kind == Entry.APPEND && entry.kind == Entry.DELETE ? Entry.PUT : entry.kind;
+    if (listId != null && getByteCount() > Entry.LIST_PART_BYTES) {
+      limitList(listId);
+    }
+  }
+
+  private void extendBatch(byte[] array, int start, int end) {
+    int count = Math.min(skippedCount, Entry.countElements(array, start, end));
+    skippedCount -= count;
+    int batchEnd = Entry.findListStart(array, start, end, count);
+    var input = new ByteReader().wrapRange(array, start, batchEnd - start);
+    int batchStart = start;
+    while (input.getRemaining() >= batchBytes - getByteCount()) {
+      batchStart = input.getPosition();
+      input.skipBytes(input.readVarInt());
+    }
+    prependBytes(array, batchStart, batchEnd - batchStart);
+  }
+
+  private void prependBytes(byte[] array, int start, int length) {
+    if (length > valueStart) {
       int byteCount = getByteCount();
-      var grown =
-          new ByteWriter(Math.addExact(byteCount, Math.max(byteCount / 2, entry.valueLength)));
+      var grown = new ByteWriter(Math.addExact(byteCount, Math.max(byteCount / 2, length)));
       int grownStart = grown.getArray().length - byteCount;
       System.arraycopy(merged.getArray(), valueStart, grown.getArray(), grownStart, byteCount);
       merged = grown;
       valueStart = grownStart;
     }
-    valueStart -= entry.valueLength;
-    System.arraycopy(
-        entry.key.array, entry.getValueOffset(), merged.getArray(), valueStart, entry.valueLength);
-    kind = kind == Entry.APPEND && entry.kind == Entry.DELETE ? Entry.PUT : entry.kind;
-    if (listId != null && getByteCount() > Entry.LIST_PART_BYTES) {
-      limitList(listId);
-    }
+    valueStart -= length;
+    System.arraycopy(array, start, merged.getArray(), valueStart, length);
   }
 
   /** Appends the value, and returns false if there is none. */

@@ -10,20 +10,18 @@ import io.weir.state.StateKey;
 import io.weir.state.checkpoint.StateBackend;
 import io.weir.state.keyed.KeyedStore;
 import io.weir.store.MemoryStore;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Is outside {@code weir-runtime}, which cannot depend on {@link ExpectedFailure}. */
+/** Adds large versions of one key and log time from many partitions. */
 final class VersionSegmentLimitTest {
   private static final int PARTITION_COUNT = 60;
   private static final int VALUE_BYTES = 200_000;
 
   @Test
-  @ExpectedFailure("large-versions-stop-join")
   void limitsTheSizeOfASegmentWithOneLogTime(@TempDir Path directory) throws IOException {
     try (var scheduler = new ThreadScheduler("test", 1);
         KeyedStore store =

@@ -4,54 +4,99 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
 import java.util.Arrays;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a key, with its position in the input. One without a value deletes the key. */
 final class Version {
   private static final int OVERHEAD_BYTES = 64;
 
+  /** Takes the origin's position in the stored form of a reference. No origin has this value. */
+  private static final int REFERENCE_TAG = Integer.MIN_VALUE;
+
+  private static final byte[] NO_BYTES = {};
+
   final long logTime;
   final int origin;
   final long offset;
   private final byte[] encodedValue;
+
+  /** The length of a value that is stored outside the segment, or 0. */
+  private final int referencedLength;
+
   private @Nullable Object value;
 
   /** Copies the remaining bytes of {@code input} as the value. */
   Version(long logTime, int origin, long offset, ByteReader input) {
+    this(
+        logTime,
+        origin,
+        offset,
+        Arrays.copyOfRange(
+            input.getArray(), input.getPosition(), input.getPosition() + input.getRemaining()),
+        0);
+  }
+
+  private Version(
+      long logTime, int origin, long offset, byte[] encodedValue, int referencedLength) {
     this.logTime = logTime;
     this.origin = origin;
     this.offset = offset;
-    this.encodedValue =
-        Arrays.copyOfRange(
-            input.getArray(), input.getPosition(), input.getPosition() + input.getRemaining());
+    this.encodedValue = encodedValue;
+    this.referencedLength = referencedLength;
   }
 
   static Version readFrom(ByteReader element) {
-    return new Version(element.readLong(), element.readInt(), element.readLong(), element);
+    long logTime = element.readLong();
+    int origin = element.readInt();
+    if (origin != REFERENCE_TAG) {
+      return new Version(logTime, origin, element.readLong(), element);
+    }
+    int referencedLength = element.readInt();
+    return new Version(logTime, element.readInt(), element.readLong(), NO_BYTES, referencedLength);
   }
 
   void writeTo(ByteWriter element) {
     element.writeLong(logTime);
+    if (isReference()) {
+      element.writeInt(REFERENCE_TAG);
+      element.writeInt(referencedLength);
+    }
     element.writeInt(origin);
     element.writeLong(offset);
     element.writeBytes(encodedValue);
   }
 
+  /** This version must not be a reference. */
   Version withLogTime(long time) {
     return new Version(time, origin, offset, new ByteReader(encodedValue));
   }
 
-  boolean isDeletion() {
-    return encodedValue.length == 0;
+  Version toReference() {
+    return new Version(logTime, origin, offset, NO_BYTES, encodedValue.length);
   }
 
-  @Nullable Object getValue(Codec<Object> codec) {
+  boolean isReference() {
+    return referencedLength > 0;
+  }
+
+  boolean isDeletion() {
+    return encodedValue.length == 0 && !isReference();
+  }
+
+  /** {@code resolver} returns a reference's version with its value. */
+  @Nullable Object getValue(Codec<Object> codec, UnaryOperator<Version> resolver) {
     if (value == null && !isDeletion()) {
-      value = codec.fromBytes(encodedValue);
+      value = codec.fromBytes(resolver.apply(this).encodedValue);
     }
     return value;
   }
 
+  byte[] getEncodedValue() {
+    return encodedValue;
+  }
+
+  /** Returns 0 for a reference. */
   int getEncodedLength() {
     return encodedValue.length;
   }
@@ -61,6 +106,6 @@ final class Version {
   }
 
   long estimateValueBytes() {
-    return OVERHEAD_BYTES + 2L * encodedValue.length;
+    return OVERHEAD_BYTES + 2L * (encodedValue.length + referencedLength);
   }
 }

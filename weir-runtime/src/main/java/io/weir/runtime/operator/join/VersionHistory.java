@@ -56,10 +56,9 @@ final class VersionHistory {
         && version.logTime > segment.versions.getLast().logTime) {
       insertSegment(index + 1, List.of(version));
     } else {
-      segment.addVersion(version);
-      segmentBytes += version.estimateHeapBytes();
-      storage.appendVersion(key, starts[index], version);
-      if (isSplitDue(segment, version)) {
+      Version stored = appendVersion(index, segment, version);
+      segmentBytes += stored.estimateHeapBytes();
+      if (isSplitDue(segment, stored)) {
         splitSegment(index, segment.versions);
       }
     }
@@ -78,6 +77,7 @@ final class VersionHistory {
       if (kept.size() == versions.size()) {
         continue;
       }
+      versions.stream().filter(isKept.negate()).forEach(this::removeValue);
       if (index == 0 || (!kept.isEmpty() && kept.getFirst().logTime == starts[index])) {
         replaceSegment(index, kept);
       } else {
@@ -107,7 +107,7 @@ final class VersionHistory {
     }
     Version version = segment.versions.get(count - 1);
     segmentBytes -= version.estimateHeapBytes();
-    Object value = version.getValue(codec);
+    Object value = version.getValue(codec, this::resolveReference);
     segmentBytes += version.estimateHeapBytes();
     lookupBytes = version.estimateValueBytes();
     lookups.putValue(lookupKey, version.logTime, untilTime, value);
@@ -134,6 +134,10 @@ final class VersionHistory {
     if (storage.keepsPrunedPositions()) {
       writePrunedPositions(minTime, kept);
     }
+    for (int index = 0; index < firstIndex && storage.mayHaveReferences(); index++) {
+      peekSegment(index).versions.forEach(this::removeValue);
+    }
+    first.versions.subList(0, first.versions.size() - kept.size()).forEach(this::removeValue);
     if (firstIndex > 0) {
       removeSegments(1, firstIndex + 1);
     }
@@ -144,7 +148,7 @@ final class VersionHistory {
 
   boolean isAffectedBy(TimeResets resets) {
     for (int index = 0; index < segmentCount; index++) {
-      if (storage.readSegment(key, starts[index]).versions.stream()
+      if (storage.readPositions(key, starts[index]).stream()
           .anyMatch(
               version -> resets.limitLogTime(version.origin, version.logTime) < version.logTime)) {
         return true;
@@ -160,7 +164,9 @@ final class VersionHistory {
       for (Version version : storage.readSegment(key, starts[index]).versions) {
         // Of the versions that move to one time, the latest wins whatever its partition.
         merged.putVersion(
-            version.withLogTime(resets.limitLogTime(version.origin, version.logTime)));
+            resolveReference(version)
+                .withLogTime(resets.limitLogTime(version.origin, version.logTime)));
+        removeValue(version);
       }
     }
     removeSegments(firstIndex + 1, segmentCount);
@@ -313,9 +319,38 @@ final class VersionHistory {
   private void writeSegment(int index, List<Version> versions) {
     var segment = new VersionSegment();
     for (Version version : versions) {
-      segment.addVersion(version);
-      storage.appendVersion(key, starts[index], version);
+      appendVersion(index, segment, version);
     }
     cacheSegment(index, segment);
+  }
+
+  /**
+   * Returns the stored form of {@code version}. No split separates the versions of one log time, so
+   * in a full segment they are references.
+   */
+  private Version appendVersion(int index, VersionSegment segment, Version version) {
+    Version stored = version;
+    Version previous = segment.findCounterpart(version);
+    if (previous == null || previous.offset <= version.offset) {
+      if (previous != null) {
+        removeValue(previous);
+      }
+      if (segment.storedBytes >= MAX_SEGMENT_BYTES
+          && version.getEncodedLength() > 0
+          && segment.hasTie(version)) {
+        stored = storage.writeValue(key, version);
+      }
+    }
+    segment.addVersion(stored);
+    storage.appendVersion(key, starts[index], stored);
+    return stored;
+  }
+
+  private Version resolveReference(Version version) {
+    return storage.resolveReference(key, version);
+  }
+
+  private void removeValue(Version version) {
+    storage.removeValue(key, version);
   }
 }

@@ -2,6 +2,7 @@ package io.weir.runtime.operator.join;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The versions of one key in a range of log time, in ascending order of time and origin, with one
@@ -33,6 +34,32 @@ final class VersionSegment {
       }
     }
     versions.add(index, version);
+  }
+
+  /** Returns the version with the log time and origin of {@code version}, or null. */
+  @Nullable Version findCounterpart(Version version) {
+    for (int index = countVersionsThrough(version.logTime) - 1;
+        index >= 0
+            && versions.get(index).logTime == version.logTime
+            && versions.get(index).origin >= version.origin;
+        index--) {
+      if (versions.get(index).origin == version.origin) {
+        return versions.get(index);
+      }
+    }
+    return null;
+  }
+
+  /** Returns true if another origin has a version with the log time of {@code version}. */
+  boolean hasTie(Version version) {
+    for (int index = countVersionsThrough(version.logTime) - 1;
+        index >= 0 && versions.get(index).logTime == version.logTime;
+        index--) {
+      if (versions.get(index).origin != version.origin) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Replaces all versions with the same log time. */

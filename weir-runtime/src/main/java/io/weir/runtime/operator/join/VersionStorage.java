@@ -1,5 +1,7 @@
 package io.weir.runtime.operator.join;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.runtime.operator.keyed.DerivedKey;
@@ -8,16 +10,17 @@ import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
-import io.weir.state.memory.Entry;
-import io.weir.state.memory.EntryCursor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of version histories. Each segment is a list of versions in order of arrival. A
- * key's first segment starts at {@link #FIRST_START}; an index lists the starts of any others.
+ * key's first segment starts at {@link #FIRST_START}; an index lists the starts of any others. A
+ * reference is a version whose value is in a separate table, under its key, log time and origin.
  */
 final class VersionStorage {
   static final long FIRST_START = Times.UNKNOWN;
@@ -26,16 +29,28 @@ final class VersionStorage {
   private final StateTable laterSegments;
   private final StateTable indexes;
   private final StateTable prunedPositions;
+  private final StateTable referencedValues;
+  private final int batchBytes;
   private final boolean keepsPrunedPositions;
   private final DerivedKey derivedKey = new DerivedKey();
   private ByteWriter buffer = new ByteWriter();
 
   VersionStorage(KeyedStore store, boolean keepsPrunedPositions) {
+    this(
+        store,
+        keepsPrunedPositions,
+        Math.clamp(Runtime.getRuntime().maxMemory() / 32, 1 << 20, 1 << 28));
+  }
+
+  /** A segment is read in batches of {@code batchBytes}. */
+  VersionStorage(KeyedStore store, boolean keepsPrunedPositions, int batchBytes) {
+    this.batchBytes = batchBytes;
     this.keepsPrunedPositions = keepsPrunedPositions;
     firstSegments = store.getTable("versions", Integer.MAX_VALUE);
     laterSegments = store.getTable("version-segments", Integer.MAX_VALUE);
     indexes = store.getTable("version-indexes", Integer.MAX_VALUE);
     prunedPositions = store.getTable("pruned-version-positions", KeyedStore.NO_LIST);
+    referencedValues = store.getTable("version-values", KeyedStore.NO_LIST);
   }
 
   /** Returns the starts of the key's segments in ascending order. */
@@ -59,13 +74,93 @@ final class VersionStorage {
     indexes.removeEntry(0, key);
   }
 
+  /** Rewrites a segment of several batches, as earlier releases stored them, with references. */
   VersionSegment readSegment(StateKey key, long start) {
+    List<Version> newest = new ArrayList<>();
+    if (readBatch(key, start, 0, batchBytes, newest)
+        && readBatch(key, start, newest.size(), 1, new ArrayList<>())) {
+      newest.clear();
+      return rewriteWithReferences(key, start);
+    }
     var segment = new VersionSegment();
-    buffer.setPosition(0);
-    selectTable(start).getValue(0, deriveKey(key, start), buffer);
-    visitElements(element -> segment.addVersion(Version.readFrom(element)));
-    buffer = ScratchBuffers.recycleBuffer(buffer);
+    newest.forEach(segment::addVersion);
     return segment;
+  }
+
+  /** Reads a segment from its newest element on. {@code converter} makes each value a reference. */
+  private VersionSegment scanSegment(StateKey key, long start, UnaryOperator<Version> converter) {
+    var segment = new VersionSegment();
+    var batch = new ArrayList<Version>();
+    boolean isFull = true;
+    for (int skippedCount = 0; isFull; skippedCount += batch.size()) {
+      batch.clear();
+      isFull = readBatch(key, start, skippedCount, batchBytes, batch);
+      for (Version version : batch.reversed()) {
+        Version later = segment.findCounterpart(version);
+        if (later == null || later.offset < version.offset) {
+          segment.addVersion(version.getEncodedLength() == 0 ? version : converter.apply(version));
+        }
+      }
+    }
+    return segment;
+  }
+
+  private VersionSegment rewriteWithReferences(StateKey key, long start) {
+    // A replaced version must not overwrite the value of an older element that is a reference.
+    VersionSegment current = scanSegment(key, start, Version::toReference);
+    var _ =
+        scanSegment(
+            key,
+            start,
+            version ->
+                requireNonNull(current.findCounterpart(version)).offset == version.offset
+                    ? writeValue(key, version)
+                    : version.toReference());
+    removeSegment(key, start);
+    current.versions.forEach(version -> appendVersion(key, start, version));
+    current.storedCount = current.versions.size();
+    return current;
+  }
+
+  /** Returns the versions of a segment without their values, and writes nothing. */
+  List<Version> readPositions(StateKey key, long start) {
+    return scanSegment(key, start, Version::toReference).versions;
+  }
+
+  /** Stores the value of {@code version} outside its segment, and returns the reference. */
+  Version writeValue(StateKey key, Version version) {
+    referencedValues.putValue(
+        0, deriveValueKey(key, version), version.getEncodedValue(), 0, version.getEncodedLength());
+    return version.toReference();
+  }
+
+  /** Returns {@code version} with its value. */
+  Version resolveReference(StateKey key, Version version) {
+    if (!version.isReference()) {
+      return version;
+    }
+    var value = new ByteWriter();
+    if (!referencedValues.getValue(0, deriveValueKey(key, version), value)) {
+      throw new IllegalStateException(
+          "the state lacks the value of the version with logTime=%d and origin=%d"
+              .formatted(version.logTime, version.origin));
+    }
+    return new Version(
+        version.logTime,
+        version.origin,
+        version.offset,
+        new ByteReader().wrapRange(value.getArray(), 0, value.getPosition()));
+  }
+
+  /** Removes the value of {@code version} if that is a reference. */
+  void removeValue(StateKey key, Version version) {
+    if (version.isReference()) {
+      referencedValues.removeEntry(0, deriveValueKey(key, version));
+    }
+  }
+
+  boolean mayHaveReferences() {
+    return referencedValues.getNamespaceCount() > 0;
   }
 
   void appendVersion(StateKey key, long start, Version version) {
@@ -105,12 +200,26 @@ final class VersionStorage {
 
   /** Visits each key at least once. {@code visitor} must not write. */
   void visitKeys(Consumer<StateKey> visitor) {
-    for (StateTable table : List.of(firstSegments, indexes)) {
-      EntryCursor cursor = table.openCursor(0, null);
-      for (Entry entry = cursor.readEntry(); entry != null; entry = cursor.readEntry()) {
-        visitor.accept(entry.key);
-      }
-    }
+    firstSegments.visitKeys(0, visitor);
+    indexes.visitKeys(0, visitor);
+  }
+
+  /** Adds versions to {@code batch}, oldest first. Returns true if they reach {@code sizeBytes}. */
+  private boolean readBatch(
+      StateKey key, long start, int skippedCount, int sizeBytes, List<Version> batch) {
+    buffer.setPosition(0);
+    selectTable(start).readListBatch(0, deriveKey(key, start), skippedCount, sizeBytes, buffer);
+    visitElements(element -> batch.add(Version.readFrom(element)));
+    boolean isFull = buffer.getPosition() >= sizeBytes;
+    buffer = ScratchBuffers.recycleBuffer(buffer);
+    return isFull;
+  }
+
+  private StateKey deriveValueKey(StateKey key, Version version) {
+    ByteWriter suffix = derivedKey.startKey(key);
+    suffix.writeLong(version.logTime);
+    suffix.writeInt(version.origin);
+    return derivedKey.finishKey();
   }
 
   private StateTable selectTable(long start) {

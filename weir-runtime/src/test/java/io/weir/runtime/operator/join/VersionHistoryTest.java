@@ -3,6 +3,9 @@ package io.weir.runtime.operator.join;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.io.ByteReader;
+import io.weir.api.io.ByteWriter;
+import io.weir.api.io.Bytes;
+import io.weir.api.io.Codec;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.protocol.job.KeyGroupRange;
@@ -16,7 +19,10 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +30,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class VersionHistoryTest {
   private static final int VERSION_COUNT = 1000;
+
+  /** Decodes the number at the start of a value. */
+  private static final Codec<Object> ID_CODEC =
+      new Codec<>() {
+        @Override
+        public void writeValue(Object value, ByteWriter output) {
+          output.writeInt((Integer) value);
+        }
+
+        @Override
+        public Object readValue(ByteReader input) {
+          return input.readInt();
+        }
+      };
 
   @TempDir Path directory;
 
@@ -74,19 +94,97 @@ final class VersionHistoryTest {
         });
   }
 
+  /** The first {@code storedCount} versions are in one segment, as in release 0.2.0. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 5, 10, 20, 30, 40, 50, 63})
+  void matchesAModelWithTiesAndOversizedSegments(int storedCount) throws IOException {
+    var random = new Random(storedCount);
+    StateKey key = createKey();
+    runWithStore(
+        store -> {
+          var storage = new VersionStorage(store, storedCount % 2 == 0, 300_000);
+          var model = new VersionSegment();
+          for (int count = 0; count < storedCount; count++) {
+            Version version = createVersion(random, 0);
+            model.addVersion(version);
+            storage.appendVersion(key, VersionStorage.FIRST_START, version);
+          }
+          assertThat(storage.readPositions(key, VersionStorage.FIRST_START))
+              .hasSameSizeAs(model.versions);
+          long minTime = 0;
+          for (int step = 0; step < 150; step++) {
+            var history = new VersionHistory(key, storage);
+            for (long time = minTime; time < minTime + 4; time++) {
+              int count = model.countVersionsThrough(time);
+              assertThat(history.findValue(time, ID_CODEC, key, new RecentLookups(1)))
+                  .isEqualTo(
+                      count == 0
+                          ? null
+                          : model
+                              .versions
+                              .get(count - 1)
+                              .getValue(ID_CODEC, UnaryOperator.identity()));
+            }
+            long referenceCount = 0;
+            for (long start : storage.readIndex(key)) {
+              VersionSegment segment = storage.readSegment(key, start);
+              assertThat(segment.storedBytes).isLessThan(500_000);
+              referenceCount += segment.versions.stream().filter(Version::isReference).count();
+            }
+            var valueCount = new AtomicLong();
+            store
+                .getTable("version-values", KeyedStore.NO_LIST)
+                .visitKeys(0, _ -> valueCount.incrementAndGet());
+            assertThat(valueCount).hasValue(referenceCount);
+
+            Version version = createVersion(random, minTime);
+            switch (random.nextInt(20)) {
+              case 0 -> history.pruneVersions(++minTime);
+              case 1, 2 -> {
+                long fromTime = minTime + 1;
+                history.removeVersions(
+                    fromTime, fromTime + 4, other -> other.origin == version.origin);
+                model.versions.removeIf(
+                    other -> other.logTime >= fromTime && other.origin == version.origin);
+              }
+              default -> {
+                history.addVersion(version, minTime);
+                model.addVersion(version);
+              }
+            }
+          }
+        });
+  }
+
+  private static Version createVersion(Random random, long minTime) {
+    var value = new byte[random.nextInt(8) == 0 ? 0 : random.nextInt(4, 200_000)];
+    if (value.length > 0) {
+      Bytes.putInt(value, 0, random.nextInt());
+    }
+    return new Version(
+        minTime + random.nextInt(4),
+        random.nextInt(-1, 5),
+        random.nextInt(4),
+        new ByteReader(value));
+  }
+
   private static StateKey createKey() {
     byte[] key = {1};
     return new StateKey().wrapRange(KeyHash.computeHash(key, 0, 1), key, 0, 1);
   }
 
   private void runWithStorage(Consumer<VersionStorage> test) throws IOException {
+    runWithStore(store -> test.accept(new VersionStorage(store, true)));
+  }
+
+  private void runWithStore(Consumer<KeyedStore> test) throws IOException {
     ObjectStore objects = TestTasks.createStub(ObjectStore.class, Map.of());
     try (var scheduler = new ThreadScheduler("test", 1);
         KeyedStore store =
             new StateBackend(objects, directory, 256 << 20, 0, scheduler)
                 .openJob("job")
                 .openKeyedStore(KeyGroupRange.ALL, List.of(), "task")) {
-      test.accept(new VersionStorage(store, true));
+      test.accept(store);
     }
   }
 }

@@ -5,4 +5,4 @@
 - **Cause.** [An earlier fix](bug-added-idle-timeout-closes-no-window.md) took a positive offset for a read record, but a header also advances the offset.
 - **Fix.** Checkpoints list the partitions that have advanced without an accepted time.
 - **Test.** `IdlePartitionTest.countsNoHeaderAsARecordAfterAnUpdateAddsTheTimeout`.
-- **Cost.** The section `untimed-partitions` has an integer per such partition. A header that an earlier release read [still counts as a record](bug-earlier-release-header-counts-as-record.md).
+- **Cost.** The section `untimed-partitions` has an integer per such partition. A header that an earlier release read [needed a further fix](bug-earlier-release-header-counts-as-record.md).

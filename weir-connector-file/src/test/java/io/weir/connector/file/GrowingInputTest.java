@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A followed directory and its files change while they are read. */
 @Timeout(60)
@@ -48,6 +50,20 @@ class GrowingInputTest {
     Files.writeString(directory.resolve("earlier"), ROW);
 
     assertThatThrownBy(() -> reader.getLogIdentity(0)).hasMessageContaining("must sort last");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "3, true", "4, false", "5, false"})
+  void distinguishesAHeaderFromRowsBeforeTheStartOffset(long startOffset, boolean expected)
+      throws IOException {
+    Files.writeString(getFile(), "id\n1\n2\n");
+    try (SourceReader<Row> reader =
+        FileSource.followFiles(directory, FileFormat.ofCsv(Row.class))
+            .createReader(TestFiles.CONTEXT, () -> {})) {
+      reader.addPartition(0, startOffset);
+      readToEnd(reader);
+      assertThat(reader.startsAtFirstValue(0)).isEqualTo(expected);
+    }
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.store.ObjectStore;
 import io.weir.store.MemoryStore;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,7 +20,6 @@ final class StoredHeaderTest {
   }
 
   @Test
-  @ExpectedFailure("earlier-release-header-counts-as-record")
   void countsNoHeaderOfAnEarlierReleaseAsARecord() throws IOException {
     checkClosedWindows(
         StoredFormatTest.readFixture(Path.of("src/test/resources/headers-0.2.0.zip")));

@@ -234,6 +234,11 @@ final class LimitedReader implements SourceReader<Object> {
   }
 
   @Override
+  public boolean startsAtFirstValue(int partition) {
+    return !closedPartitions.contains(partition) && reader.startsAtFirstValue(partition);
+  }
+
+  @Override
   public String getStallCause() {
     return reader.getStallCause();
   }

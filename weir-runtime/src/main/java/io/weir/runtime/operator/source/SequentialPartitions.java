@@ -1,6 +1,7 @@
 package io.weir.runtime.operator.source;
 
 import io.weir.api.EventTime;
+import io.weir.api.connector.SourceReader;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.source.BacklogLimits.FirstJump;
 import io.weir.runtime.operator.source.BacklogLimits.MaxTimes;
@@ -38,6 +39,7 @@ final class SequentialPartitions {
   record JumpState(List<Integer> startedPartitions, Map<Integer, ObservedJump> jumpByPartition) {}
 
   private final OperatorContext context;
+  private final SourceReader<?> reader;
   private final long maxLagMillis;
   private final Set<Integer> livePartitions = new TreeSet<>();
 
@@ -59,7 +61,8 @@ final class SequentialPartitions {
   /** True until the first observation after a checkpoint without {@link #JUMP_SECTION}. */
   private boolean lacksJumpState;
 
-  SequentialPartitions(OperatorContext context, long latenessMillis) {
+  SequentialPartitions(OperatorContext context, SourceReader<?> reader, long latenessMillis) {
+    this.reader = reader;
     this.context = context;
     maxLagMillis = Times.addMillis(latenessMillis, EventTime.DEFAULT_MAX_JUMP.toMillis());
     context.restored().readSections(SECTION, State.class).stream()
@@ -112,6 +115,13 @@ final class SequentialPartitions {
       }
       if (partition.jumps.hasAcceptedTime() || (lacksJumpState && hasOwnLogTime(partition))) {
         startedPartitions.add(partition.index);
+      }
+      // The state of releases up to 0.2.0 does not distinguish a header from records.
+      if (!partition.jumps.hasAcceptedTime()
+          && !partition.finished
+          && reader.startsAtFirstValue(partition.index)) {
+        partition.mayHaveEarlierTime = false;
+        startedPartitions.remove(partition.index);
       }
       FirstJump firstJump = firstJumpByPartition.get(partition.index);
       if (firstJump != null

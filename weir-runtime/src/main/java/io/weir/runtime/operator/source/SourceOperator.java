@@ -84,7 +84,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
         eventTime.idleTimeoutMillis() > 0
                 && eventTime.logTimeFromValues()
                 && read.source().hasSequentialPartitions()
-            ? new SequentialPartitions(context, eventTime.latenessMillis())
+            ? new SequentialPartitions(context, reader, eventTime.latenessMillis())
             : null;
     this.idleness =
         new IdlenessDetector(reader, context, eventTime.idleTimeoutMillis(), sequential);

@@ -3,6 +3,8 @@ package io.weir.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.Aggregation;
+import io.weir.api.DataStream;
+import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
 import io.weir.api.Windows;
@@ -16,6 +18,7 @@ import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
+import io.weir.api.function.TemporalJoinFunction;
 import io.weir.coordinator.leader.JobView;
 import io.weir.http.AlertRules;
 import io.weir.http.status.ClusterMonitor;
@@ -23,17 +26,27 @@ import io.weir.http.status.JobSnapshot;
 import io.weir.http.status.JobStatus;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Repair;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Evaluates the manual's alert rules each second, on the metrics of a simulated cluster. */
 final class AlertRuleSimulationTest {
@@ -44,6 +57,9 @@ final class AlertRuleSimulationTest {
   private static final int LONG_SECONDS = 450;
 
   private static final int RECORD_INTERVAL_MILLIS = 1000;
+  private static final long HOUR_MILLIS = 3_600_000;
+  private static final LongUnaryOperator MISDATED_TIMES =
+      offset -> offset == 30 ? HOUR_MILLIS : offset * RECORD_INTERVAL_MILLIS;
 
   @TempDir Path directory;
   private final EventQueue queue = new EventQueue(1);
@@ -59,6 +75,51 @@ final class AlertRuleSimulationTest {
   private MemoryStore.FaultInjector publicationFault = () -> {};
   private long publishedSequence;
   private boolean usesWindows = true;
+  private Supplier<CheckedJob> jobFactory = WindowJob::new;
+  private boolean hasKeyedSink = true;
+  private long publishedByteCount;
+
+  /** What lies between the input of a {@link JoinJob} and its sink. */
+  enum JoinRoute {
+    TEMPORAL,
+    BROADCAST,
+    STATEFUL_CONSUMER,
+    DECLARED_REGION
+  }
+
+  /** {@code timeFunction} maps an offset of "input" to its timestamp. */
+  private final class JoinJob extends CheckedJob {
+    private final JoinRoute route;
+    private final LongUnaryOperator timeFunction;
+
+    JoinJob(JoinRoute route, LongUnaryOperator timeFunction) {
+      this.route = route;
+      this.timeFunction = timeFunction;
+    }
+
+    @Override
+    public void buildGraph(Graph graph, Parameters parameters) {
+      EventTime<Long> eventTime =
+          EventTime.withBoundedDisorder(timeFunction::applyAsLong, Duration.ofSeconds(1));
+      var input = graph.readFrom("input", new ClockSource(), eventTime);
+      var keyed = input.keyBy(Long.class, offset -> offset % 2);
+      var versions =
+          graph.readFrom("versions", new ClockSource()).keyBy(Long.class, offset -> offset % 2);
+      TemporalJoinFunction<Long, Long, Long> function = (offset, _, output) -> output.emit(offset);
+      DataStream<Long> results =
+          route == JoinRoute.BROADCAST
+              ? keyed.joinBroadcast("join", versions, Long.class, function)
+              : keyed.joinTemporal("join", versions, Long.class, function);
+      if (route == JoinRoute.STATEFUL_CONSUMER) {
+        results = results.keyBy(Long.class, offset -> offset % 3).reduce("sum", Long::sum);
+      }
+      results.writeTo("output", new DiscardingSink());
+      if (route == JoinRoute.DECLARED_REGION) {
+        input.filter(_ -> false).writeTo("other", new DiscardingSink(() -> 0));
+        var _ = graph.addRegion("joined", "output");
+      }
+    }
+  }
 
   private final class WindowJob extends CheckedJob {
     @Override
@@ -152,6 +213,21 @@ final class AlertRuleSimulationTest {
   }
 
   private final class DiscardingSink implements Sink<Long> {
+    private final LongSupplier sequenceSupplier;
+
+    DiscardingSink() {
+      this(() -> publishedSequence);
+    }
+
+    DiscardingSink(LongSupplier sequenceSupplier) {
+      this.sequenceSupplier = sequenceSupplier;
+    }
+
+    @Override
+    public boolean isKeyed() {
+      return hasKeyedSink;
+    }
+
     @Override
     public int getShardCount() {
       return 1;
@@ -177,7 +253,7 @@ final class AlertRuleSimulationTest {
 
     @Override
     public SinkWriter openWriter(ConnectorContext context, int shard) {
-      long openedSequence = publishedSequence;
+      long openedSequence = sequenceSupplier.getAsLong();
       return new SinkWriter() {
         @Override
         public long getPublishedSequence() {
@@ -188,6 +264,7 @@ final class AlertRuleSimulationTest {
         public void publishChunks(List<byte[]> chunks, long lastSequence) throws IOException {
           publicationFault.injectFault();
           publishedSequence = lastSequence;
+          publishedByteCount += chunks.stream().mapToLong(chunk -> chunk.length).sum();
         }
 
         @Override
@@ -288,6 +365,60 @@ final class AlertRuleSimulationTest {
     assertThat(status.stallCause()).isNull();
   }
 
+  @ParameterizedTest
+  @EnumSource(JoinRoute.class)
+  void namesAMisdatedRecordThatBlocksOrderedOutputAndItsRepair(JoinRoute route) throws IOException {
+    startJoinJob(route, MISDATED_TIMES);
+    assertThat(status.stallCause())
+        .contains(
+            "operator join", "source=input partition=", "offset=30", "time=1970-01-01T01:00:00Z");
+    assertThat(rules.getLastScrape())
+        .contains("offset=30", "repair reset-time job", "--time INSTANT");
+    assertThat(rules.getFiredNames()).contains(STALE_OUTPUT);
+    assertThat(publishedByteCount).isLessThanOrEqualTo(60);
+
+    for (int count = 0; count < inputEndMillis.length; count++) {
+      Matcher command =
+          Pattern.compile(
+                  "`weir job repair reset-time job --operator (\\S+) --partition (\\d) --time (\\S+)`")
+              .matcher(String.valueOf(status.stallCause()));
+      assertThat(command.find()).as(status.stallCause()).isTrue();
+      var repair =
+          new Repair(
+              0,
+              Repair.Action.RESET_TIME,
+              command.group(1),
+              Integer.valueOf(command.group(2)),
+              null,
+              Instant.parse(command.group(3)).toEpochMilli());
+      CompletableFuture<?> result = cluster.callLeader(leader -> leader.repairJob("job", repair));
+      observeJob(40);
+      assertThat(result).isCompleted();
+    }
+    assertThat(status.stallCause()).isNull();
+    assertThat(publishedByteCount).isGreaterThan(110);
+  }
+
+  @ParameterizedTest
+  @EnumSource(JoinRoute.class)
+  void reportsNoStallForCorrectRecordsFarAheadOfTheirVersions(JoinRoute route) throws IOException {
+    // An outage follows offset 29, and offset 31 is a delayed record from before it.
+    startJoinJob(
+        route,
+        offset ->
+            offset * RECORD_INTERVAL_MILLIS + (offset < 30 || offset == 31 ? 0 : HOUR_MILLIS));
+    assertThat(status.stallCause()).isNull();
+    assertThat(rules.getFiredNames()).doesNotContain(STALE_OUTPUT);
+  }
+
+  @Test
+  void reportsNoStallForAMisdatedRecordBeforeAnUnorderedSink() throws IOException {
+    hasKeyedSink = false;
+    startJoinJob(JoinRoute.TEMPORAL, MISDATED_TIMES);
+    assertThat(publishedByteCount).isGreaterThan(110);
+    assertThat(status.stallCause()).isNull();
+  }
+
   @Test
   void firesForAPartitionThatFallsSilent() throws IOException {
     inputEndMillis[1] = 10_000;
@@ -354,9 +485,19 @@ final class AlertRuleSimulationTest {
     assertThat(rules.getFiredNames()).containsExactly(STALE_OUTPUT);
   }
 
+  /** Each partition has a backlog of 60 records, none of which is in the future. */
+  private void startJoinJob(JoinRoute route, LongUnaryOperator timeFunction) throws IOException {
+    Arrays.fill(inputEndMillis, 60 * RECORD_INTERVAL_MILLIS);
+    queue.scheduleAfterMillis(2 * HOUR_MILLIS, () -> {});
+    queue.runUntil(2 * HOUR_MILLIS, () -> false);
+    jobFactory = () -> new JoinJob(route, timeFunction);
+    startJob();
+    observeJob(50);
+  }
+
   private void startJob() throws IOException {
     rules = new AlertRules();
-    cluster = new SimulatedCluster(queue, directory, (_, _, _) -> new WindowJob());
+    cluster = new SimulatedCluster(queue, directory, (_, _, _) -> jobFactory.get());
     queue.runUntil(600, () -> false);
     var spec = new JobSpec("", 0, "job", "", Map.of(), List.of(), 2);
     CompletableFuture<?> submission = cluster.callLeader(leader -> leader.submitJob(spec));

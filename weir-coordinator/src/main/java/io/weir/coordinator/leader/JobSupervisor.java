@@ -343,7 +343,11 @@ final class JobSupervisor {
       return taskStall;
     }
     if (!isStalled()) {
-      return readHistory().findRepeatedLoss(context.services.scheduler().getEpochMillis());
+      String repeatedLoss =
+          readHistory().findRepeatedLoss(context.services.scheduler().getEpochMillis());
+      return repeatedLoss != null
+          ? repeatedLoss
+          : reports.findMisdatedRecord(record.deployment().job().name());
     }
     if (root.verifier.getStoreError() != null) {
       return root.verifier.getStoreError();

@@ -1,12 +1,20 @@
 package io.weir.coordinator.leader;
 
 import io.weir.protocol.job.AttemptReport;
+import io.weir.protocol.job.AttemptReport.WaitingRecordReport;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.Repair;
 import io.weir.protocol.net.NodeAddress;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +44,57 @@ record TaskReports(JobPlan plan, List<@Nullable AttemptReport> reports) {
   /** Describes a sink that has output and fails to publish it, or returns null. */
   @Nullable String findPublicationStall() {
     return describeFirstStall(streamSinks().filter(task -> task.bufferedBytes() > 0));
+  }
+
+  /**
+   * Describes a record that blocks ordered output and is far ahead of its own partition, with the
+   * repair, or returns null. A record of an accepted time is never ahead of its partition.
+   */
+  @Nullable String findMisdatedRecord(String jobName) {
+    return streamTasks()
+        .map(AttemptReport.TaskReport::waitingRecord)
+        .filter(Objects::nonNull)
+        // Limits the search of the partitions to one record per join.
+        .collect(
+            Collectors.toMap(
+                WaitingRecordReport::joinId,
+                record -> record,
+                BinaryOperator.maxBy(Comparator.comparingLong(WaitingRecordReport::logTime)),
+                TreeMap::new))
+        .values()
+        .stream()
+        .flatMap(
+            record ->
+                findPartitionLogTime(record)
+                    .filter(record::isFarAheadOf)
+                    .map(logTime -> describeMisdatedRecord(record, logTime, jobName))
+                    .stream())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Optional<Long> findPartitionLogTime(WaitingRecordReport record) {
+    return streamTasks()
+        .filter(task -> getVertex(task).id().equals(record.sourceId()))
+        .flatMap(task -> task.partitions().stream())
+        .filter(partition -> partition.partition() == record.partition())
+        .map(AttemptReport.PartitionReport::logTime)
+        .filter(logTime -> logTime != Long.MIN_VALUE)
+        .findFirst();
+  }
+
+  private static String describeMisdatedRecord(
+      WaitingRecordReport record, long partitionLogTime, String jobName) {
+    return "ordered output waits in operator %s for the record at source=%s partition=%d offset=%d, whose time=%s is far ahead of its partition. If it is misdated, run `%s --partition %d --time %s`"
+        .formatted(
+            record.joinId(),
+            record.sourceId(),
+            record.partition(),
+            record.offset(),
+            Instant.ofEpochMilli(record.logTime()),
+            Repair.Action.RESET_TIME.formatCommand(jobName, record.sourceId()),
+            record.partition(),
+            Instant.ofEpochMilli(partitionLogTime));
   }
 
   private @Nullable String describeFirstStall(Stream<AttemptReport.TaskReport> tasks) {

@@ -28,6 +28,7 @@ public record AttemptReport(
    * @param bufferedBytes waiting join records, or a sink's unpublished output
    * @param partitions a source's partitions
    * @param stallCause the error after which a source or sink retries a call, or null
+   * @param waitingRecord a record in a temporal join that ordered output waits for, or null
    */
   public record TaskReport(
       int vertexIndex,
@@ -42,7 +43,51 @@ public record AttemptReport(
       long bufferedBytes,
       List<EdgeReport> outputs,
       List<PartitionReport> partitions,
-      @Nullable String stallCause) {}
+      @Nullable String stallCause,
+      @Nullable WaitingRecordReport waitingRecord) {
+    /** Creates the report of a task without a waiting record. */
+    public TaskReport(
+        int vertexIndex,
+        int taskIndex,
+        long recordsIn,
+        long busyNanos,
+        long backpressuredNanos,
+        long elapsedNanos,
+        long watermark,
+        long sourceLag,
+        long stateBytes,
+        long bufferedBytes,
+        List<EdgeReport> outputs,
+        List<PartitionReport> partitions,
+        @Nullable String stallCause) {
+      this(
+          vertexIndex,
+          taskIndex,
+          recordsIn,
+          busyNanos,
+          backpressuredNanos,
+          elapsedNanos,
+          watermark,
+          sourceLag,
+          stateBytes,
+          bufferedBytes,
+          outputs,
+          partitions,
+          stallCause,
+          null);
+    }
+  }
+
+  /** An input record that waits in a temporal join until the versions pass {@code logTime}. */
+  public record WaitingRecordReport(
+      String joinId, String sourceId, int partition, long offset, long logTime) {
+    private static final long MAX_ORDINARY_LEAD_MILLIS = 300_000;
+
+    /** Returns true if {@code logTime} exceeds {@code time} by more than 5 minutes. */
+    public boolean isFarAheadOf(long time) {
+      return time < logTime && time + MAX_ORDINARY_LEAD_MILLIS < logTime;
+    }
+  }
 
   /**
    * One task's channels on one outgoing edge.

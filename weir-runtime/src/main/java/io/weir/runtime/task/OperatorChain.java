@@ -73,6 +73,10 @@ final class OperatorChain {
   @Nullable SourceOperator source;
   @Nullable SinkOperator sink;
   @Nullable KeyedStore store;
+
+  /** Null unless the chain has a temporal join whose waiting records delay others. */
+  @Nullable JoinWaitReporter joinWaitReporter;
+
   private final Emitter.Targets headTargets;
   private final @Nullable Stamper stamper;
   private final boolean sorted;
@@ -255,15 +259,30 @@ final class OperatorChain {
   }
 
   private TemporalJoinOperator createJoin(Node node, Emitter.Targets targets) {
-    return new TemporalJoinOperator(
-        setup.context(),
-        node,
-        getLateness(node),
-        setup.graph().getInputProperties(node, 1),
-        getStore(),
-        new Emitter(setup.context().record(), targets),
-        RestoredStamps.selectJoinRule(setup.context().deployment(), setup.graph(), node),
-        !WaitCycles.canBlockAwaitedVersions(setup.graph(), node));
+    var join =
+        new TemporalJoinOperator(
+            setup.context(),
+            node,
+            getLateness(node),
+            setup.graph().getInputProperties(node, 1),
+            getStore(),
+            new Emitter(setup.context().record(), targets),
+            RestoredStamps.selectJoinRule(setup.context().deployment(), setup.graph(), node),
+            !WaitCycles.canBlockAwaitedVersions(setup.graph(), node));
+    if (hasOrderedOutput(node)) {
+      joinWaitReporter =
+          new JoinWaitReporter(node, join, setup.context().scheduler().getNanoTime());
+    }
+    return join;
+  }
+
+  /** A broadcast join keeps each partition's order itself. */
+  private boolean hasOrderedOutput(Node join) {
+    PhysicalGraph graph = setup.graph();
+    return PhysicalGraph.isBroadcastJoin(join)
+        || graph.getEdges().stream()
+            .filter(edge -> edge.sourceVertex() == setup.vertexIndex())
+            .anyMatch(edge -> graph.carriesFrontier(edge) || graph.awaitsStamps(edge));
   }
 
   /**

@@ -163,7 +163,8 @@ public final class Task {
         inputOperator.getBufferedBytes(),
         chain.outputEdges.values().stream().map(OutputEdge::createReport).toList(),
         source == null ? List.of() : source.createPartitionReports(),
-        findStallCause());
+        findStallCause(),
+        chain.joinWaitReporter == null ? null : chain.joinWaitReporter.createReport(sliceEndNanos));
   }
 
   private @Nullable String findStallCause() {

@@ -140,7 +140,8 @@ public final class TaskActor {
         report.bufferedBytes(),
         report.outputs(),
         report.partitions(),
-        report.stallCause());
+        report.stallCause(),
+        report.waitingRecord());
   }
 
   private void runSlice() {

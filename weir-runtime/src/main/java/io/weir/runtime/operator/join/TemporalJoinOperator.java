@@ -224,6 +224,11 @@ public final class TemporalJoinOperator implements Operator {
     return releasedTime;
   }
 
+  /** Returns the waiting record with the highest log time, or {@link RecordPosition#NONE}. */
+  public RecordPosition findLatestWaitingRecord() {
+    return waiting.findLatestRecord();
+  }
+
   @Override
   public long getOutputTime() {
     return Math.min(

@@ -12,7 +12,9 @@ import io.weir.state.Blob;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,8 @@ final class WaitingRecords {
   /** Each of the three writers grows to twice a chunk's size. */
   private static final int CHUNKS_PER_BUDGET = 16;
 
-  private record Chunk(Blob blob, long minLogTime, Frontier minOffsets) {}
+  private record Chunk(
+      Blob blob, long minLogTime, Frontier minOffsets, RecordPosition latestRecord) {}
 
   private final OperatorContext context;
   private final boolean keepsOrder;
@@ -102,6 +105,15 @@ final class WaitingRecords {
   /** Returns a lower bound on the log times of the records that wait for an earlier record. */
   long getMinLogTime() {
     return minLogTime;
+  }
+
+  /** Returns the first record with the highest log time, or {@link RecordPosition#NONE}. */
+  RecordPosition findLatestRecord() {
+    return Stream.concat(
+            listChunks().stream().map(Chunk::latestRecord),
+            Stream.of(RecordPosition.findLatestRecord(tail.getArray(), tail.getPosition())))
+        .max(Comparator.comparingLong(RecordPosition::logTime))
+        .orElseThrow();
   }
 
   /** Starts a pass over all records. */
@@ -288,7 +300,12 @@ final class WaitingRecords {
     var minOffsets = new Frontier();
     minOffsets.lowerToRecords(records, 0, records.length);
     resident.addBlob(blob);
-    examined.add(new Chunk(blob, Records.findMinLogTime(records), minOffsets));
+    examined.add(
+        new Chunk(
+            blob,
+            Records.findMinLogTime(records),
+            minOffsets,
+            RecordPosition.findLatestRecord(records, records.length)));
     sealedBytes += records.length;
     chunkOffsets = null;
   }

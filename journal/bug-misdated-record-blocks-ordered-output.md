@@ -18,5 +18,6 @@ A record with an accepted time is never ahead of its partition, so versions that
 **Open: the output still waits.** The same log results from a correct record after an outage and a delayed buffer behind it. Publishing the successors needs the record's result first, and a result before its versions have arrived is wrong in that case.
 A limit of 30 days for the outage was tried, and gave such wrong results. The wait loses nothing, so it stays.
 The record is not named after the end of a bounded partition, which reports no log time then, or while a correct record waits in the same join for a still later time.
+Nor is the result of an interval join named, since it has no partition.
 
 **Test.** `HeldVersionsTest.publishesTheSuccessorsOfARecordWithAWrongYear` is expected to fail. `keepsTheTimeOfAVersionBetweenAnOutageAndALateRecord` fails with the limit.

@@ -31,27 +31,32 @@ final class HeldVersionsTest {
       EventTime.withBoundedDisorder(Event::time, Duration.ofSeconds(5));
 
   /** Joins the results of a stateful function, which also go to the keyed sink "log". */
-  private static final Job LOGGING_JOB =
-      (graph, _) -> {
-        SourceStream<Event> versions = graph.readFrom("versions", TimeJobs.SOURCE, EVENT_TIME);
-        TimeJobs.writeLines(
-            "rejects", versions.getRejects().map(String.class, reject -> reject.reason().name()));
-        DataStream<Event> latest =
-            versions.keyBy(String.class, Event::key).reduce("latest", (_, next) -> next);
-        TimeJobs.writeLines("log", latest.map(String.class, Event::key));
-        TimeJobs.writeLines(
-            "results",
-            graph
-                .readFrom("events", TimeJobs.SOURCE, EVENT_TIME)
-                .keyBy(String.class, Event::key)
-                .<Event, String>joinTemporal(
-                    "join",
-                    latest.keyBy(String.class, Event::key),
-                    String.class,
-                    (event, version, output) ->
-                        output.emit(
-                            event.name() + "=" + (version == null ? "none" : version.name()))));
-      };
+  private static final Job LOGGING_JOB = createLoggingJob(false);
+
+  /** The sink "log" gets the versions' names if {@code logsNames}, and otherwise their keys. */
+  private static Job createLoggingJob(boolean logsNames) {
+    return (graph, _) -> {
+      SourceStream<Event> versions = graph.readFrom("versions", TimeJobs.SOURCE, EVENT_TIME);
+      TimeJobs.writeLines(
+          "rejects", versions.getRejects().map(String.class, reject -> reject.reason().name()));
+      DataStream<Event> latest =
+          versions.keyBy(String.class, Event::key).reduce("latest", (_, next) -> next);
+      TimeJobs.writeLines(
+          "log", latest.map(String.class, event -> logsNames ? event.name() : event.key()));
+      TimeJobs.writeLines(
+          "results",
+          graph
+              .readFrom("events", TimeJobs.SOURCE, EVENT_TIME)
+              .keyBy(String.class, Event::key)
+              .<Event, String>joinTemporal(
+                  "join",
+                  latest.keyBy(String.class, Event::key),
+                  String.class,
+                  (event, version, output) ->
+                      output.emit(
+                          event.name() + "=" + (version == null ? "none" : version.name()))));
+    };
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -204,6 +209,24 @@ final class HeldVersionsTest {
   }
 
   @Test
+  void keepsOffsetAndEmissionOrderOfTwoKeysInTwoPartitions() {
+    try (var driver = new JobTestDriver(createLoggingJob(true), Map.of(), Map.of("versions", 2))) {
+      for (int second = 0; second < 30; second++) {
+        pipeVersion(driver, 0, "other", 1000L * second, "");
+        pipeVersion(driver, 1, "other", 1000L * second, "");
+      }
+      pipeVersion(driver, 0, "key", HOUR, "first");
+      pipeVersion(driver, 0, "other", 29_100, "second");
+      pipeVersion(driver, 1, "other", 29_200, "third");
+      pipeVersion(driver, 1, "key", 29_300, "fourth");
+      assertThat(lookUpVersions(driver, MINUTE, 2 * HOUR)).containsExactly("=fourth", "=fourth");
+      assertThat(driver.readOutput("log", String.class))
+          .filteredOn(name -> !name.isEmpty())
+          .containsExactly("first", "second", "third", "fourth");
+    }
+  }
+
+  @Test
   void deletesAKeyAtTheLogTimeAfterTheLongestHeldRun() {
     assertDeletionAfterMisdatedVersion(998);
   }
@@ -311,7 +334,12 @@ final class HeldVersionsTest {
   }
 
   private static void pipeVersion(JobTestDriver driver, String key, long millis, String name) {
-    driver.pipeInputAt("versions", 0, START + millis, new Event(key, START + millis, name));
+    pipeVersion(driver, 0, key, millis, name);
+  }
+
+  private static void pipeVersion(
+      JobTestDriver driver, int partition, String key, long millis, String name) {
+    driver.pipeInputAt("versions", partition, START + millis, new Event(key, START + millis, name));
   }
 
   private static List<String> lookUpVersions(JobTestDriver driver, long... millis) {

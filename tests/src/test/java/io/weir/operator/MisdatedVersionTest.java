@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -33,6 +34,7 @@ final class MisdatedVersionTest {
   enum Route {
     DIRECT,
     REDUCE,
+    ORDERED_REDUCE,
     REKEYED_REDUCE,
     STATELESS,
     STATELESS_AND_REDUCE,
@@ -43,6 +45,11 @@ final class MisdatedVersionTest {
       return switch (this) {
         case DIRECT -> source;
         case REDUCE -> source.keyBy(String.class, Event::key).reduce("last", (_, next) -> next);
+        case ORDERED_REDUCE ->
+            source
+                .keyBy(String.class, Event::key)
+                .inSourceOrder()
+                .reduce("last", (_, next) -> next);
         case STATELESS ->
             byName.<Event>process("copy", Event.class, (event, context) -> context.emit(event));
         case STATELESS_AND_REDUCE -> REDUCE.addOperators(STATELESS.addOperators(source));
@@ -112,7 +119,7 @@ final class MisdatedVersionTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"DIRECT", "REDUCE", "STATELESS", "REKEYED_REDUCE"})
+  @EnumSource(names = {"DIRECT", "REDUCE", "ORDERED_REDUCE", "STATELESS", "REKEYED_REDUCE"})
   void keepsTheTimeOfAVersionBetweenAnOutageAndADelayedRecord(Route route) {
     try (var driver = new JobTestDriver(createJob(route), Map.of())) {
       for (int second = 0; second < 30; second++) {
@@ -121,6 +128,32 @@ final class MisdatedVersionTest {
       pipeVersion(driver, 0, "key", HOUR, "new");
       pipeVersion(driver, 0, "delayed", 29_000, "");
       assertThat(lookUpVersions(driver, MINUTE, HOUR)).containsExactly("old", "new");
+    }
+  }
+
+  @Test
+  void keepsTheOffsetOrderOfAKeyInAnOrderedVersionFunction() {
+    Job job =
+        createJob(
+            source ->
+                source
+                    .keyBy(String.class, Event::key)
+                    .inSourceOrder()
+                    .reduce(
+                        "concatenation",
+                        (previous, next) ->
+                            new Event(next.key(), next.time(), previous.name() + next.name())));
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      for (int second = 0; second < 30; second++) {
+        pipeVersion(driver, 0, "key", 1000L * second, "");
+      }
+      pipeVersion(driver, 0, "key", 2 * HOUR, "a");
+      pipeVersion(driver, 0, "other", 30_000, "");
+      pipeVersion(driver, 0, "key", HOUR, "b");
+      pipeVersion(driver, 0, "other", 31_000, "");
+      driver.updateJob(job, Map.of());
+      pipeVersion(driver, 0, "key", 32_000, "c");
+      assertThat(lookUpVersions(driver, MINUTE, 3 * HOUR)).containsExactly("abc", "abc");
     }
   }
 
@@ -156,9 +189,13 @@ final class MisdatedVersionTest {
   }
 
   private static Job createJob(Route route) {
+    return createJob(route::addOperators);
+  }
+
+  private static Job createJob(UnaryOperator<DataStream<Event>> route) {
     return (graph, _) -> {
       DataStream<Event> versions =
-          route.addOperators(graph.readFrom("versions", TimeJobs.SOURCE, EVENT_TIME));
+          route.apply(graph.readFrom("versions", TimeJobs.SOURCE, EVENT_TIME));
       TimeJobs.writeLines(
           "results",
           graph

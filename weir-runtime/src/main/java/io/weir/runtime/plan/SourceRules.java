@@ -83,12 +83,14 @@ public record SourceRules(
 
   /**
    * A join restores each key's offset order on any route. A stateful function does so only directly
-   * behind its sources.
+   * behind its sources, with or without {@code inSourceOrder()}, and only for records with offsets.
    */
   private static boolean needsLogTimeOrder(PhysicalGraph graph, Node node) {
+    StreamProperties input = graph.getInputProperties(node, 0);
     return !(node.operation() instanceof Operation.TemporalJoin)
-        && (PhysicalGraph.requestsOffsetOrder(node)
-            || graph.getInputProperties(node, 0).needsReordering());
+        && (input.needsReordering()
+            || (PhysicalGraph.requestsOffsetOrder(node)
+                && input.updates() != StreamProperties.Updates.NONE));
   }
 
   private static boolean feedsJoin(PhysicalGraph graph, Node source) {

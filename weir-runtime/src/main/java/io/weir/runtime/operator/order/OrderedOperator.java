@@ -168,7 +168,10 @@ public final class OrderedOperator implements Operator {
 
   @Override
   public boolean acceptsInput(int port) {
-    return !released.hasNext() && !canReleaseStampedRecords() && delegate.acceptsInput(port);
+    return !released.hasNext()
+        && !canReleaseStampedRecords()
+        && !hasRecordsBeforeBareInput()
+        && delegate.acceptsInput(port);
   }
 
   /** Over budget, accepts only the channels that hold the frontier back. */
@@ -308,7 +311,15 @@ public final class OrderedOperator implements Operator {
     return buffer.getHeldRecords().getPosition() - bytesAfterRelease
             > Math.min(MAX_BYTES_BETWEEN_RELEASES, context.memoryBytes())
         || canReleaseSpilledRecords()
-        || canReleaseStampedRecords();
+        || canReleaseStampedRecords()
+        || hasRecordsBeforeBareInput();
+  }
+
+  /** Bare records bypass the buffer, so the restored ones, which await nothing, leave first. */
+  private boolean hasRecordsBeforeBareInput() {
+    return forwardsBareRecords
+        && inputStamp == null
+        && (buffer.getHeldRecords().getPosition() > 0 || !spilled.isEmpty());
   }
 
   private boolean canReleaseStampedRecords() {

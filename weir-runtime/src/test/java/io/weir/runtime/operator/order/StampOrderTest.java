@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the order by stamp, and its restores from checkpoints that another plan wrote. */
 final class StampOrderTest {
@@ -100,11 +102,7 @@ final class StampOrderTest {
   void forwardsBareRecordsAheadOfStampedOnes() {
     operator = createOperator(true);
     processRecord(1, new Stamp(1, 0));
-    var bytes = new ByteWriter();
-    int start = Records.startBareRecord(bytes);
-    bytes.writeInt(0);
-    Records.finishRecord(bytes, start);
-    processBytes(bytes);
+    processBareRecord(0);
     finishRound();
     assertThat(output).containsExactly(0, 1);
   }
@@ -119,6 +117,21 @@ final class StampOrderTest {
             context, new RecordingOperator(output, true), true, OrderedOperator.Rules.DEFAULT);
     finishRound();
     assertThat(output).containsExactly(0, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 500})
+  void releasesRestoredRecordsBeforeABareRecord(int heldCount) {
+    IntStream.range(0, heldCount).forEach(index -> processRecord(index, new Stamp(1, index)));
+    restoreContext();
+    operator =
+        OrderedOperator.releaseRestoredRecords(
+            context, new RecordingOperator(output, true), true, OrderedOperator.Rules.DEFAULT);
+
+    processBareRecord(heldCount);
+    finishRound();
+
+    assertThat(output).hasSize(heldCount + 1).isSorted();
   }
 
   @Test
@@ -168,6 +181,14 @@ final class StampOrderTest {
     } else {
       Records.finishStampedRecord(bytes, start, stamp);
     }
+    processBytes(bytes);
+  }
+
+  private void processBareRecord(int value) {
+    var bytes = new ByteWriter();
+    int start = Records.startBareRecord(bytes);
+    bytes.writeInt(value);
+    Records.finishRecord(bytes, start);
     processBytes(bytes);
   }
 

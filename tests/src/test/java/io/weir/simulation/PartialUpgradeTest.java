@@ -12,8 +12,10 @@ import io.weir.simulation.UpdateScenario.Counted;
 import io.weir.store.MemoryStore;
 import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,17 +55,33 @@ final class PartialUpgradeTest {
 
   @SeededTest(seedCount = 3)
   void refusesToRollBackASharedSourceWhosePositionsARegionHasDropped(long seed) {
-    UpdateScenario scenario = startPartialUpgrade(seed, "versions", true);
+    UpdateScenario scenario = startPartialUpgrade(seed, "readings", true);
+    // Only the running region reads it, so the failing region's positions would repeat it.
+    scenario.appendReading(0);
+    scenario.checkReadings("copied");
+    assertThat(scenario.updateJob(createParameters("versions", 3))).isCompleted();
+    scenario.advanceClock(10_000);
 
     assertThat(scenario.updateJob(createParameters("readings", 1)).exceptionNow())
         .hasMessageContaining("an earlier update removed");
   }
 
+  @SeededTest(seedCount = 4)
+  void rollsBackASharedSourceWhoseRemovalARegionHasCommitted(long seed) {
+    assertRollback(startPartialUpgrade(seed, "versions", true));
+  }
+
   @Test
   @ExpectedFailure("partial-upgrade-locks-region")
-  void rollsBackASharedSourceWhoseRemovalARegionHasCommitted() {
+  void rollsBackASharedSourceAfterARestartOfTheRegionThatHasCommitted() {
     UpdateScenario scenario = startPartialUpgrade(0, "versions", true);
+    scenario.cluster.workerIds.forEach(id -> scenario.cluster.restartNode(id, 100));
+    scenario.advanceClock(10_000);
 
+    assertRollback(scenario);
+  }
+
+  private static void assertRollback(UpdateScenario scenario) {
     assertThat(scenario.updateJob(createParameters("readings", 1))).isCompleted();
     scenario.failingRegionName = "";
 
@@ -78,26 +96,54 @@ final class PartialUpgradeTest {
     assertRestoreOfPartialUpgrade(seed, 2);
   }
 
+  @SeededTest(seedCount = 4)
+  void restoresTheSavepointOfAPartialUpgradeWithCorrectedParameters(long seed) {
+    assertRestoreOfPartialUpgrade(seed, 3);
+  }
+
   @Test
   @ExpectedFailure("partial-upgrade-savepoint-refused")
-  void restoresTheSavepointOfAPartialUpgradeWithCorrectedParameters() {
-    assertRestoreOfPartialUpgrade(0, 3);
+  void restoresTheSavepointOfAPartialUpgradeThatHasAlsoMovedASink() {
+    UpdateScenario scenario = createScenario(0, true);
+    scenario.submitJob(Map.of("sources", "readings"));
+    scenario.appendReading(0);
+    scenario.checkReadings("counted");
+    replaceJob(scenario, createParameters("readings,versions", 2), "main").join();
+    scenario.appendVersion();
+    scenario.advanceClock(10_000);
+
+    assertThat(replaceJob(scenario, createParameters("readings,versions", 3), "")).isCompleted();
+  }
+
+  @Test
+  void refusesToMoveASourceInTheSavepointOfAPartialUpgrade() {
+    UpdateScenario scenario = startPartialUpgrade(0, "readings,versions", true);
+    var parameters = new HashMap<>(createParameters("readings,versions", 3));
+    parameters.remove(REGION_PARAMETER);
+
+    assertThat(replaceJob(scenario, parameters, "").exceptionNow())
+        .hasMessageContaining("only at equal offsets");
+  }
+
+  /** Cancels the job, and returns the request that restores its savepoint. */
+  private static CompletableFuture<?> replaceJob(
+      UpdateScenario scenario, Map<String, String> parameters, String failingRegionName) {
+    var savepoint = new MemoryStore(() -> {});
+    scenario.callLeader(leader -> leader.stopJob("job")).join();
+    scenario.callLeader(leader -> leader.createSavepoint("job", savepoint)).join();
+    scenario.callLeader(leader -> leader.cancelJob("job", false)).join();
+    scenario.advanceClock(10_000);
+    scenario.failingRegionName = failingRegionName;
+    var spec = new JobSpec("", 0, "job", "", parameters, List.of(), 0);
+    return scenario.callLeader(leader -> leader.restoreJob(spec, savepoint, null));
   }
 
   private void assertRestoreOfPartialUpgrade(long seed, int revision) {
     String sourceIds = seed % 2 == 0 ? "versions" : "readings,versions";
     UpdateScenario scenario = startPartialUpgrade(seed, sourceIds, true);
     scenario.waitUntil(() -> scenario.readRows("copied").size() >= 2);
-    var savepoint = new MemoryStore(() -> {});
-    scenario.callLeader(leader -> leader.stopJob("job")).join();
-    scenario.callLeader(leader -> leader.createSavepoint("job", savepoint)).join();
-    scenario.callLeader(leader -> leader.cancelJob("job", false)).join();
-    scenario.advanceClock(10_000);
-    scenario.failingRegionName = "";
 
-    var spec = new JobSpec("", 0, "job", "", createParameters(sourceIds, revision), List.of(), 0);
-    assertThat(scenario.callLeader(leader -> leader.restoreJob(spec, savepoint, null)))
-        .isCompleted();
+    assertThat(replaceJob(scenario, createParameters(sourceIds, revision), "")).isCompleted();
 
     scenario.appendVersion();
     scenario.waitUntil(() -> scenario.readRows("counted").size() >= 3);
@@ -108,22 +154,25 @@ final class PartialUpgradeTest {
     assertThat(scenario.readColumn("copied", "id")).containsExactlyInAnyOrder(0, 0, 1);
   }
 
+  private UpdateScenario createScenario(long seed, boolean shared) {
+    return new UpdateScenario(
+        seed,
+        directory,
+        (self, graph) -> {
+          DataStream<Item> items =
+              switch (graph.parameters.getString("sources")) {
+                case "readings" -> graph.getReadings();
+                case "versions" -> graph.readLog("versions", self.versions);
+                default -> graph.getReadings().union(graph.readLog("versions", self.versions));
+              };
+          graph.writeRows(graph.countItems(items, "count"), "counted", Counted.class);
+          graph.writeRows(
+              shared ? items : graph.readLog("others", self.versions), "copied", Item.class);
+        });
+  }
+
   private UpdateScenario startPartialUpgrade(long seed, String sourceIds, boolean shared) {
-    var scenario =
-        new UpdateScenario(
-            seed,
-            directory,
-            (self, graph) -> {
-              DataStream<Item> items =
-                  switch (graph.parameters.getString("sources")) {
-                    case "readings" -> graph.getReadings();
-                    case "versions" -> graph.readLog("versions", self.versions);
-                    default -> graph.getReadings().union(graph.readLog("versions", self.versions));
-                  };
-              graph.writeRows(graph.countItems(items, "count"), "counted", Counted.class);
-              graph.writeRows(
-                  shared ? items : graph.readLog("others", self.versions), "copied", Item.class);
-            });
+    UpdateScenario scenario = createScenario(seed, shared);
     scenario.submitJob(createParameters("readings", 1));
     scenario.appendReading(0);
     scenario.checkReadings("counted");

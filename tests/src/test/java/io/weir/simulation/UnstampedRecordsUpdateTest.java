@@ -1,13 +1,21 @@
 package io.weir.simulation;
 
 import static io.weir.protocol.job.RuntimeParameters.ALLOW_DROPPED_STATE;
+import static io.weir.protocol.job.RuntimeParameters.ALLOW_PARTIAL_RESULTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.DataStream;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Retention;
+import io.weir.protocol.job.Savepoint;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
+import io.weir.store.MemoryStore;
 import io.weir.testing.ExpectedFailure;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,12 +56,58 @@ final class UnstampedRecordsUpdateTest {
     checkUpdate(startJobWithSorter(seed, true));
   }
 
+  @SeededTest(seedCount = 4)
+  void refusesAKeyedSinkWhileResultsWaitInAJoinWithoutStamps(long seed) {
+    UpdateScenario scenario = startJobWithoutStamps(seed);
+
+    assertThat(scenario.updateJob(UPDATE).exceptionNow())
+        .hasMessageContaining("wait in join join without their emission order");
+    scenario.releaseAllReadings();
+    scenario.advanceClock(5000);
+    assertThat(scenario.updateJob(UPDATE)).isCompleted();
+
+    appendReadings(scenario);
+    scenario.releaseAllReadings();
+    scenario.waitUntil(() -> scenario.readRows("rows").size() >= 10);
+    assertThat(scenario.readColumn("rows", "count"))
+        .containsExactly(11, 12, 13, 14, 15, 16, 17, 18, 19, 20);
+  }
+
+  @Test
+  void keepsOnlyTheOffsetOrderOfThoseResultsIfPartialResultsAreAllowed() {
+    UpdateScenario scenario = startJobWithoutStamps(0);
+
+    assertThat(scenario.updateJob(Map.of("updated", "true", ALLOW_PARTIAL_RESULTS, "true")))
+        .isCompleted();
+
+    scenario.releaseAllReadings();
+    scenario.checkReadings("rows");
+  }
+
   @Test
   @ExpectedFailure("unstamped-results-reordered")
-  void ordersResultsThatWaitedInAJoinWithoutStamps() {
+  void refusesThatSinkInASavepointOfAnEarlierRelease() throws IOException {
+    UpdateScenario scenario = startJobWithoutStamps(0);
+    var store = new MemoryStore(() -> {});
+    scenario.callLeader(leader -> leader.stopJob("job")).join();
+    scenario.callLeader(leader -> leader.createSavepoint("job", store)).join();
+    scenario.callLeader(leader -> leader.cancelJob("job", false)).join();
+    Savepoint savepoint = Savepoint.readFrom(store);
+    JobPlan plan = savepoint.plan();
+    savepoint
+        .withPlan(
+            plan.withVertices(plan.vertices().stream().map(Retention::removeEntries).toList()))
+        .writeTo(store);
+
+    var spec = new JobSpec("", 0, "job", "", UPDATE, List.of(), 0);
+    assertThat(scenario.callLeader(leader -> leader.restoreJob(spec, store, null)))
+        .isCompletedExceptionally();
+  }
+
+  private UpdateScenario startJobWithoutStamps(long seed) {
     var scenario =
         new UpdateScenario(
-            0,
+            seed,
             directory,
             (self, graph) -> {
               graph.writeRows(graph.getReadings(), "copied", Item.class);
@@ -72,7 +126,7 @@ final class UnstampedRecordsUpdateTest {
             });
     scenario.submitJob(Map.of());
     appendReadings(scenario);
-    checkUpdate(scenario);
+    return scenario;
   }
 
   private UpdateScenario startJobWithSorter(long seed, boolean joinsResults) {

@@ -3,18 +3,29 @@ package io.weir.state;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.codec.Codecs;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The format of {@link TaskSnapshot#metadata}: named sections, each an encoded record. */
 public final class SnapshotSections {
   /** The section of a reorder buffer, which is a {@link HeldRecords}. */
   public static final String REORDER_BUFFER = "reorder";
 
+  /** The section with the lasting effects of repairs on a source task's partitions. */
+  public static final String OFFSET_ADJUSTMENTS = "offset-adjustments";
+
+  /** A section of a source task in an assembled checkpoint: an {@link InheritedAdjustments}. */
+  public static final String INHERITED_ADJUSTMENTS = "inherited-offset-adjustments";
+
   private static final byte FORMAT_VERSION = 1;
 
   /** The stored form of a buffer: the indexes of its blobs of records. */
   public record HeldRecords(List<Integer> recordBlobs) {}
+
+  /** The {@link #OFFSET_ADJUSTMENTS} sections of a source's copies in other regions. */
+  public record InheritedAdjustments(List<byte[]> sections) {}
 
   /** The stored form, after the version byte. */
   record Metadata(Map<String, byte[]> sections) {}
@@ -39,6 +50,33 @@ public final class SnapshotSections {
               + FORMAT_VERSION);
     }
     return Codecs.forType(Metadata.class).readValue(input).sections();
+  }
+
+  /** Returns a task's own and inherited {@link #OFFSET_ADJUSTMENTS} sections. */
+  public static List<byte[]> listOffsetAdjustments(byte[] metadata) {
+    Map<String, byte[]> sections = decodeSections(metadata);
+    return Stream.concat(
+            Stream.ofNullable(sections.get(OFFSET_ADJUSTMENTS)),
+            streamInheritedAdjustments(sections))
+        .toList();
+  }
+
+  /** Returns {@code metadata} with {@code added} among its {@link InheritedAdjustments}. */
+  public static byte[] addInheritedAdjustments(byte[] metadata, List<byte[]> added) {
+    var sections = new LinkedHashMap<>(decodeSections(metadata));
+    var inherited =
+        new InheritedAdjustments(
+            Stream.concat(streamInheritedAdjustments(sections), added.stream()).toList());
+    sections.put(
+        INHERITED_ADJUSTMENTS, Codecs.forType(InheritedAdjustments.class).toBytes(inherited));
+    return encodeSections(sections);
+  }
+
+  private static Stream<byte[]> streamInheritedAdjustments(Map<String, byte[]> sections) {
+    return Stream.ofNullable(sections.get(INHERITED_ADJUSTMENTS))
+        .flatMap(
+            bytes ->
+                Codecs.forType(InheritedAdjustments.class).fromBytes(bytes).sections().stream());
   }
 
   /** Returns true if the task's reorder buffer holds records. */

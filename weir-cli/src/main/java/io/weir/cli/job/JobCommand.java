@@ -67,7 +67,7 @@ public final class JobCommand {
     @Option(
         names = "--allow-partial-results",
         description =
-            "Accept a new window, interval join or stored component, whose first results lack the earlier records.")
+            "Accept a new window, interval join or stored component, whose first results lack the earlier records, or a new consumer of results that wait in a join without their order.")
     boolean allowPartialResults;
 
     @Option(

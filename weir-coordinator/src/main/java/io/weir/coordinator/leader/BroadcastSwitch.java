@@ -2,13 +2,13 @@ package io.weir.coordinator.leader;
 
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Retention;
-import io.weir.state.checkpoint.CheckpointAssembler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A consumer that stops reordering because an update makes {@code joinId} a broadcast join. It
+ * A consumer of the broadcast join {@code joinId} that stops reordering, because an update makes
+ * that join a broadcast join, or removes a shuffle or a second path before the consumer. It
  * releases its buffer at once, which is right only if none of those records waits for an earlier
  * one in the join.
  */
@@ -21,8 +21,9 @@ record BroadcastSwitch(StateTransfer.Donor donor, String joinId, String consumer
       JobPlan.Vertex consumer = target.vertices().get(edge.targetVertex());
       for (String id : producer.listOperatorIds()) {
         if (!id.equals(producer.id())
-            && stored.findVertex(id) >= 0
+            && stored.findStateVertex(id) >= 0
             && stored.findVertex(consumer.id()) >= 0
+            && (stored.findVertex(id) >= 0 || hasReorderBuffer(stored, consumer.id()))
             && Retention.findValues(consumer, Retention.REORDERED_INPUT) == null) {
           switches.add(new BroadcastSwitch(donor, id, consumer.id()));
         }
@@ -33,13 +34,29 @@ record BroadcastSwitch(StateTransfer.Donor donor, String joinId, String consumer
 
   /** Blocking. */
   void checkBuffer() throws IOException {
-    var reader = new CheckpointAssembler(donor.store(), donor.jobId(), 0);
-    reader.addVertex(
-        donor.store(), donor.jobId(), donor.base(), donor.base().plan().findVertex(consumerId));
-    if (reader.hasBufferedRecords()) {
+    if (!donor.readVertex(consumerId).hasBufferedRecords()) {
+      return;
+    }
+    if (donor.base().plan().findVertex(joinId) >= 0) {
       throw new RefusalException(
           "operator %s holds records that follow one in join %s, and would overtake it behind a broadcast join: keep joinTemporal until the versions have passed that record, and then switch with job update"
               .formatted(consumerId, joinId));
     }
+    if (donor.readVertex(joinId).hasBlobs(0)) {
+      throw new RefusalException(
+          "operator %s holds records that would overtake those in join %s without its reorder buffer: keep a keyed function between the two until the versions have passed those records, and then remove it with job update"
+              .formatted(consumerId, joinId));
+    }
+  }
+
+  /**
+   * A plan of an earlier release has no {@link Retention} entry, and lists the buffer as a state.
+   */
+  private static boolean hasReorderBuffer(JobPlan plan, String vertexId) {
+    JobPlan.Vertex vertex = plan.vertices().get(plan.findVertex(vertexId));
+    return Retention.findValues(vertex, Retention.REORDERED_INPUT) != null
+        || vertex.states().stream()
+            .anyMatch(
+                state -> state.name().equals("reorder-buffer") && state.layout().equals("records"));
   }
 }

@@ -187,7 +187,11 @@ final class JobUpdate {
       if (base != null) {
         donors.put(
             present.region().name(),
-            new StateTransfer.Donor(context.services.store().getObjectStore(), present.id(), base));
+            new StateTransfer.Donor(
+                context.services.store().getObjectStore(),
+                present.id(),
+                base,
+                outcome.region().getRecord().deployment().base()));
       }
     }
     return new StateTransfer(

@@ -140,16 +140,21 @@ final class RegionPlans {
   /** Refuses to return a source to a region that has dropped its positions, if another has not. */
   void checkRemovedSources(List<JobChange> targets) {
     for (JobChange target : targets) {
-      String name = target.spec().region().name();
-      for (String id : target.plan().listOperatorIds()) {
-        if (plans.getOrDefault(name, EMPTY_PLAN).findOperator(id)
-            instanceof OperatorDescription.RemovedSource) {
-          throw new RefusalException(
-              "an earlier update removed source %s and its positions, and region %s has committed since: correct that update instead, or choose another id, which reads the log from the start"
-                  .formatted(id, name));
-        }
+      List<String> ids = listRemovedSourceIds(target);
+      if (!ids.isEmpty()) {
+        throw new RefusalException(
+            "an earlier update removed source %s and its positions, and region %s has committed since: correct that update instead, or choose another id, which reads the log from the start"
+                .formatted(ids.getFirst(), target.spec().region().name()));
       }
     }
+  }
+
+  /** Returns the ids in {@code target} of the sources whose removal its region has committed. */
+  List<String> listRemovedSourceIds(JobChange target) {
+    JobPlan own = plans.getOrDefault(target.spec().region().name(), EMPTY_PLAN);
+    return target.plan().listOperatorIds().stream()
+        .filter(id -> own.findOperator(id) instanceof OperatorDescription.RemovedSource)
+        .toList();
   }
 
   /** Returns the vertices that hold the state of the operators of {@code target}. */

@@ -6,6 +6,7 @@ import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.Repair;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,22 +28,36 @@ final class RepairLog {
     pending = new ArrayList<>(record.deployment().repairs());
     entries = new ArrayList<>(record.repairs());
     // The repair of a trial has no entry.
-    pending.retainAll(
-        entries.stream().map(JobRecord.RepairEntry::repair).collect(Collectors.toSet()));
+    Set<Repair> logged =
+        entries.stream().map(JobRecord.RepairEntry::repair).collect(Collectors.toSet());
+    pending.removeIf(repair -> !logged.contains(repair) && !repair.isBaseAdvance());
   }
 
   /** Marks the pending repairs as applied if the record's attempt wrote the checkpoint. */
   RepairLog applyCheckpoint(long checkpointId) {
     if (CheckpointIds.getAttempt(checkpointId) == record.deployment().attempt()) {
+      pending.removeIf(Repair::isBaseAdvance);
       List.copyOf(pending)
           .forEach(repair -> endRepair(repair.id(), JobRecord.RepairState.APPLIED, ""));
     }
     return this;
   }
 
-  /** Withdraws the repair that {@code error} refuses, if any. */
+  /**
+   * Withdraws the repair that {@code error} refuses, if any. A source still raises its offset bases
+   * if its other copies do, since their shared decisions on time jumps have ordered offsets.
+   */
   void applyError(JobError error) {
+    List<String> sharedIds = record.deployment().job().region().sharedSourceIds();
+    List<Repair> baseAdvances =
+        pending.stream()
+            .filter(repair -> repair.id() == error.refusedRepairId())
+            .filter(
+                repair -> repair.advancesOtherCopies() && sharedIds.contains(repair.getVertexId()))
+            .map(Repair::createBaseAdvance)
+            .toList();
     endRepair(error.refusedRepairId(), JobRecord.RepairState.REFUSED, error.message());
+    pending.addAll(baseAdvances);
   }
 
   /** Its id is the next attempt's number, which increases across savepoints too. */

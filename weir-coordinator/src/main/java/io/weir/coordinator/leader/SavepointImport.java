@@ -1,5 +1,7 @@
 package io.weir.coordinator.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
@@ -9,6 +11,7 @@ import io.weir.protocol.job.LimitRemovals;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.SavepointLink;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -87,9 +90,10 @@ final class SavepointImport {
             donors.put(
                 name,
                 new StateTransfer.Donor(
-                    context.services.store().getObjectStore(), spec.id(), base));
+                    context.services.store().getObjectStore(), spec.id(), base, null));
           } else {
-            donors.put(name, new StateTransfer.Donor(source, Savepoint.getRegionId(name), base));
+            donors.put(
+                name, new StateTransfer.Donor(source, Savepoint.getRegionId(name), base, null));
           }
         });
     copies.add(
@@ -141,18 +145,45 @@ final class SavepointImport {
 
   /**
    * A savepoint has no deployed plans. If it has the code digest of {@code planned}, its regions
-   * had deployed the same operators, including those that their checkpoints lack.
+   * had deployed the same operators, including those that their checkpoints lack. Otherwise that is
+   * assumed only for the operators that are newer than a region's checkpoint.
    */
   private RegionPlans addDeployedPlans(PlannedRegions planned) {
     JobSpec spec = planned.regions().getFirst().spec();
-    if (codeDigests.isEmpty() || !codeDigests.stream().allMatch(spec::matchesCodeDigest)) {
+    if (codeDigests.isEmpty()) {
       return plans;
     }
+    boolean keepsCode = codeDigests.stream().allMatch(spec::matchesCodeDigest);
     return new RegionPlans(
         collectBasePlans(),
         planned.regions().stream()
             .filter(region -> bases.containsKey(region.spec().region().name()))
+            .filter(region -> keepsCode || gainsOnlyNewerOperators(region, planned))
             .collect(Collectors.toMap(region -> region.spec().region().name(), JobChange::plan)));
+  }
+
+  /**
+   * Returns true if each operator of {@code region} that only other regions have stored stays in
+   * those, and was added to the job after the checkpoint of {@code region}. The plan of a
+   * checkpoint describes the operators of all regions, unless it is assembled.
+   */
+  private boolean gainsOnlyNewerOperators(JobChange region, PlannedRegions planned) {
+    Deployment.Base own = requireNonNull(bases.get(region.spec().region().name()));
+    var gainedIds = new HashSet<>(region.plan().listOperatorIds());
+    gainedIds.removeAll(own.plan().listOperatorIds());
+    for (Map.Entry<String, Deployment.Base> other : bases.entrySet()) {
+      JobChange successor = planned.findRegion(other.getKey());
+      boolean isNewer =
+          CheckpointIds.getAttempt(other.getValue().checkpointId())
+              > CheckpointIds.getAttempt(own.checkpointId());
+      for (String id : other.getValue().plan().listOperatorIds()) {
+        boolean isKept = successor != null && successor.plan().listOperatorIds().contains(id);
+        if (gainedIds.contains(id) && !(isNewer && isKept && own.plan().findOperator(id) == null)) {
+          return false;
+        }
+      }
+    }
+    return own.plan().isDescribed() && !CheckpointIds.isAssembled(own.checkpointId());
   }
 
   private static JobChange adaptToBase(JobChange change, Deployment.@Nullable Base base) {

@@ -18,14 +18,32 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves operators between regions. A region that gains or loses some gets a new base, which is
  * assembled under its own prefix from the checkpoints of one cut.
  */
 final class StateTransfer {
-  /** The checkpoint of one region, and where its objects are. */
-  record Donor(ObjectStore store, String jobId, Deployment.Base base) {}
+  /**
+   * The checkpoint of one region, and where its objects are.
+   *
+   * @param attemptBase the checkpoint from which the region's last attempt has started, if known
+   */
+  record Donor(
+      ObjectStore store,
+      String jobId,
+      Deployment.Base base,
+      Deployment.@Nullable Base attemptBase) {
+    /**
+     * Returns an assembler with only the vertex that has the state of {@code operatorId}. Blocking.
+     */
+    CheckpointAssembler readVertex(String operatorId) throws IOException {
+      var reader = new CheckpointAssembler(store, jobId, 0);
+      reader.addVertex(store, jobId, base, base.plan().findStateVertex(operatorId));
+      return reader;
+    }
+  }
 
   private final LeaderContext context;
   private final RegionPlans plans;
@@ -43,13 +61,18 @@ final class StateTransfer {
 
   /** Returns the new bases by region name. The result completes in the mailbox. */
   CompletableFuture<Map<String, Deployment.Base>> transferState(List<JobChange> targets) {
-    plans.checkRemovedSources(targets);
+    plans.checkRemovedSources(
+        targets.stream().filter(target -> !canRegainSources(target)).toList());
     var switches = new ArrayList<BroadcastSwitch>();
     for (Donor donor : donors.values()) {
       targets.forEach(
           target -> switches.addAll(BroadcastSwitch.listSwitches(donor, target.plan())));
     }
-    if (switches.isEmpty()) {
+    List<UnstampedJoin> unstampedJoins =
+        targets.stream()
+            .flatMap(target -> UnstampedJoin.listJoins(plans, donors, target).stream())
+            .toList();
+    if (switches.isEmpty() && unstampedJoins.isEmpty()) {
       return assembleBases(targets);
     }
     return context
@@ -57,6 +80,9 @@ final class StateTransfer {
             () -> {
               for (BroadcastSwitch broadcastSwitch : switches) {
                 broadcastSwitch.checkBuffer();
+              }
+              for (UnstampedJoin join : unstampedJoins) {
+                join.checkWaitingRecords();
               }
             })
         .thenComposeAsync(_ -> assembleBases(targets), context)
@@ -74,6 +100,7 @@ final class StateTransfer {
     // The selection is right only if no region has gained state since it was made.
     donors.keySet().forEach(this::checkPlan);
     changed.stream()
+        .filter(target -> !canRegainSources(target))
         .flatMap(target -> plans.selectVertices(target).stream())
         .forEach(selection -> checkDonor(selection.regionName()));
     return context
@@ -86,6 +113,35 @@ final class StateTransfer {
             })
         .<Map<String, Deployment.Base>>thenApply(Map::copyOf)
         .whenCompleteAsync((_, _) -> {}, context);
+  }
+
+  /**
+   * Returns true if {@code target} takes only sources that its last attempt has removed at a cut,
+   * and takes them from regions that are still at that cut. Those have the positions that it had.
+   */
+  private boolean canRegainSources(JobChange target) {
+    String name = target.spec().region().name();
+    Donor own = donors.get(name);
+    Deployment.Base cut = own == null || own.base().unaligned() ? null : own.attemptBase();
+    List<String> removedIds = plans.listRemovedSourceIds(target);
+    if (cut == null || !isAtCut(cut) || removedIds.isEmpty()) {
+      return false;
+    }
+    var gainedIds = new TreeSet<String>();
+    for (RegionPlans.Selection selection : plans.selectVertices(target)) {
+      if (!selection.regionName().equals(name)) {
+        if (!isAtCut(checkPlan(selection.regionName()).base())) {
+          return false;
+        }
+        gainedIds.addAll(selection.vertex().listOperatorIds());
+      }
+    }
+    return gainedIds.equals(Set.copyOf(removedIds))
+        && cut.plan().listOperatorIds().containsAll(removedIds);
+  }
+
+  private static boolean isAtCut(Deployment.Base base) {
+    return !base.unaligned() && !base.unequalOffsets();
   }
 
   private Donor checkPlan(String regionName) {
@@ -102,7 +158,7 @@ final class StateTransfer {
 
   private void checkDonor(String regionName) {
     Donor donor = checkPlan(regionName);
-    if (donor.base().unaligned() || donor.base().unequalOffsets()) {
+    if (!isAtCut(donor.base())) {
       throw new RefusalException(
           "operators can move between regions only at equal offsets and with empty channels, which region %s has not reached: keep the regions, and change them with job update once the job runs"
               .formatted(regionName));
@@ -133,6 +189,7 @@ final class StateTransfer {
     if (Retention.hasMergedPaths(plan) || Retention.hasMergedPaths(target.plan())) {
       checkStamps(target, assembler);
     }
+    inheritOffsetBases(target, assembler);
     assembler.writeCheckpoint();
     return new Deployment.Base(
         checkpointId,
@@ -150,7 +207,28 @@ final class StateTransfer {
             .orElse(null),
         false,
         sinkBases.stream().anyMatch(Deployment.Base::unpublished),
-        false);
+        canRegainSources(target));
+  }
+
+  /**
+   * The retained records of a donor have the offset bases of its own copy of a source, which are
+   * higher than those of the selected copy if only that donor has applied a repair.
+   */
+  private void inheritOffsetBases(JobChange target, CheckpointAssembler assembler)
+      throws IOException {
+    List<RegionPlans.Selection> selections = plans.selectVertices(target);
+    for (String name :
+        selections.stream().map(RegionPlans.Selection::regionName).distinct().toList()) {
+      Donor donor = requireNonNull(donors.get(name));
+      for (int index = 0; index < selections.size(); index++) {
+        RegionPlans.Selection selection = selections.get(index);
+        if (donor.base().plan().findVertex(selection.vertex().id()) >= 0
+            && selection.vertex().kind() == JobPlan.VertexKind.SOURCE
+            && !selection.regionName().equals(name)) {
+          assembler.inheritOffsetAdjustments(index, donor.readVertex(selection.vertex().id()));
+        }
+      }
+    }
   }
 
   /**

@@ -3,6 +3,7 @@ package io.weir.protocol.job;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,26 @@ public record Repair(
   /** Returns the {@code operatorId} that selects only {@code region}'s copy of a source. */
   public static String formatCopyId(RegionRole region, String vertexId) {
     return region.name() + "/" + vertexId;
+  }
+
+  /** Returns true if the copies that this repair does not select raise their offset bases. */
+  public boolean advancesOtherCopies() {
+    return action == Action.SET_POSITION
+        && operatorId.indexOf('/') > 0
+        && !Objects.equals(offset, SKIP_REMOVED_OFFSET);
+  }
+
+  /**
+   * Returns a repair that only raises the offset bases of the same partitions: it selects no copy,
+   * and its offset is above all skipped ones.
+   */
+  public Repair createBaseAdvance() {
+    return new Repair(id, action, "/" + getVertexId(), partition, Long.MAX_VALUE, null);
+  }
+
+  /** Returns true for a result of {@link #createBaseAdvance}. */
+  public boolean isBaseAdvance() {
+    return operatorId.startsWith("/");
   }
 
   public boolean coversPartition(int partitionIndex) {

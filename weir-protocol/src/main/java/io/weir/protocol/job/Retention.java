@@ -26,6 +26,9 @@ public final class Retention {
   /** Marks a vertex that receives stamps, and may have the value {@link #MERGED_PATHS}. */
   public static final String STAMPS = "stamps";
 
+  /** Marks a temporal join that receives the results of a stateful function without stamps. */
+  public static final String UNSTAMPED_RESULTS = "unstamped-results";
+
   /**
    * In a region with a temporal join, a partition's records reach one operator on several paths.
    * Only their stamps then order the records in the join and those in the reorder buffers.

@@ -86,6 +86,9 @@ public final class RetentionCatalog {
     }
     if (vertex.nodes().stream().anyMatch(graph::receivesStamps)) {
       states.add(Retention.createEntry(Retention.STAMPS, stampValues));
+    } else if (head.operation() instanceof Operation.TemporalJoin
+        && graph.getInputProperties(head, 0).statefulDepth() > 0) {
+      states.add(Retention.createEntry(Retention.UNSTAMPED_RESULTS, List.of()));
     }
     return planned.withStates(states);
   }

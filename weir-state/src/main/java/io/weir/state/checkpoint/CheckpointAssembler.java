@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,26 @@ public final class CheckpointAssembler {
     return tasks.stream().anyMatch(task -> SnapshotSections.hasBufferedRecords(task.metadata()));
   }
 
+  /**
+   * Gives each task of the added source {@code vertexIndex} the offset adjustments of the tasks of
+   * {@code copy}, unless the source has equal ones.
+   */
+  public void inheritOffsetAdjustments(int vertexIndex, CheckpointAssembler copy) {
+    var missing = new ArrayList<>(copy.listOffsetAdjustments(0));
+    listOffsetAdjustments(vertexIndex)
+        .forEach(own -> missing.removeIf(section -> Arrays.equals(section, own)));
+    tasks.replaceAll(
+        task ->
+            task.vertexIndex() != vertexIndex || missing.isEmpty()
+                ? task
+                : new CheckpointObject.TaskEntry(
+                    vertexIndex,
+                    task.taskIndex(),
+                    SnapshotSections.addInheritedAdjustments(task.metadata(), missing),
+                    task.blobs(),
+                    task.keyedState()));
+  }
+
   public void writeCheckpoint() throws IOException {
     byte[] index = CheckpointObject.INDEX_CODEC.toBytes(new CheckpointObject.Index(tasks));
     store.putObject(
@@ -106,6 +127,13 @@ public final class CheckpointAssembler {
             CheckpointObject.writeBytes(ByteBuffer.wrap(index), channel);
           }
         });
+  }
+
+  private List<byte[]> listOffsetAdjustments(int vertexIndex) {
+    return tasks.stream()
+        .filter(task -> task.vertexIndex() == vertexIndex)
+        .flatMap(task -> SnapshotSections.listOffsetAdjustments(task.metadata()).stream())
+        .toList();
   }
 
   private CheckpointObject.TaskEntry copyTask(

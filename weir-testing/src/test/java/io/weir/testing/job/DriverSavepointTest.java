@@ -1,9 +1,11 @@
 package io.weir.testing.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.weir.api.store.ObjectStore;
 import io.weir.store.MemoryStore;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +25,24 @@ final class DriverSavepointTest {
     checkRepeatedRestores(
         new HeldOutputJob(false),
         StoredFormatTest.readFixture(Path.of("src/test/resources/unkeyed-sink-0.2.0.zip")));
+  }
+
+  /** The driver of 0.2.0 wrote the fixture after 2 records, while its sink held "r1 direct". */
+  @Test
+  @ExpectedFailure("driver-savepoint-wrong-values")
+  void restoresTheRecordsThatAnEarlierDriverHeld() throws IOException {
+    ObjectStore store =
+        StoredFormatTest.readFixture(Path.of("src/test/resources/held-output-0.2.0.zip"));
+    assertThatCode(
+            () -> {
+              try (var driver =
+                  new JobTestDriver(new HeldOutputJob(true), Map.of(), Map.of(), store)) {
+                HeldOutputJob.pipeRecords(driver, 2);
+                driver.finishInput();
+                assertThat(driver.readOutput("output", String.class)).contains("r1 direct");
+              }
+            })
+        .doesNotThrowAnyException();
   }
 
   private static void checkRepeatedRestores(HeldOutputJob job, ObjectStore initialStore)

@@ -1,7 +1,9 @@
 package io.weir.runtime.operator.source;
 
+import io.weir.codec.Codecs;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
+import io.weir.state.SnapshotSections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +18,7 @@ import java.util.TreeMap;
 record OffsetAdjustment(long offsetBase, List<Long> skippedOffsets) {
   static final OffsetAdjustment NONE = new OffsetAdjustment(0, List.of());
 
-  private static final String SECTION = "offset-adjustments";
+  private static final String SECTION = SnapshotSections.OFFSET_ADJUSTMENTS;
 
   /** The stored form of a task's adjustments. */
   record State(Map<Integer, OffsetAdjustment> adjustmentByPartition) {}
@@ -35,6 +37,29 @@ record OffsetAdjustment(long offsetBase, List<Long> skippedOffsets) {
     restored
         .readSections(SECTION, State.class)
         .forEach(section -> adjustments.putAll(section.value().adjustmentByPartition()));
+    restored
+        .readSections(
+            SnapshotSections.INHERITED_ADJUSTMENTS, SnapshotSections.InheritedAdjustments.class)
+        .stream()
+        .flatMap(section -> section.value().sections().stream())
+        .flatMap(
+            bytes ->
+                Codecs.forType(State.class)
+                    .fromBytes(bytes)
+                    .adjustmentByPartition()
+                    .entrySet()
+                    .stream())
+        .forEach(
+            inherited ->
+                adjustments.put(
+                    inherited.getKey(),
+                    adjustments
+                        .getOrDefault(inherited.getKey(), NONE)
+                        .raiseBase(inherited.getValue().offsetBase())));
     return adjustments;
+  }
+
+  private OffsetAdjustment raiseBase(long minBase) {
+    return new OffsetAdjustment(Math.max(offsetBase, minBase), skippedOffsets);
   }
 }

@@ -1,0 +1,145 @@
+package io.weir.simulation;
+
+import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.EventTime;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Repair;
+import io.weir.simulation.ScriptedLog.Item;
+import io.weir.store.MemoryStore;
+import io.weir.testing.ExpectedFailure;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Continues a job after a {@code set-position} that only one copy of its source has applied. */
+final class OffsetBaseTest {
+  private static final Map<String, String> PARAMETERS = Map.of(REGION_PARAMETER, "second");
+
+  @TempDir Path directory;
+  private UpdateScenario scenario;
+
+  @SeededTest(seedCount = 3)
+  void ordersMovedRecordsAfterOneCopyHasRefusedARepair(long seed) {
+    startJobWithJoin(seed);
+    requestRefusedRepair();
+
+    checkMoveOfJoin();
+  }
+
+  @SeededTest(seedCount = 3)
+  void ordersMovedRecordsAfterASavepointThatLacksTheRepairOfOneCopy(long seed) {
+    startJobWithJoin(seed);
+    restoreWithPartialRepair(0);
+
+    checkMoveOfJoin();
+  }
+
+  @SeededTest(seedCount = 3)
+  void rejectsTheSameRecordsInBothCopiesAfterOneHasRefusedARepair(long seed) {
+    startJobWithRejects(seed);
+    requestRefusedRepair();
+
+    checkEqualRejects();
+  }
+
+  @Test
+  @ExpectedFailure("unequal-offset-bases")
+  void rejectsTheSameRecordsAfterASavepointThatLacksTheRepairOfOneCopy() {
+    startJobWithRejects(0);
+    restoreWithPartialRepair(1);
+
+    checkEqualRejects();
+  }
+
+  private void restoreWithPartialRepair(long offset) {
+    scenario.failingRegionName = "side";
+    assertThat(setPosition("main/readings", offset)).isCompleted();
+    scenario.advanceClock(5000);
+    var savepoint = new MemoryStore(() -> {});
+    scenario.callLeader(leader -> leader.stopJob("job")).join();
+    scenario.callLeader(leader -> leader.createSavepoint("job", savepoint)).join();
+    scenario.callLeader(leader -> leader.cancelJob("job", false)).join();
+    scenario.advanceClock(10_000);
+    scenario.failingRegionName = "";
+    var spec = new JobSpec("", 0, "job", "", PARAMETERS, List.of(), 0);
+    scenario.callLeader(leader -> leader.restoreJob(spec, savepoint, null)).join();
+    scenario.advanceClock(5000);
+  }
+
+  private void startJobWithRejects(long seed) {
+    scenario =
+        new UpdateScenario(
+            seed,
+            directory,
+            (self, graph) -> {
+              var items =
+                  graph.readLog(
+                      "readings",
+                      self.readings,
+                      EventTime.withBoundedDisorder(Item::timestamp, Duration.ZERO));
+              var rows = items.union(items.getRejects().map(Item.class, _ -> new Item(-1, 0, 0)));
+              graph.writeRows(rows, "first", Item.class);
+              graph.writeRows(rows, "second", Item.class);
+            });
+    scenario.submitJob(PARAMETERS);
+    scenario.appendReading(0);
+  }
+
+  private void checkEqualRejects() {
+    // The wall clock confirms this jump in one copy, so the next reading is late.
+    scenario.pausedRegionName = "side";
+    scenario.advanceClock(20_000);
+    scenario.appendReading(0);
+    scenario.advanceClock(3000);
+    scenario.readings.clockOffsetMillis = -20_000;
+    scenario.appendReading(0);
+    scenario.pausedRegionName = "";
+
+    scenario.waitUntil(
+        () -> scenario.readRows("first").size() + scenario.readRows("second").size() == 6);
+    assertThat(scenario.readColumn("first", "id")).containsExactlyInAnyOrder(0, 1, -1);
+    assertThat(scenario.readColumn("second", "id")).containsExactlyInAnyOrder(0, 1, -1);
+  }
+
+  private void startJobWithJoin(long seed) {
+    scenario =
+        new UpdateScenario(
+            seed,
+            directory,
+            (_, graph) -> {
+              graph.writeRows(graph.getReadings(), "first", Item.class);
+              graph.writeRows(graph.getReadings(), "second", Item.class);
+              graph.writeRows(graph.joinReadings(false), "joined", Item.class);
+            });
+    scenario.submitJob(PARAMETERS);
+    scenario.appendReading(1);
+    scenario.checkReadings("second");
+  }
+
+  /** Only the selected copy resolves the offset, and {@link ControlledSource} reports none. */
+  private void requestRefusedRepair() {
+    scenario.cluster.expectedErrors.add("RepairException");
+    assertThat(setPosition("side/readings", Repair.LATEST_OFFSET).exceptionNow())
+        .hasMessageContaining("does not report its offsets");
+    scenario.advanceClock(5000);
+  }
+
+  private CompletableFuture<?> setPosition(String operatorId, long offset) {
+    var repair = new Repair(0, Repair.Action.SET_POSITION, operatorId, 0, offset, null);
+    return scenario.callLeader(leader -> leader.repairJob("job", repair));
+  }
+
+  private void checkMoveOfJoin() {
+    scenario.appendReading(0);
+    assertThat(scenario.updateJob(Map.of(REGION_PARAMETER, "second,joined"))).isCompleted();
+    scenario.appendReading(0);
+    scenario.releaseAllReadings();
+    scenario.checkReadings("joined");
+  }
+}

@@ -9,6 +9,8 @@ import io.weir.api.Graph;
 import io.weir.api.Parameters;
 import io.weir.api.SourceStream;
 import io.weir.api.Windows;
+import io.weir.api.function.ProcessContext;
+import io.weir.api.function.ProcessFunction;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.Repair;
 import java.nio.file.Path;
@@ -29,10 +31,21 @@ final class ResetStateTest {
   /** {@code logTime} is the correct time. */
   record Item(long logTime, long timestamp) {}
 
+  private static final class WatermarkReporter implements ProcessFunction<Long, Item, String> {
+    @Override
+    public void processRecord(Item item, ProcessContext<Long, String> context) {
+      context.emit(context.getWatermark() < WRONG_TIME ? "key/reset" : "key/wrong");
+    }
+
+    @Override
+    public void handleTimer(long timestamp, ProcessContext<Long, String> context) {}
+  }
+
   @TempDir private Path directory;
   private final EventQueue queue = new EventQueue(1);
   private final ExpectedOutput expected = new ExpectedOutput(queue, "sink");
   private SimulatedCluster cluster;
+  private CommitHistory history;
   private SimulatedSource<Item> items;
   private SimulatedSource<Item> versions;
   private SimulatedSource<Item> others;
@@ -125,6 +138,34 @@ final class ResetStateTest {
     expected.checkCompleteness();
   }
 
+  /** The first checkpoint with the repair can commit while a task still loads its state. */
+  @SeededTest(seedCount = 5)
+  void keepsAResetAcrossARecoveryFromItsFirstCheckpoint(long seed) {
+    queue.random.setSeed(seed);
+    startJob(
+        time -> time > 2_000 && time < 6_000 ? WRONG_TIME + time : time,
+        (_, stream) ->
+            stream
+                .filter(item -> item.logTime() > 20_000)
+                .keyBy(Long.class, Item::logTime)
+                .process("timers", String.class, new WatermarkReporter()));
+    items.listEntries().stream()
+        .filter(entry -> entry.logTime() > 20_000)
+        .forEach(_ -> expected.addLine("key/reset", "", 0));
+    queue.runUntil(8_000, () -> false);
+    CompletableFuture<?> stop = cluster.callLeader(leader -> leader.stopJob("job"));
+    assertThat(queue.runUntil(60_000, stop::isDone)).isTrue();
+    cluster.workerIds.forEach(id -> cluster.restartNode(id, 10));
+    resetTime();
+    long baseId = history.getCommittedId();
+    cluster.workerIds.forEach(id -> cluster.nodes.get(id).blockingDelayNanos = 2_000_000_000);
+    var _ = cluster.callLeader(leader -> leader.updateJob("job", spec -> spec));
+    assertThat(queue.runUntil(60_000, () -> history.getCommittedId() > baseId)).isTrue();
+    cluster.workerIds.forEach(id -> cluster.restartNode(id, 10));
+
+    assertThat(queue.runUntil(60_000, expected::isComplete)).as(cluster::describeProgress).isTrue();
+  }
+
   private void startJob(
       LongUnaryOperator clock, BiFunction<Graph, DataStream<Item>, DataStream<String>> path) {
     cluster =
@@ -132,6 +173,7 @@ final class ResetStateTest {
             queue,
             directory,
             (_, commits, _) -> {
+              history = commits;
               items =
                   new SimulatedSource<>(
                       queue,

@@ -47,6 +47,9 @@ final class SimulatedNode implements Scheduler, Network {
   long clockOffsetMillis;
   boolean alive = true;
 
+  /** The usual limit of the delay before a blocking action. */
+  int blockingDelayNanos = 5_000_000;
+
   SimulatedNode(
       EventQueue queue,
       Map<String, SimulatedNode> nodesById,
@@ -110,7 +113,7 @@ final class SimulatedNode implements Scheduler, Network {
 
   @Override
   public void executeBlocking(Runnable action) {
-    scheduleAction(drawDelayNanos(5_000_000, 20, 200_000_000), action);
+    scheduleAction(drawDelayNanos(blockingDelayNanos, 20, 200_000_000), action);
   }
 
   @Override

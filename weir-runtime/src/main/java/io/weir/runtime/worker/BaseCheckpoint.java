@@ -8,6 +8,7 @@ import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.Placement;
+import io.weir.protocol.job.Repair;
 import io.weir.runtime.operator.join.JoinRelocation;
 import io.weir.runtime.operator.source.UnresetTimes;
 import io.weir.runtime.plan.PhysicalGraph;
@@ -43,6 +44,8 @@ final class BaseCheckpoint {
         deployment.keepsTasksOfBase()
             // A task that loads in the background would store its snapshot again, unadapted.
             && !CheckpointIds.isAssembled(getCheckpointId())
+            && deployment.repairs().stream()
+                .noneMatch(repair -> repair.action() == Repair.Action.RESET_TIME)
             && deployment.plan().vertices().stream().noneMatch(this::needsCommonFloor);
   }
 

@@ -52,9 +52,11 @@ public final class ProcessOperator extends TimerOperator {
             .orElse(setup.context().restored().getDownstreamWatermarks().getMinLogTime());
     long storedTime = outputTime;
     outputTime =
-        Math.min(
-            outputTime,
-            Times.addMillis(setup.findTimeResets().limitWatermark(Times.END), latenessMillis));
+        setup.context().discardsStoredTime()
+            ? Times.UNKNOWN
+            : Math.min(
+                outputTime,
+                Times.addMillis(setup.findTimeResets().limitWatermark(Times.END), latenessMillis));
     floor = TimestampFloor.restoreFloor(setup.context(), outputTime, latenessMillis);
     if (versionPositions != null) {
       versionPositions.restoreState(setup, outputTime, outputTime < storedTime);
@@ -65,6 +67,12 @@ public final class ProcessOperator extends TimerOperator {
   @Override
   protected boolean mustFireTimers() {
     return timers.hasDueTimers() && (!sorted || outputTime < inputTime);
+  }
+
+  /** After an update has raised the lateness, the stored watermark is ahead of the input's. */
+  @Override
+  protected long getTimerEndTime() {
+    return sorted ? Times.subtractMillis(inputTime, latenessMillis) : Times.END;
   }
 
   @Override
@@ -111,9 +119,12 @@ public final class ProcessOperator extends TimerOperator {
   public void handleTimer(StateKey key, long timestamp) {
     long resultTimestamp =
         Math.max(
-            Math.max(Math.max(timestamp, MIN_RESULT_TIMESTAMP), floor.minTimestamp()),
+            Math.max(timestamp, MIN_RESULT_TIMESTAMP),
             Times.subtractMillis(Math.min(outputTime, Times.END - 1), latenessMillis));
-    current.setDerived(resultTimestamp, Times.addMillis(resultTimestamp, latenessMillis));
+    // The floor must not raise the log time, or the results of later records would precede these.
+    current.setDerived(
+        Math.max(resultTimestamp, floor.minTimestamp()),
+        Times.addMillis(resultTimestamp, latenessMillis));
     if (sorted) {
       outputTime = Math.max(outputTime, Math.min(current.logTime, inputTime - 1));
     }

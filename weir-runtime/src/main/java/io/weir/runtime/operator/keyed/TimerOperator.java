@@ -53,6 +53,11 @@ public abstract class TimerOperator implements Operator, TimerQueue.Handler {
     return timers.hasDueTimers();
   }
 
+  /** Returns the time from which due timers must wait. */
+  protected long getTimerEndTime() {
+    return Times.END;
+  }
+
   @Override
   public final void processRecords(int port, RecordCursor cursor) {
     int count = cursor.peekKeyHashes(hashes);
@@ -75,7 +80,7 @@ public abstract class TimerOperator implements Operator, TimerQueue.Handler {
     if (!mustFireTimers()) {
       return false;
     }
-    timers.fireTimers(this);
+    timers.fireTimers(this, getTimerEndTime());
     updateOutputTime();
     return true;
   }

@@ -51,8 +51,9 @@ public final class TimerQueue {
         context.restored().readSections(SECTION, State.class);
     signals = context.signals();
     restoredWatermark = findMinimum(sections, State::watermark);
-    watermark = resets.limitWatermark(restoredWatermark);
-    wheel = new TimerWheel(store, resets.limitWatermark(findMinimum(sections, State::wheelTime)));
+    long maxTime = context.discardsStoredTime() ? Times.UNKNOWN : resets.limitWatermark(Times.END);
+    watermark = Math.min(maxTime, restoredWatermark);
+    wheel = new TimerWheel(store, Math.min(maxTime, findMinimum(sections, State::wheelTime)));
     nearTimers = new NearTimers(store, context.memoryBytes());
     for (RestoredState.Section<State> section : sections) {
       long polledTime = section.value().polledTime();
@@ -96,8 +97,8 @@ public final class TimerQueue {
     nearTimers.deleteTimer(timerKey, timestamp);
   }
 
-  /** Performs a small part of the due work. */
-  public void fireTimers(Handler handler) {
+  /** Performs a small part of the due work, and stops before the timers from {@code endTime} on. */
+  public void fireTimers(Handler handler, long endTime) {
     int stepCount = 0;
     do {
       if (wheel.getFirstStart() <= nearTimers.getFirstTime()) {
@@ -105,7 +106,9 @@ public final class TimerQueue {
       } else {
         fireTimer(handler);
       }
-    } while (++stepCount < STEPS_PER_CALL && hasDueTimers() && !signals.mustYield());
+    } while (++stepCount < STEPS_PER_CALL
+        && getMinDueTime() < Math.min(watermark, endTime)
+        && !signals.mustYield());
   }
 
   /** Must precede the snapshot of the store. */

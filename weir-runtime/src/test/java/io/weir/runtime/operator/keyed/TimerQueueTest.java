@@ -81,7 +81,7 @@ final class TimerQueueTest implements TimerQueue.Handler {
       }
       queue.advanceWatermark(watermark);
       while (queue.hasDueTimers()) {
-        queue.fireTimers(this);
+        queue.fireTimers(this, Long.MAX_VALUE);
         if (random.nextBoolean()) {
           takeSnapshot(random.nextInt(4) == 0);
         }
@@ -158,7 +158,7 @@ final class TimerQueueTest implements TimerQueue.Handler {
   private void fireAllTimers() {
     queue.advanceWatermark(START_MILLIS);
     while (queue.hasDueTimers()) {
-      queue.fireTimers(this);
+      queue.fireTimers(this, Long.MAX_VALUE);
     }
     assertThat(expected).isEmpty();
   }

@@ -20,4 +20,6 @@
 Cases 2 and 3 have the same records and timing, and demand different outputs. Waiting violates case 1, and stopping violates case 2, which is also how a job's test provokes a late record.
 So the record is rejected, and never dropped: it goes to `getRejects()`, or stops a job that does not consume those. `reset-time` lowers the time for the records that follow.
 
+An attempt made every such jump wait for its successors. Case 3 passed, but `TimeJumpTest.ignoresMisdatedFirstRecordsOfABacklog` failed: windows before the last correct records stayed unpublished, as in case 1.
+
 **Test.** `HeldVersionsTest.acceptsTheSuccessorOfAMisdatedRecordThatEndedTheLog` is case 3, and expected to fail.

@@ -1,13 +1,15 @@
-# A shutdown records no confirmation
+# A shutdown recorded no confirmation
 
-**Found by** an independent test of the connectors (a model). It is open.
+**Found by** an independent test of the connectors (a model).
 
 **Symptom.** `cluster stop` under load, and `cluster start` after the output topic's retention. In 2 of 3 runs the job needed `reset-sink`, which repeated 485 and 420 records.
 
-**Cause.** A worker ends at SIGTERM as in a crash. Its last publication follows its last checkpoint, so nothing records that Kafka has confirmed it.
+**Cause.** A worker ended at SIGTERM as in a crash. Its last publication follows its last checkpoint, so nothing recorded that Kafka has confirmed it.
 Once its records are removed, it cannot be told from a [partial commit](bug-partial-commit-removed.md). 0.2.0 assumed a complete one, and lost records otherwise.
 
-**Attempt.** The [marker of a halted shard](bug-stop-forgets-confirmation.md) does not apply, since the job never halts. The worker would have to end its publications and write such markers within the 3 s before SIGKILL. That has not been tried.
-`job stop` before `cluster stop` avoids the bug.
+**Fix.** At SIGTERM each shard ignores further commits, publishes and confirms its committed output, and writes a `ShutdownMarker` to the store.
+The marker names the attempt, not a sequence, so it also covers a prepared transaction whose commit never reached the worker. It is read only if the sink cannot verify a publication.
 
-**Test.** `PublicationConfirmationTest.confirmsTheOutputAtAShutdown`, as an expected failure.
+**Test.** `PublicationConfirmationTest.confirmsTheOutputAtAShutdown` and `recordsNoShutdownWithoutAConfirmation`. On real processes, 4 of 4 stops under load continued exactly after the output records were deleted.
+
+**Cost.** One PUT per shard, and up to 2.5 s before a worker exits. A shutdown that cannot reach the destination or the store in that time counts as a crash.

@@ -57,6 +57,9 @@ record ControlledSink<T>(ClaimableSink<T> sink, UpdateScenario scenario)
   @Override
   public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim)
       throws IOException {
+    if (!scenario.sinksAcceptClaims) {
+      throw new IOException("injected outage");
+    }
     return sink.claimShard(context, shard, claim);
   }
 

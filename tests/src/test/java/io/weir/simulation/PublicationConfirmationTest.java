@@ -17,7 +17,6 @@ import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.store.MemoryStore;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -220,15 +219,47 @@ final class PublicationConfirmationTest {
     assertNoUnconfirmedClaim();
   }
 
-  /** A worker ends at SIGTERM as in a crash, so `cluster stop` equals this restart. */
+  @SeededTest(seedCount = 8)
+  void confirmsTheOutputAtAShutdown(long seed) {
+    startJob(seed);
+
+    assertThat(queue.runUntil(2500, prepareShutdown()::isDone)).isTrue();
+    int publicationCount = sink.publicationCount;
+    // The job still commits checkpoints.
+    queue.runUntil(seed % 2 == 0 ? 0 : 500, () -> false);
+    assertThat(sink.publicationCount).isEqualTo(publicationCount);
+    assertThat(sink.unconfirmedShards).isEmpty();
+    cluster.workerIds.forEach(id -> cluster.restartNode(id, 100));
+
+    assertNoUnconfirmedClaim();
+  }
+
   @Test
-  @ExpectedFailure("shutdown-records-no-confirmation")
-  void confirmsTheOutputAtAShutdown() {
+  void recordsNoShutdownWithoutAConfirmation() throws IOException {
+    startJob(0);
+    sink.confirmationFails = true;
+    // As in `cluster stop`, the coordinators end first.
+    SimulatedCluster.COORDINATOR_IDS.forEach(id -> cluster.restartNode(id, 3000));
+
+    assertThat(queue.runUntil(2500, prepareShutdown()::isDone)).isFalse();
+    assertThat(cluster.store.listObjects("jobs/", ""))
+        .noneMatch(object -> object.name().endsWith("-shutdown"));
+  }
+
+  @Test
+  void reportsAnUnconfirmedPublicationAfterACrash() {
     startJob(0);
 
     cluster.workerIds.forEach(id -> cluster.restartNode(id, 100));
 
-    assertNoUnconfirmedClaim();
+    assertThat(queue.runUntil(60_000, () -> sink.unconfirmedClaimCount > 0)).isTrue();
+  }
+
+  private CompletableFuture<Void> prepareShutdown() {
+    return CompletableFuture.allOf(
+        cluster.workerIds.stream()
+            .map(id -> cluster.workers.get(id).prepareShutdown())
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private void assertNoUnconfirmedClaim() {

@@ -17,6 +17,7 @@ import io.weir.simulation.UpdateScenario.Counted;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,6 +65,32 @@ final class RegionUpdateTest {
     scenario.appendReading(1);
     scenario.waitUntil(() -> scenario.readRows("windows").size() >= 3);
     assertThat(scenario.readColumn("windows", "id")).containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  @SeededTest(seedCount = 4)
+  void keepsTheOutputOfASinkThatMovesDuringItsOutage(long seed) {
+    UpdateScenario scenario = createScenario(seed);
+    Map<String, String> declared = Map.of(REGION_PARAMETER, "counted");
+    scenario.submitJob(seed % 2 == 0 ? declared : Map.of());
+    scenario.appendReading(0);
+    scenario.checkReadings("counted");
+    scenario.sinksAcceptClaims = false;
+    scenario.cluster.workerIds.forEach(id -> scenario.cluster.restartNode(id, 100));
+    scenario.advanceClock(4000);
+    scenario.appendReading(0);
+
+    var parameters = new HashMap<String, String>(seed % 2 == 0 ? Map.of() : declared);
+    assertThat(scenario.updateJob(parameters).exceptionNow()).hasMessageContaining("not published");
+    parameters.put(RuntimeParameters.ALLOW_DROPPED_OUTPUT, "true");
+    assertThat(scenario.updateJob(parameters)).isCompleted();
+    scenario.appendReading(0);
+    scenario.sinksAcceptClaims = true;
+    scenario.checkReadings("counted");
+    scenario.cluster.workerIds.forEach(id -> scenario.cluster.restartNode(id, 100));
+    scenario.appendReading(0);
+
+    scenario.checkReadings("plain");
+    scenario.checkReadings("counted");
   }
 
   private UpdateScenario checkStateGainedWhilePlanning(long seed, Map<String, String> parameters) {

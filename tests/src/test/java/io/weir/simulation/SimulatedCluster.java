@@ -63,7 +63,7 @@ final class SimulatedCluster {
   private final CommitHistory commits;
   private final CreditLedger credits;
   private final Map<String, Coordinator> coordinators = new TreeMap<>();
-  private final Map<String, WorkerRuntime> workers = new TreeMap<>();
+  final Map<String, WorkerRuntime> workers = new TreeMap<>();
   private final List<byte[]> logBatches = new ArrayList<>();
   private JobRecord lastRecord;
 

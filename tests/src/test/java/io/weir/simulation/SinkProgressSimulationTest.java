@@ -49,6 +49,12 @@ final class SinkProgressSimulationTest {
   private static final String NO_OUTPUT_PARAMETER = "no-output";
   private static final String RESET_COMMAND = "weir job repair reset-sink job --operator sink";
 
+  private enum ProgressFault {
+    NONE,
+    DELETED,
+    RESTORED
+  }
+
   private static final class CopyJob extends CheckedJob {
     private final SimulatedSource<Long> source;
     private final SimulatedSink sink;
@@ -788,6 +794,96 @@ final class SinkProgressSimulationTest {
     }
 
     assertExactOutput();
+  }
+
+  @Test
+  void restoresASavepointThatFollowsAResetWithoutACheckpoint() {
+    startJob(0, true);
+    updateJob(Map.of(NO_OUTPUT_PARAMETER, "true"));
+    runFor(1000);
+    job.sink.encoderFails = true;
+    restartWorkers();
+    waitForError("injected failure");
+    cluster.expectedErrors.add("progress is absent");
+    deleteProgress.run();
+    repairSink(Repair.Action.RESET_SINK);
+    runFor(20_000);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    job.sink.encoderFails = false;
+    long lineCount = job.sink.lineCount;
+
+    restoreJob("job", savepoint);
+
+    waitUntil(() -> job.sink.lineCount > lineCount);
+  }
+
+  @Test
+  void refusesAStaleSavepointAfterAReset() {
+    assertStaleSavepointRefused(true, ProgressFault.NONE);
+  }
+
+  @Test
+  void refusesAStaleSavepointAfterAResetWithoutProgress() {
+    assertStaleSavepointRefused(true, ProgressFault.DELETED);
+  }
+
+  @Test
+  void refusesAStaleSavepointAfterAResetWithoutAClaim() {
+    assertStaleSavepointRefused(false, ProgressFault.NONE);
+  }
+
+  @Test
+  @ExpectedFailure("stale-savepoint-matches-sequence")
+  void refusesAStaleSavepointAfterTheStoreAndTheDestinationAreRestored() {
+    assertStaleSavepointRefused(true, ProgressFault.RESTORED);
+  }
+
+  /**
+   * After the backup is restored, the job publishes other chunks under the savepoint's unpublished
+   * sequences.
+   */
+  private void assertStaleSavepointRefused(boolean claimable, ProgressFault fault) {
+    inputScale = 4;
+    startJob(0, claimable);
+    job.sink.pipelineFilter = _ -> false;
+    // The backup's checkpoint then holds no chunk that the reset could repeat.
+    updateJob(Map.of(NO_OUTPUT_PARAMETER, "true"));
+    runFor(1000);
+    callLeader(leader -> leader.stopJob("job"));
+    Runnable restoreBackup = cluster.store.createBackup();
+    Runnable restoreProgress = job.sink.createBackup();
+    Runnable expectRepetition = job.outputs.getFirst().createBackup();
+    updateJob(Map.of());
+    runFor(1000);
+    job.sink.available = false;
+    runFor(20_000);
+    for (int count = 0; !claimable && count < 12; count++) {
+      restartWorkers();
+      runFor(1500);
+    }
+    MemoryStore savepoint = stopWithSavepoint();
+    if (fault == ProgressFault.DELETED) {
+      deleteProgress.run();
+    } else if (fault == ProgressFault.RESTORED) {
+      restoreProgress.run();
+    }
+    cluster.acceptsLostCommits = true;
+    cluster.expectedErrors.addAll(List.of("reset-sink", "a later job or attempt"));
+    cluster.nodes.keySet().forEach(id -> cluster.restartNode(id, 100));
+    restoreBackup.run();
+    job.source.clearAcknowledgments();
+    job.sink.available = true;
+    job.sink.acceptsReset = true;
+    runFor(5000);
+    expectRepetition.run();
+    var reset = new Repair(0, Repair.Action.RESET_SINK, "sink", null, null, null);
+    callLeader(leader -> leader.repairJob("job", reset));
+    updateJob(Map.of());
+    runFor(4000);
+    cancelJob("job");
+
+    assertRefused(savepoint, "--allow-repeated-output");
   }
 
   @Test

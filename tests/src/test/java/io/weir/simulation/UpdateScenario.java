@@ -134,6 +134,7 @@ final class UpdateScenario {
 
   boolean bounded;
   boolean sinksAnswerPlanning = true;
+  boolean sinksAcceptClaims = true;
   boolean hashConsistent = true;
   List<String> sinkConstraints = List.of();
   List<String> sinkFields = List.of();

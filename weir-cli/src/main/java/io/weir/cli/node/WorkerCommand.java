@@ -24,6 +24,7 @@ import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,6 +41,9 @@ import picocli.CommandLine.Option;
     })
 public final class WorkerCommand {
   private static final Duration STORE_CHECK_INTERVAL = Duration.ofSeconds(10);
+
+  /** Less than the 3 s after which {@code cluster stop} sends SIGKILL. */
+  private static final long SHUTDOWN_TIMEOUT_MILLIS = 2500;
 
   @Command(name = "run", description = "Run a worker.")
   void runWorker(
@@ -115,19 +119,31 @@ public final class WorkerCommand {
             options.dataDirectory, session.getMonitoredStore(), plan, diskCacheGib, scheduler);
     MemoryGuard.startGuard(plan, backend.getMemory(), scheduler);
     CrashReporter.installHandlers(network, options);
-    session.startSession(
+    var runtime =
         new WorkerRuntime(
             scheduler,
             network,
             session,
             backend,
             new JarJobLoader(store, options.dataDirectory.resolve("jars")),
-            plan.getBufferBytes()));
+            plan.getBufferBytes());
+    session.startSession(runtime);
 
-    Runtime.getRuntime().addShutdownHook(new Thread(network::close));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownWorker(runtime, network)));
     options.logStart("worker", address);
     try (directoryLock) {
       LogRotation.rotateUntilExit();
+    }
+  }
+
+  private static void shutDownWorker(WorkerRuntime runtime, NodeNetwork network) {
+    try {
+      runtime
+          .prepareShutdown()
+          .completeOnTimeout(null, SHUTDOWN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+          .join();
+    } finally {
+      network.close();
     }
   }
 

@@ -76,6 +76,11 @@ public final class StoreLayout {
     return getClaimObject(jobId, sinkId, shard, attempt) + "-reset";
   }
 
+  /** Returns the empty object that confirms all of a shard's publications in {@code attempt}. */
+  public static String getShutdownObject(String jobId, String sinkId, int shard, int attempt) {
+    return getClaimObject(jobId, sinkId, shard, attempt) + "-shutdown";
+  }
+
   /** Returns the empty object that confirms a checkpoint's output, up to {@code lastSequence}. */
   public static String getConfirmationObject(
       String jobId, String sinkId, int shard, long checkpointId, long lastSequence) {

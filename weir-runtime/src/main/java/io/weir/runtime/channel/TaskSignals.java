@@ -1,10 +1,14 @@
 package io.weir.runtime.channel;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
 /** Tells a task's loops when to return to the task between two records. */
 public final class TaskSignals {
   private int blockedChannelCount;
   private boolean draining;
   private volatile boolean urgent;
+  private Consumer<CompletableFuture<Void>> shutdownHandler = result -> result.complete(null);
 
   /** Returns true while some output channel has data that its credit does not cover. */
   public boolean isBlocked() {
@@ -36,6 +40,15 @@ public final class TaskSignals {
 
   public void setDraining(boolean draining) {
     this.draining = draining;
+  }
+
+  public void setShutdownHandler(Consumer<CompletableFuture<Void>> handler) {
+    shutdownHandler = handler;
+  }
+
+  /** Announces the worker's exit. {@code result} completes once the task is ready for it. */
+  public void signalShutdown(CompletableFuture<Void> result) {
+    shutdownHandler.accept(result);
   }
 
   void addBlockedChannels(int delta) {

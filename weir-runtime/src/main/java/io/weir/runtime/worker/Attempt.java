@@ -206,6 +206,20 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
     }
   }
 
+  /** Returns a result for each local sink shard. Thread-safe. */
+  List<CompletableFuture<Void>> prepareShutdown() {
+    var results = new ArrayList<CompletableFuture<Void>>();
+    slots.forEach(
+        (id, slot) -> {
+          if (getKind(id) == JobPlan.VertexKind.SINK) {
+            var result = new CompletableFuture<Void>();
+            results.add(result);
+            slot.actor.executeAction(_ -> slot.actor.getSignals().signalShutdown(result));
+          }
+        });
+    return results;
+  }
+
   /** Thread-safe. */
   AttemptReport createReport() {
     CheckpointRoot root = checkpointNode.getRoot();

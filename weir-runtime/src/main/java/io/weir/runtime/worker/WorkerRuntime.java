@@ -270,6 +270,17 @@ public final class WorkerRuntime implements JobHost {
     return listAttempts().stream().map(Attempt::createReport).toList();
   }
 
+  /**
+   * Ends the sinks' publications and records their confirmation, before the process exits. The
+   * result may never complete if a task or a destination fails.
+   */
+  public CompletableFuture<Void> prepareShutdown() {
+    return CompletableFuture.allOf(
+        listAttempts().stream()
+            .flatMap(attempt -> attempt.prepareShutdown().stream())
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
   private TransportScope prepareTransport(JobSpec job, String edgeName, String transport) {
     LogTransportProvider provider = services.logTransports().get(transport);
     try {

@@ -21,6 +21,10 @@ final class MetadataClaim extends DelegatingClaim {
   private final String jobId;
   private final long divertSequence;
   private final String checkedDigest;
+
+  /** The last chunk of the checkpoint that the attempt has restored. */
+  private final long baseSequence;
+
   private ProgressMetadata metadata = ProgressMetadata.EMPTY;
 
   /** The result of the first {@link #resolveSequence}, or -1. */
@@ -34,12 +38,14 @@ final class MetadataClaim extends DelegatingClaim {
       JobStorage storage,
       String jobId,
       long divertSequence,
-      String checkedDigest) {
+      String checkedDigest,
+      long baseSequence) {
     super(check);
     this.storage = storage;
     this.jobId = jobId;
     this.divertSequence = divertSequence;
     this.checkedDigest = checkedDigest;
+    this.baseSequence = baseSequence;
   }
 
   @Override
@@ -58,6 +64,10 @@ final class MetadataClaim extends DelegatingClaim {
     }
     if (publishedSequence < 0) {
       publishedSequence = sequence;
+      if (check.isReset()
+          && (progress == null || (check.isOwn(progress) && sequence > progress.sequence()))) {
+        metadata = metadata.addResetAfterLoss(check.ownership().resetCount(), baseSequence);
+      }
       if (!check.isReset()
           && check.minSequence() == 0
           && (current == null || !check.isOwn(current))) {

@@ -9,6 +9,7 @@ import io.weir.runtime.operator.sink.ShardOwnership.Status;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +19,25 @@ import org.jspecify.annotations.Nullable;
  * @param maxSequence the last chunk that may have been published
  * @param confirmedSequence the last chunk whose publication the destination has confirmed. It
  *     exceeds {@code minSequence} if that followed the job's last checkpoint, as at a stop.
+ * @param shutdownTest see {@link ShutdownMarker#coversProgress}
  */
 record ProgressCheck(
     ShardIdentity shard,
     ShardOwnership ownership,
     long minSequence,
     long maxSequence,
-    long confirmedSequence)
+    long confirmedSequence,
+    Predicate<SinkProgress> shutdownTest)
     implements ShardClaim {
+  ProgressCheck(
+      ShardIdentity shard,
+      ShardOwnership ownership,
+      long minSequence,
+      long maxSequence,
+      long confirmedSequence) {
+    this(shard, ownership, minSequence, maxSequence, confirmedSequence, _ -> false);
+  }
+
   @Override
   public long resolveSequence(@Nullable SinkProgress current, History history) throws IOException {
     if (current != null && isOwn(current) && current.attempt() > shard.attempt()) {
@@ -76,7 +88,8 @@ record ProgressCheck(
     return mayHoldChunk(progress)
         && !isPublicationConfirmed(progress)
         && progress.sequence()
-            <= findPredecessor(progress).map(Predecessor::lastSequence).orElse(maxSequence);
+            <= findPredecessor(progress).map(Predecessor::lastSequence).orElse(maxSequence)
+        && !shutdownTest.test(progress);
   }
 
   @Override
@@ -117,7 +130,8 @@ record ProgressCheck(
         ownership,
         minSequence,
         maxSequence,
-        confirmedSequence);
+        confirmedSequence,
+        shutdownTest);
   }
 
   /** Returns a check that only reads the progress under {@code name}. */
@@ -187,8 +201,8 @@ record ProgressCheck(
     Optional<Predecessor> predecessor = findPredecessor(stored);
     if (!allowsRepetition()
         && predecessor.isPresent()
-        && ProgressMetadata.decodeText(stored.metadata()).resetCount()
-            > predecessor.get().resetCount()) {
+        && ProgressMetadata.decodeText(stored.metadata())
+            .hasDiverged(predecessor.get().resetCount(), stored.sequence())) {
       throw createRepetitionError("the savepoint's job has continued after a later reset-sink");
     }
     SinkProgress progress = predecessor.map(job -> job.excludeLaterResets(stored)).orElse(stored);

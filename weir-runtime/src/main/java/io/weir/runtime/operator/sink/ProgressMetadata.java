@@ -12,11 +12,22 @@ import java.util.stream.Stream;
  * backup, or that of another cluster, lacks. Part of the stored format.
  *
  * @param checkedDigest that of the {@link CheckedChunks} that the writer publishes, or empty
- * @param resetCount the number of resets that have lowered the sequence
+ * @param resetCount the number of resets that have changed the sequence, or found no progress
  * @param replacedSequences the sequences before the latest of those resets, oldest first
+ * @param sharedSequence the last chunk that is known to be the same before and after the last
+ *     reset, or -1
  */
 record ProgressMetadata(
-    Diversion diversion, String checkedDigest, int resetCount, List<Long> replacedSequences) {
+    Diversion diversion,
+    String checkedDigest,
+    int resetCount,
+    List<Long> replacedSequences,
+    long sharedSequence) {
+  ProgressMetadata(
+      Diversion diversion, String checkedDigest, int resetCount, List<Long> replacedSequences) {
+    this(diversion, checkedDigest, resetCount, replacedSequences, -1);
+  }
+
   /**
    * The chunks that may lack diverted records: those up to {@code earlierSequence}, and those after
    * {@code startSequence} up to {@code lastSequence}.
@@ -49,6 +60,9 @@ record ProgressMetadata(
       new ProgressMetadata(new Diversion(0, 0, 0, 0), "", 0, List.of());
   private static final String FORMAT_VERSION = "1";
 
+  /** Ends with {@link #sharedSequence} instead of {@link #replacedSequences}. */
+  private static final String SHARED_SEQUENCE_VERSION = "2";
+
   /** Keeps the encoded form within 256 characters. */
   private static final int MAX_REPLACED_SEQUENCES = 6;
 
@@ -57,9 +71,15 @@ record ProgressMetadata(
       return EMPTY;
     }
     String[] fields = text.split(",", -1);
-    if (!fields[0].equals(FORMAT_VERSION)) {
+    boolean hasSharedSequence = fields[0].equals(SHARED_SEQUENCE_VERSION);
+    if (!hasSharedSequence && !fields[0].equals(FORMAT_VERSION)) {
       throw new IllegalStateException(
-          "the progress metadata has formatVersion=" + fields[0] + ", and not " + FORMAT_VERSION);
+          "the progress metadata has formatVersion="
+              + fields[0]
+              + ", and not "
+              + FORMAT_VERSION
+              + " or "
+              + SHARED_SEQUENCE_VERSION);
     }
     return new ProgressMetadata(
         new Diversion(
@@ -69,7 +89,8 @@ record ProgressMetadata(
             Long.parseLong(fields[4])),
         fields[5],
         Integer.parseInt(fields[6]),
-        Arrays.stream(fields).skip(7).map(Long::valueOf).toList());
+        hasSharedSequence ? List.of() : Arrays.stream(fields).skip(7).map(Long::valueOf).toList(),
+        hasSharedSequence ? Long.parseLong(fields[7]) : -1);
   }
 
   String encodeText() {
@@ -77,20 +98,21 @@ record ProgressMetadata(
         ? ""
         : Stream.<Object>concat(
                 Stream.of(
-                    FORMAT_VERSION,
+                    sharedSequence < 0 ? FORMAT_VERSION : SHARED_SEQUENCE_VERSION,
                     diversion.revision(),
                     diversion.earlierSequence(),
                     diversion.startSequence(),
                     diversion.lastSequence(),
                     checkedDigest,
                     resetCount),
-                replacedSequences.stream())
+                sharedSequence < 0 ? replacedSequences.stream() : Stream.of(sharedSequence))
             .map(Object::toString)
             .collect(Collectors.joining(","));
   }
 
   ProgressMetadata withDiversion(Diversion replacement) {
-    return new ProgressMetadata(replacement, checkedDigest, resetCount, replacedSequences);
+    return new ProgressMetadata(
+        replacement, checkedDigest, resetCount, replacedSequences, sharedSequence);
   }
 
   ProgressMetadata addReset(long replacedSequence) {
@@ -102,8 +124,28 @@ record ProgressMetadata(
     return new ProgressMetadata(diversion, checkedDigest, resetCount + 1, sequences);
   }
 
+  /**
+   * Adds a reset of progress that was absent or had gone back, from the given checkpoint's values.
+   */
+  ProgressMetadata addResetAfterLoss(int baseResetCount, long baseSequence) {
+    return new ProgressMetadata(
+        diversion,
+        checkedDigest,
+        Math.max(resetCount, baseResetCount) + 1,
+        List.of(),
+        baseSequence);
+  }
+
+  /**
+   * Returns true if chunk {@code sequence} may differ from that after {@code earlierResetCount}
+   * resets.
+   */
+  boolean hasDiverged(int earlierResetCount, long sequence) {
+    return resetCount - earlierResetCount > (sequence <= sharedSequence ? 1 : 0);
+  }
+
   ProgressMetadata withCheckedDigest(String digest) {
-    return new ProgressMetadata(diversion, digest, resetCount, replacedSequences);
+    return new ProgressMetadata(diversion, digest, resetCount, replacedSequences, sharedSequence);
   }
 
   /**

@@ -36,6 +36,7 @@ final class ShardClaimer {
   private final ConnectorContext context;
   private final JobStorage storage;
   private final String submissionId;
+  private final long baseSequence;
   private final FormerDestinations formerDestinations;
 
   /** False as long as this job has certainly opened no writer. */
@@ -51,6 +52,7 @@ final class ShardClaimer {
 
   ShardClaimer(OperatorContext operator, Sink<?> sink, ShardState state) {
     formerDestinations = state.formerDestinations();
+    baseSequence = state.getLastSequence();
     storage = operator.storage();
     Deployment deployment = operator.deployment();
     submissionId = deployment.job().getSubmissionId();
@@ -189,7 +191,8 @@ final class ShardClaimer {
         openWriter(
             check,
             each ->
-                new MetadataClaim(each, storage, context.jobId(), divertSequence, checkedDigest));
+                new MetadataClaim(
+                    each, storage, context.jobId(), divertSequence, checkedDigest, baseSequence));
     try {
       if (records != null) {
         records.recordRestore(context.jobId());

@@ -18,6 +18,7 @@ import io.weir.runtime.operator.OperatorException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ final class ShardPublisher {
   private final ShardIdentity shard;
   private final ShardClaimer claimer;
   private final PublicationLimit limit;
+  private final ShutdownMarker shutdownMarker;
   private final long divertSequence;
 
   /** The last restored chunk if the previous attempt has published all of them, and otherwise 0. */
@@ -96,6 +98,7 @@ final class ShardPublisher {
     limit = new PublicationLimit(context, state);
     divertSequence = state.divertSequence();
     restoredState = state;
+    shutdownMarker = new ShutdownMarker(context);
     claimer = new ShardClaimer(context, sink, state);
     mailbox = new Mailbox(context.scheduler()::executeBlocking);
   }
@@ -159,6 +162,19 @@ final class ShardPublisher {
    */
   void scheduleConfirmationRecord(long checkpointId, long lastSequence) {
     scheduleIfIdle(lastSequence, () -> recordConfirmation(checkpointId, lastSequence, () -> {}));
+  }
+
+  /** Writes the {@link ShutdownMarker}. No publication may be unconfirmed, or follow. */
+  void recordShutdown(CompletableFuture<Void> result) {
+    mailbox.execute(
+        () -> {
+          try {
+            shutdownMarker.writeMarker();
+          } catch (IOException | UncheckedIOException exception) {
+            LOGGER.warn("{} cannot record its shutdown: {}", shard, exception.toString());
+          }
+          result.complete(null);
+        });
   }
 
   /** Returns the last chunk that this attempt knows to be visible, or 0. */
@@ -368,7 +384,8 @@ final class ShardPublisher {
         ownership,
         publishedSequence,
         limit.applyLimit(attemptedSequence),
-        confirmedBaseSequence);
+        confirmedBaseSequence,
+        shutdownMarker::coversProgress);
   }
 
   private ShardClaimer.Claim claimShard() throws IOException {
@@ -386,6 +403,7 @@ final class ShardPublisher {
     }
     try {
       limit.removeLimit();
+      shutdownMarker.deleteOriginMarker();
     } catch (IOException | RuntimeException exception) {
       claim.writer().close();
       throw exception;

@@ -15,6 +15,7 @@ import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Stages one shard's output in checkpoints, and has it published after they commit. */
@@ -87,6 +88,10 @@ public final class SinkOperator implements Operator {
   private long publicationStartNanos;
   private Transfer published = Transfer.NONE;
   private @Nullable Runnable backlogListener;
+  private boolean shuttingDown;
+
+  /** The result of {@link #prepareShutdown}, until the committed output is visible. */
+  private @Nullable CompletableFuture<Void> pendingShutdown;
 
   /** Creates a shard whose records have headers only if they are {@code reordered} before it. */
   public SinkOperator(OperatorContext context, Sink<?> sink, boolean reordered) {
@@ -117,6 +122,7 @@ public final class SinkOperator implements Operator {
     Deployment.Base base = context.deployment().base();
     committedCheckpointId = base == null ? 0 : base.checkpointId();
     backlogBytes = staged.getByteCount();
+    context.signals().setShutdownHandler(this::prepareShutdown);
     claimDeferred =
         context.deployment().startsFromSavepoint()
             && !context.deployment().mode().isPublishing()
@@ -222,6 +228,9 @@ public final class SinkOperator implements Operator {
 
   @Override
   public void handleCommit(long checkpointId) {
+    if (shuttingDown) {
+      return;
+    }
     if (checkpointId >= conflictCheckpointId) {
       throw createConflictError();
     }
@@ -239,6 +248,10 @@ public final class SinkOperator implements Operator {
 
   /** Runs {@code listener} once all that has been committed so far is published and confirmed. */
   public void notifyWhenPublished(Runnable listener) {
+    if (shuttingDown) {
+      // committedSequence may lack a commit.
+      return;
+    }
     long sequence = committedSequence;
     long checkpointId = committedCheckpointId;
     backlogListener =
@@ -251,6 +264,21 @@ public final class SinkOperator implements Operator {
           }
         };
     backlogListener.run();
+  }
+
+  /**
+   * Leaves the output of later commits to the next attempt, and records a {@link ShutdownMarker}
+   * once the rest is confirmed. Completes {@code result} at once if the destination is failing or
+   * unclaimed.
+   */
+  private void prepareShutdown(CompletableFuture<Void> result) {
+    if (claimDeferred || getStallCause() != null) {
+      result.complete(null);
+      return;
+    }
+    shuttingDown = true;
+    pendingShutdown = result;
+    continueShutdown();
   }
 
   /** Returns the publications that have completed since the previous call. */
@@ -403,6 +431,19 @@ public final class SinkOperator implements Operator {
   private void runBacklogListener() {
     if (backlogListener != null) {
       backlogListener.run();
+    }
+    continueShutdown();
+  }
+
+  private void continueShutdown() {
+    if (pendingShutdown == null) {
+      return;
+    }
+    if (isVisible(committedSequence)) {
+      publisher.recordShutdown(pendingShutdown);
+      pendingShutdown = null;
+    } else {
+      requestConfirmation(committedSequence);
     }
   }
 

@@ -12,6 +12,11 @@ interface BlockParser<T> {
   /** Returns the byte count before the first record, not counting a byte order mark. */
   int getHeaderLength();
 
+  /** Returns the length of the file's start from whose rows the parser has inferred conventions. */
+  default int getSampleLength() {
+    return 0;
+  }
+
   /**
    * Returns true if the rows within {@link #getHeaderLength} are no title, and must be reported.
    */

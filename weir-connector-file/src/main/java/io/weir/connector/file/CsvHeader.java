@@ -251,15 +251,15 @@ record CsvHeader(
     return hasEqualCell || hasOnlyNames;
   }
 
-  /**
-   * Returns true if {@code row} is a further header with another delimiter, and the lines after it
-   * could pass as records of one cell.
-   */
+  /** Returns true if a line without the delimiter can pass as a record. */
+  boolean acceptsSingleCell() {
+    return IntStream.range(0, columns.size())
+        .noneMatch(index -> cellIndexes.get(index) > 0 && !columns.get(index).nullable());
+  }
+
+  /** Returns true if {@code row} is a further header at another delimiter. */
   boolean isDelimiterChangedBy(CsvRows.Row row, Block block) throws IOException {
-    if ((row.cells().length > 1 && !containsDelimiter(row.cells()[0]))
-        || columns.size() == 1
-        || IntStream.range(0, columns.size())
-            .anyMatch(index -> cellIndexes.get(index) > 0 && !columns.get(index).nullable())) {
+    if ((row.cells().length > 1 && !containsDelimiter(row.cells()[0])) || columns.size() == 1) {
       return false;
     }
     byte[] bytes = Arrays.copyOfRange(block.array(), row.start(), row.end());

@@ -23,6 +23,7 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   private final Decoder<T> jsonDecoder;
   private final CsvHeader header;
   private final int maxCellCount;
+  private final int sampleLength;
   private final boolean recordsAboveHeader;
   private final CellParser cellParser;
   private final List<String> fieldPrefixes;
@@ -35,6 +36,7 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
     this.jsonDecoder = Json.createDecoder(type, naming);
     this.header = header;
     List<CsvRows.Row> sampleRows = header.listSampleRows(head);
+    this.sampleLength = sampleRows.isEmpty() ? 0 : sampleRows.getLast().end();
     this.cellParser = cellParser.adaptToFile(header, sampleRows);
     this.headerProbes =
         header.columns().stream()
@@ -66,13 +68,19 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   }
 
   @Override
+  public int getSampleLength() {
+    return sampleLength;
+  }
+
+  @Override
   public int parseBlock(Block block, Collection<Row<T>> rows) throws IOException {
     CsvRows split = CsvRows.splitBlock(block, header.delimiter(), Integer.MAX_VALUE);
     for (CsvRows.Row row : split.getRows()) {
       CsvHeader further = findFurtherHeader(row);
       if ((further != null && header.isContradictedBy(further))
           || isIncompleteHeader(row)
-          || header.isDelimiterChangedBy(row, block)) {
+          || (header.isDelimiterChangedBy(row, block)
+              && (header.acceptsSingleCell() || !isRecord(row, maxCellCount)))) {
         if (row.start() > 0) {
           // The rows before it are emitted first.
           return row.start();

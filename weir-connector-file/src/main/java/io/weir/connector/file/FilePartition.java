@@ -11,11 +11,16 @@ import io.weir.api.io.MalformedRecordException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one file, a block at a time. Offsets are byte offsets. */
 final class FilePartition<T extends Record> implements Decoder<T> {
   final TextFile file;
+
+  /** If true, no later row affects how a row is decoded. */
+  boolean samplesOnlyPrefix;
+
   private final FileFormat<T> format;
   private final ContentValidator validator;
   private final BlockReader blockReader;
@@ -28,6 +33,7 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   private boolean headIncomplete;
 
   private long headerEndOffset;
+  private long sampleEndOffset;
   private long blockOffset;
   private long nextBlockOffset;
   private long sizeBytes = -1;
@@ -187,6 +193,9 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     }
     Block parsed =
         blockReader.parseRows(headGrew ? requireNonNull(parser) : opened, block, blockOffset, rows);
+    if (samplesOnlyPrefix && !rows.isEmpty() && blockOffset < sampleEndOffset) {
+      replaceSampleDecoders(parsed);
+    }
     // The new parser may have moved nextBlockOffset past an LF that completes the header's CR.
     nextBlockOffset = blockOffset + parsed.length();
     finished = parsed.last();
@@ -195,6 +204,28 @@ final class FilePartition<T extends Record> implements Decoder<T> {
       return true;
     }
     return blockReader.isSearching();
+  }
+
+  /** Gives each sampled row the decoder that it would have if the file ended after it. */
+  private void replaceSampleDecoders(Block block) throws IOException {
+    int textStart = file.findTextStart();
+    byte[] head = file.readBytes(textStart, (int) (sampleEndOffset - textStart));
+    for (int count = rows.size(); count > 0; count--) {
+      BlockParser.Row<T> row = rows.removeFirst();
+      var reparsed = new ArrayDeque<BlockParser.Row<T>>(1);
+      long endOffset = blockOffset + row.end() + 1;
+      if (blockOffset + row.start() >= headerEndOffset && endOffset <= sampleEndOffset) {
+        int end = (int) (endOffset - textStart);
+        byte[] line = Arrays.copyOfRange(head, (int) (blockOffset + row.start() - textStart), end);
+        format
+            .createParser(new Block(head, end, false))
+            .parseBlock(new Block(line, line.length, false), reparsed);
+      }
+      rows.addLast(
+          reparsed.isEmpty()
+              ? row
+              : new BlockParser.Row<>(row.start(), row.end(), reparsed.getFirst().decoder()));
+    }
   }
 
   private boolean validateTo(long offset) throws IOException {
@@ -217,6 +248,7 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     parser = format.createParser(head);
     headIncomplete = file.following && head.array().length < BLOCK_BYTES;
     headerEndOffset = (long) textStart + parser.getHeaderLength();
+    sampleEndOffset = (long) textStart + parser.getSampleLength();
     nextBlockOffset =
         Math.max(nextBlockOffset, parser.hasRecordsAboveHeader() ? textStart : headerEndOffset);
   }

@@ -269,6 +269,13 @@ class AmbiguousCsvTest {
   }
 
   @Test
+  void failsAtAFurtherHeaderWhoseRowsWouldBeSplitAtADecimalComma() {
+    assertThatThrownBy(
+            () -> readText("shop,total\nLondon,3.50\nshop;total\nBerlin;12,50\n", ShopTotal.class))
+        .hasMessageContainingAll("line=3", "a further header");
+  }
+
+  @Test
   void skipsATitleThatNamesTheOnlyMatchedColumn() throws IOException {
     assertThat(readText("Meter;;\nNo;Meter;Value\n1;M1;5\n", Device.class).listValues())
         .containsExactly(new Device("M1", null));

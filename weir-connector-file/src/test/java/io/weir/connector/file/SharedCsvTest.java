@@ -1,0 +1,63 @@
+package io.weir.connector.file;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.connector.SourceReader;
+import io.weir.testing.connector.RecordingOutput;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The copies of a followed file agree about each row, whenever they read it. */
+final class SharedCsvTest {
+  private static final List<String> ROW_SUFFIXES =
+      List.of("\t1.234\ta\n", "\t2,5\ta\r\n", "\t2.5\ta\t\n", "\t7\t\"a\nb\"\t\n\n");
+
+  record Sale(int id, double amount, @Nullable String note) {}
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 5})
+  void rejectsTheSameRowsInALaggingCopy(long seed, @TempDir Path directory) throws IOException {
+    var random = new Random(seed);
+    Path file = Files.writeString(directory.resolve("sales.csv"), "\ufeffid\tamount\tnote\n");
+    var prompt = new RecordingOutput<Sale>();
+    var lagging = new RecordingOutput<Sale>();
+    try (SourceReader<Sale> promptReader = openCopy(file);
+        SourceReader<Sale> laggingReader = openCopy(file)) {
+      for (int id = 0; id < 250; id++) {
+        Files.writeString(file, id + ROW_SUFFIXES.get(random.nextInt(ROW_SUFFIXES.size())), APPEND);
+        readToEnd(promptReader, prompt, Files.size(file));
+        if (random.nextInt(80) == 0) {
+          readToEnd(laggingReader, lagging, Files.size(file));
+        }
+      }
+      readToEnd(laggingReader, lagging, Files.size(file));
+    }
+
+    assertThat(prompt.entries).hasSize(250 - prompt.errors.size()).isEqualTo(lagging.entries);
+    assertThat(prompt.errors).isNotEmpty().isEqualTo(lagging.errors);
+  }
+
+  private static SourceReader<Sale> openCopy(Path file) {
+    SourceReader<Sale> reader =
+        FileSource.followFiles(file, FileFormat.ofCsv(Sale.class))
+            .createReader(TestFiles.CONTEXT, () -> {});
+    reader.requireRepeatableDecoding();
+    reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
+    return reader;
+  }
+
+  private static void readToEnd(
+      SourceReader<Sale> reader, RecordingOutput<Sale> output, long endOffset) throws IOException {
+    while (output.nextOffsets.getOrDefault(0, 0L) < endOffset) {
+      reader.pollRecords(output);
+    }
+  }
+}

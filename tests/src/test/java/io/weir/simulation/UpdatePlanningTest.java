@@ -45,7 +45,15 @@ final class UpdatePlanningTest {
 
   /** An empty {@code change} adds a field instead of a parameter. */
   @ParameterizedTest
-  @ValueSource(strings = {"kafka.bootstrap.servers=other", "url=jdbc:a://b", "password=other", ""})
+  @ValueSource(
+      strings = {
+        "bootstrap-servers=other:9092",
+        "output-brokers=a:1,b:2",
+        "kafka.bootstrap.servers=other",
+        "url=jdbc:a://b",
+        "password=other",
+        ""
+      })
   void needsTheAnswerOfAChangedSink(String change) {
     UpdateScenario scenario = createScenario(1);
     scenario.submitJob(Map.of());

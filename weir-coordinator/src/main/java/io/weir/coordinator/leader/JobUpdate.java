@@ -158,7 +158,7 @@ final class JobUpdate {
         && deployments.values().stream().allMatch(deployment -> deployment.plan().isDescribed());
   }
 
-  /** Returns the Kafka settings, the URLs and the secrets. */
+  /** Returns the Kafka settings, the addresses, the URLs and the secrets. */
   private static Map<String, String> selectConnectionParameters(JobSpec spec) {
     Map<String, String> masked = new SecretMask(spec.parameters()).maskParameters();
     return spec.parameters().entrySet().stream()
@@ -166,6 +166,7 @@ final class JobUpdate {
             parameter ->
                 parameter.getKey().startsWith("kafka.")
                     || parameter.getValue().contains("://")
+                    || parameter.getValue().matches(".*[^:]:[0-9]{1,5}\\s*")
                     || !parameter.getValue().equals(masked.get(parameter.getKey())))
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }

@@ -158,7 +158,7 @@ final class ResetStateTest {
     cluster.workerIds.forEach(id -> cluster.restartNode(id, 10));
     resetTime();
     long baseId = history.getCommittedId();
-    cluster.workerIds.forEach(id -> cluster.nodes.get(id).blockingDelayNanos = 2_000_000_000);
+    cluster.workerIds.forEach(id -> cluster.nodes.get(id).loadDelayMillis = 5_000);
     var _ = cluster.callLeader(leader -> leader.updateJob("job", spec -> spec));
     assertThat(queue.runUntil(60_000, () -> history.getCommittedId() > baseId)).isTrue();
     cluster.workerIds.forEach(id -> cluster.restartNode(id, 10));

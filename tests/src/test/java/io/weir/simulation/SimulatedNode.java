@@ -47,8 +47,8 @@ final class SimulatedNode implements Scheduler, Network {
   long clockOffsetMillis;
   boolean alive = true;
 
-  /** The usual limit of the delay before a blocking action. */
-  int blockingDelayNanos = 5_000_000;
+  /** The additional duration of each background load of a task's state. */
+  int loadDelayMillis;
 
   SimulatedNode(
       EventQueue queue,
@@ -113,7 +113,16 @@ final class SimulatedNode implements Scheduler, Network {
 
   @Override
   public void executeBlocking(Runnable action) {
-    scheduleAction(drawDelayNanos(blockingDelayNanos, 20, 200_000_000), action);
+    boolean delayed =
+        loadDelayMillis > 0
+            && StackWalker.getInstance()
+                .walk(
+                    frames ->
+                        frames.anyMatch(frame -> frame.getMethodName().equals("startLoading")));
+    scheduleAction(
+        drawDelayNanos(5_000_000, 20, 200_000_000)
+            + (delayed ? TimeUnit.MILLISECONDS.toNanos(loadDelayMillis) : 0),
+        action);
   }
 
   @Override

@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class JobSupervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobSupervisor.class);
   private static final long STALL_MILLIS = 3000;
+  private static final long LOAD_STALL_MILLIS = 10_000;
 
   /**
    * Workers stop within a heartbeat. What a paused one writes later is deleted at the next change
@@ -343,6 +344,12 @@ final class JobSupervisor {
       return taskStall;
     }
     if (!isStalled()) {
+      // A loading task takes part in checkpoints.
+      if (record.deployment().mode() == Deployment.Mode.PROCESS
+          && !deployer.isRunningOnAllMembers()
+          && migration.getAttemptMillis() > LOAD_STALL_MILLIS) {
+        return "some tasks still start or load their state, and emit nothing until then";
+      }
       String repeatedLoss =
           readHistory().findRepeatedLoss(context.services.scheduler().getEpochMillis());
       return repeatedLoss != null

@@ -1,0 +1,47 @@
+package io.weir.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.coordinator.leader.JobView;
+import io.weir.simulation.UpdateScenario.Counted;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A task that loads its state emits nothing, although the job's checkpoints commit. */
+final class LoadingStatusTest {
+  @SeededTest(seedCount = 3)
+  void reportsAStallDuringALongLoad(long seed, @TempDir Path directory) {
+    var scenario =
+        new UpdateScenario(
+            seed,
+            directory,
+            (_, graph) ->
+                graph.writeRows(
+                    graph.countItems(graph.getReadings(), "count"), "counts", Counted.class));
+    SimulatedCluster cluster = scenario.cluster;
+    scenario.submitJob(Map.of());
+    scenario.appendReading(0);
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    cluster.workerIds.forEach(id -> cluster.restartNode(id, 10));
+    scenario.advanceClock(2_000);
+    cluster.workerIds.forEach(id -> cluster.nodes.get(id).loadDelayMillis = 20_000);
+    scenario.appendReadingsContinuously(500);
+
+    assertThat(scenario.updateJob(Map.of())).isCompleted();
+    scenario.advanceClock(5_000);
+    assertThat(getView(scenario).stallCause()).isNull();
+    scenario.advanceClock(7_000);
+    assertThat(getView(scenario).stallCause()).contains("load their state");
+    scenario.waitUntil(() -> getView(scenario).running());
+    assertThat(getView(scenario).stallCause()).isNull();
+  }
+
+  private static JobView getView(UpdateScenario scenario) {
+    var result =
+        scenario.callLeader(leader -> CompletableFuture.completedFuture(leader.getJob("job")));
+    return (JobView) ((Optional<?>) result.join()).orElseThrow();
+  }
+}

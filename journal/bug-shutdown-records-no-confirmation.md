@@ -10,6 +10,6 @@ Once its records are removed, it cannot be told from a [partial commit](bug-part
 **Fix.** At SIGTERM each shard ignores further commits, publishes and confirms its committed output, and writes a `ShutdownMarker` to the store.
 The marker names the attempt, not a sequence, so it also covers a prepared transaction whose commit never reached the worker. It is read only if the sink cannot verify a publication.
 
-**Test.** `PublicationConfirmationTest.confirmsTheOutputAtAShutdown` and `recordsNoShutdownWithoutAConfirmation`. On real processes, 4 of 4 stops under load continued exactly after the output records were deleted.
+**Test.** `PublicationConfirmationTest.confirmsTheOutputAtAShutdown` and `recordsNoShutdownWithoutAConfirmation`. On real processes, 4 of 4 stops under load wrote the markers and continued exactly. That script also passes without the markers, so it does not reproduce the bug.
 
 **Cost.** One PUT per shard, and up to 2.5 s before a worker exits. A shutdown that cannot reach the destination or the store in that time counts as a crash.

@@ -7,4 +7,4 @@
   A changed Kafka setting, URL or secret also needs the answer, since its absence may then be a mistake in the update.
 - **Failed attempt.** The first fix covered only updates with the same JAR and parameters, so a defect could not be corrected during an outage.
 - **Tests.** `UpdatePlanningTest.updatesWithoutAnAnswerOfAnUnchangedSink` and `needsTheAnswerOfAChangedSink`.
-- **Cost.** The update first waits for the sink's timeout. A changed field type is then checked only when the destination is back.
+- **Cost.** The update first waits for the sink's timeout. [A changed field type](bug-update-ignores-table-check.md) needs the answer.

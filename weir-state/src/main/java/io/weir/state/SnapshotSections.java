@@ -19,6 +19,11 @@ public final class SnapshotSections {
   /** A section of a source task in an assembled checkpoint: an {@link InheritedAdjustments}. */
   public static final String INHERITED_ADJUSTMENTS = "inherited-offset-adjustments";
 
+  /** The section of a log time sorter, which is a {@link HeldRecords}. */
+  public static final String SORT_BUFFER = "log-time-order";
+
+  public static final List<String> INPUT_BUFFERS = List.of(REORDER_BUFFER, SORT_BUFFER);
+
   private static final byte FORMAT_VERSION = 1;
 
   /** The stored form of a buffer: the indexes of its blobs of records. */
@@ -81,8 +86,26 @@ public final class SnapshotSections {
 
   /** Returns true if the task's reorder buffer holds records. */
   public static boolean hasBufferedRecords(byte[] metadata) {
-    byte[] section = decodeSections(metadata).get(REORDER_BUFFER);
-    return section != null
-        && !Codecs.forType(HeldRecords.class).fromBytes(section).recordBlobs().isEmpty();
+    return !listBufferBlobs(metadata, REORDER_BUFFER).isEmpty();
+  }
+
+  /** Returns the indexes of the blobs of the task's buffer {@code sectionName}. */
+  public static List<Integer> listBufferBlobs(byte[] metadata, String sectionName) {
+    byte[] section = decodeSections(metadata).get(sectionName);
+    return section == null
+        ? List.of()
+        : Codecs.forType(HeldRecords.class).fromBytes(section).recordBlobs();
+  }
+
+  /**
+   * Returns {@code metadata} with a buffer {@code sectionName} that consists of {@code
+   * blobIndexes}.
+   */
+  public static byte[] replaceBufferBlobs(
+      byte[] metadata, String sectionName, List<Integer> blobIndexes) {
+    var sections = new LinkedHashMap<>(decodeSections(metadata));
+    sections.put(
+        sectionName, Codecs.forType(HeldRecords.class).toBytes(new HeldRecords(blobIndexes)));
+    return encodeSections(sections);
   }
 }

@@ -85,6 +85,14 @@ public interface Sink<T> {
     return List.of();
   }
 
+  /**
+   * Describes the types of the fields' values. An update that changes them is accepted only after a
+   * check of the destination. Performs no I/O.
+   */
+  default List<String> listFieldTypes() {
+    return List.of();
+  }
+
   /** Returns the names of the destination's fields that each record needs, without I/O. */
   default List<String> listFields() {
     return List.of();

@@ -134,6 +134,11 @@ public final class PostgresSink<T extends Record> implements ClaimableSink<T> {
   }
 
   @Override
+  public List<String> listFieldTypes() {
+    return FieldTypes.describeComponents(mapping.type());
+  }
+
+  @Override
   public List<String> fetchMissingFields(List<String> names) throws IOException {
     try (Session session = database.openSession()) {
       List<String> columnNames =

@@ -94,6 +94,25 @@ class UpsertTest {
   }
 
   @Test
+  void describesTheTypesOfNestedComponentsWithoutTheirClassNames() {
+    record Whole(long amount) {}
+    record Renamed(long amount) {}
+    record Fraction(double amount) {}
+    record WholeRow(List<Whole> items) {}
+    record RenamedRow(List<Renamed> items) {}
+    record FractionRow(List<Fraction> items) {}
+
+    assertThat(listFieldTypes(Whole.class)).isNotEqualTo(listFieldTypes(Fraction.class));
+    assertThat(listFieldTypes(WholeRow.class))
+        .isEqualTo(listFieldTypes(RenamedRow.class))
+        .isNotEqualTo(listFieldTypes(FractionRow.class));
+  }
+
+  private List<String> listFieldTypes(Class<? extends Record> type) {
+    return PostgresSink.ofAppend(server.getUrl(), "target", type).listFieldTypes();
+  }
+
+  @Test
   void declaresTheUniqueKeyThatOnlyAnUpsertNeeds() {
     assertThat(
             PostgresSink.ofUpsert(server.getUrl(), "target", TableTest.Reading.class, "meter")

@@ -41,7 +41,7 @@ final class SinkRouting {
   }
 
   /** Returns the sinks of both plans that use only their first shard in {@code plan} alone. */
-  private static List<String> listSinksLimitedIn(JobPlan plan, JobPlan other) {
+  static List<String> listSinksLimitedIn(JobPlan plan, JobPlan other) {
     return other.vertices().stream()
         .filter(vertex -> vertex.kind() == JobPlan.VertexKind.SINK)
         .map(JobPlan.Vertex::id)
@@ -91,7 +91,7 @@ final class SinkRouting {
     return plan.vertices().stream().map(JobPlan.Vertex::states).toList();
   }
 
-  private static JobPlan replaceRouting(JobPlan plan, List<String> sinkIds, Routing routing) {
+  static JobPlan replaceRouting(JobPlan plan, List<String> sinkIds, Routing routing) {
     List<JobPlan.Edge> edges =
         plan.edges().stream()
             .map(

@@ -72,7 +72,9 @@ final class StateTransfer {
         targets.stream()
             .flatMap(target -> UnstampedJoin.listJoins(plans, donors, target).stream())
             .toList();
-    if (switches.isEmpty() && unstampedJoins.isEmpty()) {
+    List<SinkBuffers> sinkBuffers = SinkBuffers.listAffectedBuffers(plans, donors, targets);
+    var mergedBases = new HashMap<String, Deployment.Base>();
+    if (sinkBuffers.isEmpty() && switches.isEmpty() && unstampedJoins.isEmpty()) {
       return assembleBases(targets);
     }
     return context
@@ -84,8 +86,21 @@ final class StateTransfer {
               for (UnstampedJoin join : unstampedJoins) {
                 join.checkWaitingRecords();
               }
+              for (SinkBuffers buffers : sinkBuffers) {
+                buffers.checkRecords();
+              }
+              for (SinkBuffers buffers : sinkBuffers) {
+                buffers
+                    .mergeShards(checkpointId)
+                    .ifPresent(base -> mergedBases.put(buffers.regionName(), base));
+              }
             })
         .thenComposeAsync(_ -> assembleBases(targets), context)
+        .<Map<String, Deployment.Base>>thenApply(
+            bases -> {
+              mergedBases.putAll(bases);
+              return mergedBases;
+            })
         .whenCompleteAsync((_, _) -> {}, context);
   }
 

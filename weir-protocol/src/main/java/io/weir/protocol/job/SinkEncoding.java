@@ -10,6 +10,9 @@ public final class SinkEncoding {
   /** The names of the destination's fields that the records have. */
   public static final String FIELDS = "sink-fields";
 
+  /** The types of the {@link #FIELDS}, if the sink describes them. */
+  public static final String FIELD_TYPES = "sink-field-types";
+
   /** What the sink requires of the destination besides its fields. */
   public static final String CONSTRAINTS = "sink-constraints";
 

@@ -14,6 +14,7 @@ import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.RuntimeParameters;
+import io.weir.protocol.job.SinkEncoding;
 import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.upgrade.BoundedPartitions;
@@ -291,7 +292,12 @@ public final class Planner {
       }
     }
     if (edge.consumer().operation() instanceof Operation.Write<?> write) {
-      return write.sink().fetchHashConsistency()
+      // The records that the first shard holds lack their hashes, so they cannot move to others.
+      boolean keepsFirstShard =
+          previousPlan != null
+              && SinkEncoding.usesFirstShard(previousPlan, edge.consumer().name())
+              && RetentionCatalog.holdsJoinedRecords(graph, edge.consumer());
+      return !keepsFirstShard && write.sink().fetchHashConsistency()
           ? JobPlan.Routing.SHARDED
           : JobPlan.Routing.FIRST_SHARD;
     }

@@ -75,7 +75,8 @@ public final class RetentionCatalog {
           rules.continueChunkHeaders(
               planned.id(), write.sink().createChunkBuilder(planned.partitionCount()).getHeader()));
       states.addAll(
-          SinkRules.createEntries(planned, write.sink(), holdsJoinedRecords(head), previous));
+          SinkRules.createEntries(
+              planned, write.sink(), holdsJoinedRecords(graph, head), previous));
     }
     planned.listOperatorIds().forEach(id -> states.addAll(inputs.createEntries(id)));
     if (sortedIds.contains(planned.id())) {
@@ -94,7 +95,7 @@ public final class RetentionCatalog {
   }
 
   /** A reorder buffer holds the records that follow one that waits in a temporal join. */
-  private boolean holdsJoinedRecords(Node sink) {
+  static boolean holdsJoinedRecords(PhysicalGraph graph, Node sink) {
     return (graph.needsReordering(sink) || graph.needsStampOrder(sink))
         && graph.getVertices().stream()
             .flatMap(vertex -> vertex.nodes().stream())

@@ -36,6 +36,7 @@ public final class SinkRules {
     return Stream.of(
             Retention.createEntry(SinkEncoding.HASH, hash),
             Retention.createEntry(SinkEncoding.FIELDS, sink.listFields()),
+            Retention.createEntry(SinkEncoding.FIELD_TYPES, sink.listFieldTypes()),
             Retention.createEntry(SinkEncoding.CONSTRAINTS, sink.listConstraints()),
             Retention.createEntry(
                 SinkEncoding.MISSING_FIELDS, fetchMissingFields(vertex.id(), sink, previous)))
@@ -49,9 +50,12 @@ public final class SinkRules {
    */
   public static boolean keepsSink(JobPlan.Vertex vertex, Sink<?> sink, JobPlan previous) {
     String id = vertex.id();
+    List<String> fieldTypes = Retention.listValues(previous, id, SinkEncoding.FIELD_TYPES);
     return new OperatorDescription.Sink(id, sink.getDestination(), sink.isKeyed())
             .equals(previous.findOperator(id))
         && describeHash(vertex, sink).equals(Retention.listValues(previous, id, SinkEncoding.HASH))
+        && (fieldTypes.isEmpty()
+            || Set.copyOf(fieldTypes).equals(Set.copyOf(sink.listFieldTypes())))
         && sink.listConstraints()
             .equals(Retention.listValues(previous, id, SinkEncoding.CONSTRAINTS))
         && Set.copyOf(sink.listFields())

@@ -108,6 +108,54 @@ public final class CheckpointAssembler {
                     task.keyedState()));
   }
 
+  /** Returns true if the reorder buffer or the sorter of an added task holds records. */
+  public boolean hasBufferedInput() {
+    return SnapshotSections.INPUT_BUFFERS.stream()
+        .anyMatch(
+            name ->
+                tasks.stream()
+                    .anyMatch(
+                        task ->
+                            !SnapshotSections.listBufferBlobs(task.metadata(), name).isEmpty()));
+  }
+
+  /** Moves the buffered input of the added vertex {@code vertexIndex} to its first task. */
+  public void mergeInputBuffers(int vertexIndex) {
+    SnapshotSections.INPUT_BUFFERS.forEach(name -> mergeBuffers(vertexIndex, name));
+  }
+
+  private void mergeBuffers(int vertexIndex, String sectionName) {
+    var movedBlobs =
+        tasks.stream()
+            .filter(task -> task.vertexIndex() == vertexIndex && task.taskIndex() > 0)
+            .flatMap(
+                task ->
+                    SnapshotSections.listBufferBlobs(task.metadata(), sectionName).stream()
+                        .map(task.blobs()::get))
+            .toList();
+    tasks.replaceAll(
+        task -> {
+          if (task.vertexIndex() != vertexIndex) {
+            return task;
+          }
+          var blobs = new ArrayList<>(task.blobs());
+          var blobIndexes = new ArrayList<Integer>();
+          if (task.taskIndex() == 0) {
+            blobIndexes.addAll(SnapshotSections.listBufferBlobs(task.metadata(), sectionName));
+            for (var blob : movedBlobs) {
+              blobIndexes.add(blobs.size());
+              blobs.add(blob);
+            }
+          }
+          return new CheckpointObject.TaskEntry(
+              vertexIndex,
+              task.taskIndex(),
+              SnapshotSections.replaceBufferBlobs(task.metadata(), sectionName, blobIndexes),
+              blobs,
+              task.keyedState());
+        });
+  }
+
   public void writeCheckpoint() throws IOException {
     byte[] index = CheckpointObject.INDEX_CODEC.toBytes(new CheckpointObject.Index(tasks));
     store.putObject(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.SinkEncoding;
 import io.weir.runtime.operator.ChunkHeaders;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
@@ -21,6 +22,7 @@ import io.weir.state.Blob;
 import io.weir.state.SnapshotSections;
 import io.weir.state.SnapshotSections.HeldRecords;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -124,7 +126,7 @@ public final class OrderedOperator implements Operator {
             rules
                 .resets()
                 .limitLogTimes(headers.markRecords(section.blobs().get(index).readBytes()));
-        restoreRecords(rules.stampRule().apply(records));
+        restoreRecords(rules.stampRule().apply(adaptShardKeys(context, records)));
       }
     }
     if (inputStamp == null) {
@@ -438,6 +440,19 @@ public final class OrderedOperator implements Operator {
         Math.min(
             Math.min(inputTime, getMinHeldLogTime()),
             released.hasNext() ? releasedLogTime : Times.END));
+  }
+
+  /** A sink that uses only its first shard orders all records under the key 0. */
+  static byte[] adaptShardKeys(OperatorContext context, byte[] records) {
+    if (!SinkEncoding.usesFirstShard(context.deployment().plan(), context.vertex().id())) {
+      return records;
+    }
+    byte[] adapted = records.clone();
+    for (int start = 0; start < adapted.length; start += Records.getLength(adapted, start)) {
+      int keyStart = Records.getKeyStart(start);
+      Arrays.fill(adapted, keyStart, keyStart + Records.getKeyLength(adapted, start), (byte) 0);
+    }
+    return adapted;
   }
 
   private void restoreRecords(byte[] records) {

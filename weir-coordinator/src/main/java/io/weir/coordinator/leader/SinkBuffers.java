@@ -1,0 +1,131 @@
+package io.weir.coordinator.leader;
+
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.Placement;
+import io.weir.protocol.job.Retention;
+import io.weir.protocol.job.RuntimeParameters;
+import io.weir.protocol.job.SinkEncoding;
+import io.weir.state.checkpoint.CheckpointAssembler;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * What the next plan of the region {@code regionName} implies for the encoded records in the
+ * reorder buffers and sorters of the donor's sinks. Those remain although all output is published.
+ *
+ * @param mergedSinkIds the sinks whose records must move to their first shard
+ * @param conflictBySinkId why a sink cannot take its records, if it has any
+ */
+record SinkBuffers(
+    String regionName,
+    StateTransfer.Donor donor,
+    List<String> mergedSinkIds,
+    Map<String, String> conflictBySinkId) {
+  static List<SinkBuffers> listAffectedBuffers(
+      RegionPlans plans, Map<String, StateTransfer.Donor> donors, List<JobChange> targets) {
+    var affected = new ArrayList<SinkBuffers>();
+    donors.forEach(
+        (name, donor) -> {
+          Deployment.Base base =
+              donor.base().withPlan(donor.base().plan().adoptDescriptions(plans.findPlan(name)));
+          var described =
+              new StateTransfer.Donor(donor.store(), donor.jobId(), base, donor.attemptBase());
+          for (JobChange target : targets) {
+            boolean transfers = plans.needsTransfer(target, targets);
+            if (transfers || name.equals(target.spec().region().name())) {
+              affected.add(comparePlans(described, target, transfers));
+            }
+          }
+        });
+    affected.removeIf(
+        buffers -> buffers.mergedSinkIds.isEmpty() && buffers.conflictBySinkId.isEmpty());
+    return affected;
+  }
+
+  /** Blocking. */
+  void checkRecords() throws IOException {
+    for (Map.Entry<String, String> conflict : conflictBySinkId.entrySet()) {
+      if (donor.readVertex(conflict.getKey()).hasBufferedInput()) {
+        throw new RefusalException(
+            "sink %s holds output that waits for earlier records, as behind a join, and cannot take it, since %s"
+                .formatted(conflict.getKey(), conflict.getValue()));
+      }
+    }
+  }
+
+  /** Writes and returns the base {@code checkpointId}, unless no record has to move. Blocking. */
+  Optional<Deployment.Base> mergeShards(long checkpointId) throws IOException {
+    boolean hasRecords = false;
+    for (String sinkId : mergedSinkIds) {
+      hasRecords |= donor.readVertex(sinkId).hasBufferedInput();
+    }
+    if (!hasRecords) {
+      return Optional.empty();
+    }
+    Deployment.Base base = donor.base();
+    var assembler = new CheckpointAssembler(donor.store(), donor.jobId(), checkpointId);
+    for (int index = 0; index < base.plan().vertices().size(); index++) {
+      assembler.addVertex(donor.store(), donor.jobId(), base, index);
+    }
+    mergedSinkIds.forEach(id -> assembler.mergeInputBuffers(base.plan().findVertex(id)));
+    assembler.writeCheckpoint();
+    return Optional.of(
+        new Deployment.Base(
+            checkpointId,
+            SinkRouting.replaceRouting(base.plan(), mergedSinkIds, JobPlan.Routing.FIRST_SHARD),
+            Placement.ofObjects(
+                base.plan().vertices().stream()
+                    .map(vertex -> Collections.nCopies(vertex.parallelism(), 0))
+                    .toList()),
+            base.savepoint(),
+            base.origin(),
+            false,
+            false,
+            base.unequalOffsets()));
+  }
+
+  private static SinkBuffers comparePlans(
+      StateTransfer.Donor donor, JobChange target, boolean transfers) {
+    Deployment.Base base = donor.base();
+    // JobChange keeps or checks the routing and the fields of any other base.
+    boolean drained = !base.unaligned() && !base.unpublished();
+    List<String> mergedSinkIds =
+        drained && !transfers
+            ? SinkRouting.listSinksLimitedIn(target.plan(), base.plan())
+            : List.of();
+    JobPlan merged =
+        SinkRouting.replaceRouting(base.plan(), mergedSinkIds, JobPlan.Routing.FIRST_SHARD);
+    var conflicts = new TreeMap<String, String>();
+    for (JobPlan.Vertex vertex : base.plan().vertices()) {
+      String id = vertex.id();
+      if (vertex.kind() != JobPlan.VertexKind.SINK || target.plan().findVertex(id) < 0) {
+        continue;
+      }
+      String conflict = drained ? SinkRouting.findConflict(target.plan(), merged, id) : null;
+      if (conflict != null) {
+        conflicts.put(id, conflict);
+      } else if (lacksHeader(base, target, id)) {
+        conflicts.put(
+            id,
+            "a savepoint of an earlier release does not name the columns of those rows: restore it with the columns that its job wrote and pass --allow-partial-results, then change them with job update");
+      }
+    }
+    return new SinkBuffers(target.spec().region().name(), donor, mergedSinkIds, conflicts);
+  }
+
+  /** The records of a sink that lists its fields name them, and need no header for that. */
+  private static boolean lacksHeader(Deployment.Base base, JobChange target, String sinkId) {
+    return base.savepoint()
+        && !Retention.hasEntries(base.plan())
+        && Retention.listValues(target.plan(), sinkId, SinkEncoding.FIELDS).isEmpty()
+        && Retention.listValues(target.plan(), sinkId, Retention.CHUNK_HEADERS).stream()
+            .anyMatch(header -> !header.isEmpty())
+        && !"true".equals(target.spec().parameters().get(RuntimeParameters.ALLOW_PARTIAL_RESULTS));
+  }
+}

@@ -218,7 +218,7 @@ final class FilePartition<T extends Record> implements Decoder<T> {
         int end = (int) (endOffset - textStart);
         byte[] line = Arrays.copyOfRange(head, (int) (blockOffset + row.start() - textStart), end);
         format
-            .createParser(new Block(head, end, false))
+            .createParser(new Block(head, end, true))
             .parseBlock(new Block(line, line.length, false), reparsed);
       }
       rows.addLast(

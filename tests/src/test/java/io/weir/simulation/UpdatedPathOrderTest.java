@@ -46,6 +46,23 @@ final class UpdatedPathOrderTest {
     scenario.checkReadings("rows");
   }
 
+  @SeededTest(seedCount = 2)
+  void releasesTheBufferOfASinkThatNoLongerReadsTheJoin(long seed) {
+    UpdateScenario scenario =
+        startJobWithHeldRecords(seed, "join", "broadcast", "bypass", "joined-sink");
+
+    assertThat(
+            scenario.updateJob(
+                createParameters("join", "broadcast", "bypass", "joined-sink", "only-bypass")))
+        .isCompleted();
+
+    scenario.waitUntil(() -> scenario.readRows("rows").size() >= 2);
+    scenario.releaseAllReadings();
+    scenario.waitUntil(() -> scenario.readRows("joined").size() >= 2);
+    assertThat(scenario.readColumn("rows", "id")).containsExactly(1, 3);
+    assertThat(scenario.readColumn("joined", "id")).containsExactly(0, 2);
+  }
+
   @SeededTest(seedCount = 40)
   void keepsTheOffsetOrderAcrossUpdatesAndKills(long seed) {
     var scenario = new UpdateScenario(seed, directory, UpdatedPathOrderTest::declareOperators);
@@ -147,7 +164,15 @@ final class UpdatedPathOrderTest {
           graph.isEnabled("broadcast")
               ? keyed.joinBroadcast(joinId, versions, Item.class, function)
               : keyed.joinTemporal(joinId, versions, Item.class, function);
-      items = hasBypass ? joined.union(items.filter(item -> item.id() % 2 != 0)) : joined;
+      if (graph.isEnabled("joined-sink")) {
+        graph.writeRows(joined, "joined", Item.class);
+      }
+      if (hasBypass) {
+        DataStream<Item> bypass = items.filter(item -> item.id() % 2 != 0);
+        items = graph.isEnabled("only-bypass") ? bypass : joined.union(bypass);
+      } else {
+        items = joined;
+      }
     }
     graph.writeRows(addFunctions(graph, items, "after"), "rows", Item.class);
   }

@@ -21,6 +21,7 @@ record BroadcastSwitch(StateTransfer.Donor donor, String joinId, String consumer
       JobPlan.Vertex consumer = target.vertices().get(edge.targetVertex());
       for (String id : producer.listOperatorIds()) {
         if (!id.equals(producer.id())
+            && readsJoin(consumer, producer)
             && stored.findStateVertex(id) >= 0
             && stored.findVertex(consumer.id()) >= 0
             && (stored.findVertex(id) >= 0 || hasReorderBuffer(stored, consumer.id()))
@@ -47,6 +48,15 @@ record BroadcastSwitch(StateTransfer.Donor donor, String joinId, String consumer
           "operator %s holds records that would overtake those in join %s without its reorder buffer: keep a keyed function between the two until the versions have passed those records, and then remove it with job update"
               .formatted(consumerId, joinId));
     }
+  }
+
+  /** An edge from the vertex of a broadcast join can also start before that join. */
+  private static boolean readsJoin(JobPlan.Vertex consumer, JobPlan.Vertex producer) {
+    List<String> inputs = Retention.findValues(consumer, Retention.INPUTS_PREFIX + consumer.id());
+    return inputs == null
+        || producer.listOperatorIds().stream()
+            .filter(id -> !id.equals(producer.id()))
+            .anyMatch(id -> inputs.stream().anyMatch(input -> input.startsWith(id + " ")));
   }
 
   /**

@@ -34,6 +34,7 @@ final class GroupMembership {
   private String memberId;
   private int memberEpoch = ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH;
   private boolean joined;
+  private boolean commitUnanswered;
 
   GroupMembership(String group, ConnectorContext context) {
     this.group = group;
@@ -91,7 +92,18 @@ final class GroupMembership {
     return true;
   }
 
+  /** Returns true if Kafka may still apply a commit of this member that got no response. */
+  boolean hasUnansweredCommit() {
+    return commitUnanswered;
+  }
+
+  /** Call it once Kafka has answered the last commit, or has removed this member. */
+  void markCommitResolved() {
+    commitUnanswered = false;
+  }
+
   OffsetCommitRequestData createCommit() {
+    commitUnanswered = joined;
     var commit = new OffsetCommitRequestData().setGroupId(group);
     return joined ? commit.setMemberId(memberId).setGenerationIdOrMemberEpoch(memberEpoch) : commit;
   }

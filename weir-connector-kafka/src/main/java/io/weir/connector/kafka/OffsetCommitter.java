@@ -221,6 +221,18 @@ final class OffsetCommitter {
     if (offsets.isEmpty()) {
       return;
     }
+    if (membership.hasUnansweredCommit()) {
+      // That commit must not overwrite this one. The next heartbeats join under a new id.
+      removeMember(
+          client,
+          membership.createOwnRemoval(),
+          () -> {
+            membership.markCommitResolved();
+            startCommit(client, followsRemoval);
+          });
+      lastAttemptNanos = System.nanoTime();
+      return;
+    }
     startStep(
         client,
         membership.createHeartbeat(),
@@ -342,7 +354,9 @@ final class OffsetCommitter {
           client,
           createCommitRequest(membership.createCommit(), topic, partitions),
           outcome -> {
-            checkCommit(outcome.getResponse(), topic);
+            OffsetCommitResponse response = outcome.getResponse();
+            membership.markCommitResolved();
+            checkCommit(response, topic);
             completeCommit(client, admitted);
           });
     }
@@ -393,16 +407,24 @@ final class OffsetCommitter {
       startCommit(client, true);
       return;
     }
-    startStep(
+    removeMember(
         client,
         membership.createRemoval(memberIds.getFirst()),
+        () -> removeMembers(client, memberIds.subList(1, memberIds.size())));
+  }
+
+  private void removeMember(
+      BrokerClient client, AbstractRequest.Builder<?> removal, Runnable nextStep) {
+    startStep(
+        client,
+        removal,
         outcome -> {
           short errorCode =
               outcome.<ConsumerGroupHeartbeatResponse>getResponse().data().errorCode();
           if (errorCode != Errors.UNKNOWN_MEMBER_ID.code()) {
-            BrokerClient.checkError(errorCode, "remove member=" + memberIds.getFirst());
+            BrokerClient.checkError(errorCode, "remove a member of group=" + group);
           }
-          removeMembers(client, memberIds.subList(1, memberIds.size()));
+          nextStep.run();
         });
   }
 

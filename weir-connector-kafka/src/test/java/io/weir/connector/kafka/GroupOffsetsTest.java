@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -92,6 +94,57 @@ final class GroupOffsetsTest {
       client.awaitResponses();
       paused.finishCommits(client);
       client.awaitResponses();
+    }
+
+    assertThat(fetchOffset(topic)).isEqualTo(50);
+  }
+
+  @Test
+  void keepsTheOffsetsAfterADelayedCommitOfTheSameAttempt() throws IOException {
+    TestKafka.waitUntil("the first commit", () -> commitOffset(2, 1, 5) == 5);
+    String group = "weir-" + topic;
+    var context = new ConnectorContext(topic, "id", 2, 2, "source", 1 << 20);
+    var admittedOffset = new AtomicLong();
+    OffsetCommitter.CommitGuard guard =
+        (_, _, offset) -> {
+          admittedOffset.set(offset);
+          return true;
+        };
+    var committer = new OffsetCommitter(topic, group, context, guard, Map::of);
+    committer.acknowledgeOffsets(Map.of(0, 10L));
+    // The connection closes after the start of the commit request, and before its response.
+    try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
+      while (admittedOffset.get() != 10) {
+        committer.commitIfDue(client);
+        client.pollResponses(100);
+      }
+    }
+    var member =
+        getResult(kafka.admin.describeConsumerGroups(List.of(group)).all())
+            .get(group)
+            .members()
+            .stream()
+            .filter(each -> each.consumerId().startsWith("weir-2-2-"))
+            .findFirst()
+            .orElseThrow();
+    var delayedCommit =
+        OffsetCommitter.createCommitRequest(
+            new OffsetCommitRequestData()
+                .setGroupId(group)
+                .setMemberId(member.consumerId())
+                .setGenerationIdOrMemberEpoch(member.memberEpoch().orElseThrow()),
+            topic,
+            List.of(
+                new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(10)));
+
+    committer.forgetCoordinator();
+    committer.acknowledgeOffsets(Map.of(0, 50L));
+    try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
+      while (fetchOffset(topic) != 50) {
+        committer.commitLatest(client);
+        client.awaitResponses();
+      }
+      client.sendRequest(client.findCoordinator(CoordinatorType.GROUP, group), delayedCommit);
     }
 
     assertThat(fetchOffset(topic)).isEqualTo(50);

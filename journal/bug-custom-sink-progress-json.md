@@ -8,6 +8,8 @@
 
 **Fix.** The component is nullable, and the constructor replaces null by "".
 
+The binary form of `SinkProgress` has changed too. A sink that follows the manual does not store it: the manual of 0.2.0 describes no way to obtain a binary codec.
+
 **Test.** `ProgressMetadataTest.decodesTheJsonProgressOfASinkFromRelease020`.
 
 **Cost.** None.

@@ -1,6 +1,7 @@
 package io.weir.simulation;
 
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,6 +30,11 @@ record ControlledSource<T>(Source<T> source, UpdateScenario scenario, String reg
   @Override
   public int fetchPartitionCount() throws IOException {
     return source.fetchPartitionCount();
+  }
+
+  @Override
+  public Optional<OffsetRange> fetchOffsetRange(int partition) {
+    return Optional.ofNullable(scenario.offsetRangeByRegion.get(regionName));
   }
 
   @Override

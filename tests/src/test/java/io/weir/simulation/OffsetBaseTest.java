@@ -4,6 +4,7 @@ import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.EventTime;
+import io.weir.api.connector.OffsetRange;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
 import io.weir.simulation.ScriptedLog.Item;
@@ -48,13 +49,58 @@ final class OffsetBaseTest {
     checkEqualRejects();
   }
 
-  @Test
-  @ExpectedFailure("unequal-offset-bases")
-  void rejectsTheSameRecordsAfterASavepointThatLacksTheRepairOfOneCopy() {
-    startJobWithRejects(0);
+  @SeededTest(seedCount = 3)
+  void rejectsTheSameRecordsAfterASavepointThatLacksTheRepairOfOneCopy(long seed) {
+    startJobWithRejects(seed);
     restoreWithPartialRepair(1);
 
     checkEqualRejects();
+  }
+
+  @SeededTest(seedCount = 3)
+  void rejectsTheSameRecordsAfterASavepointThatLacksTwoRepairs(long seed) {
+    startJobWithRejects(seed);
+    scenario.failingRegionName = "side";
+    assertThat(setPosition("readings", 1)).isCompleted();
+    restoreWithPartialRepair(1);
+    assertThat(setPosition("side/readings", 1)).isCompleted();
+
+    checkEqualRejects();
+  }
+
+  @SeededTest(seedCount = 3)
+  void rejectsTheSameRecordsAfterOneCopyHasRefusedARepairOfAllCopies(long seed) {
+    startJobWithRejects(seed);
+    scenario.cluster.expectedErrors.add("RepairException");
+    scenario.offsetRangeByRegion = Map.of("side", new OffsetRange(0, 0));
+    assertThat(setPosition("readings", 1)).isCompleted();
+    scenario.advanceClock(5000);
+
+    checkEqualRejects();
+  }
+
+  @Test
+  @ExpectedFailure("unequal-offset-bases")
+  void rejectsTheSameRecordsOfAPartitionThatIsAddedWhileARepairIsPending() {
+    startJobWithRejects(0);
+    var range = new OffsetRange(0, 0);
+    scenario.offsetRangeByRegion = Map.of("main", range, "side", range);
+    scenario.failingRegionName = "side";
+    var repair =
+        new Repair(0, Repair.Action.SET_POSITION, "readings", null, Repair.LATEST_OFFSET, null);
+    assertThat(scenario.callLeader(leader -> leader.repairJob("job", repair))).isCompleted();
+    scenario.advanceClock(5000);
+    scenario.readings.addPartition();
+    scenario.failingRegionName = "";
+    scenario.waitUntil(() -> scenario.readRows("second").size() == 2);
+    scenario.appendReading(2);
+    scenario.waitUntil(() -> countRows() == 6);
+
+    appendJumpAndLateReading(2);
+
+    scenario.waitUntil(() -> countRows() == 10);
+    assertThat(scenario.readColumn("second", "id"))
+        .containsExactlyInAnyOrderElementsOf(scenario.readColumn("first", "id"));
   }
 
   private void restoreWithPartialRepair(long offset) {
@@ -91,18 +137,25 @@ final class OffsetBaseTest {
     scenario.appendReading(0);
   }
 
-  private void checkEqualRejects() {
+  private int countRows() {
+    return scenario.readRows("first").size() + scenario.readRows("second").size();
+  }
+
+  private void appendJumpAndLateReading(int partition) {
     // The wall clock confirms this jump in one copy, so the next reading is late.
     scenario.pausedRegionName = "side";
     scenario.advanceClock(20_000);
-    scenario.appendReading(0);
+    scenario.appendReading(partition);
     scenario.advanceClock(3000);
     scenario.readings.clockOffsetMillis = -20_000;
-    scenario.appendReading(0);
+    scenario.appendReading(partition);
     scenario.pausedRegionName = "";
+  }
 
-    scenario.waitUntil(
-        () -> scenario.readRows("first").size() + scenario.readRows("second").size() == 6);
+  private void checkEqualRejects() {
+    appendJumpAndLateReading(0);
+
+    scenario.waitUntil(() -> countRows() == 6);
     assertThat(scenario.readColumn("first", "id")).containsExactlyInAnyOrder(0, 1, -1);
     assertThat(scenario.readColumn("second", "id")).containsExactlyInAnyOrder(0, 1, -1);
   }

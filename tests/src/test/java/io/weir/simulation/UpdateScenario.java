@@ -8,6 +8,7 @@ import io.weir.api.Graph;
 import io.weir.api.Job;
 import io.weir.api.Parameters;
 import io.weir.api.SourceStream;
+import io.weir.api.connector.OffsetRange;
 import io.weir.api.graph.Operation;
 import io.weir.api.state.ValueSpec;
 import io.weir.connector.file.FileFormat;
@@ -131,6 +132,9 @@ final class UpdateScenario {
 
   /** True if the readers answer a request for the partition count only in a poll. */
   boolean countsInPolls;
+
+  /** The offsets that the sources of a region report for each partition. */
+  Map<String, OffsetRange> offsetRangeByRegion = Map.of();
 
   boolean bounded;
   boolean sinksAnswerPlanning = true;

@@ -10,6 +10,7 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RegionRole;
+import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
 import java.util.ArrayList;
@@ -51,7 +52,8 @@ final class JobLauncher {
         () ->
             planJob(request, new RegionPlans(Map.of()))
                 .thenCompose(this::reserveId)
-                .thenCompose(planned -> addJob(planned, createRecords(planned, Map.of()))));
+                .thenCompose(
+                    planned -> addJob(planned, createRecords(planned, Map.of(), List.of()))));
   }
 
   CompletableFuture<PlannedJob> restoreJob(
@@ -141,7 +143,10 @@ final class JobLauncher {
               if (origin == null) {
                 return reserveId(planned)
                     .thenCompose(_ -> restore.importState(planned, linkPrefix))
-                    .thenCompose(bases -> addJob(planned, createRecords(planned, bases)));
+                    .thenCompose(
+                        bases ->
+                            addJob(
+                                planned, createRecords(planned, bases, restore.getBaseFloors())));
               }
               var history =
                   new RestoreHistory(source, context.services.store().getObjectStore(), planned);
@@ -156,7 +161,12 @@ final class JobLauncher {
                           .thenCompose(_ -> restore.importState(planned, linkPrefix))
                           .thenCompose(
                               bases ->
-                                  claimOutput(planned, bases, history, repetitionAllowed)
+                                  claimOutput(
+                                          planned,
+                                          bases,
+                                          restore.getBaseFloors(),
+                                          history,
+                                          repetitionAllowed)
                                       .thenCompose(records -> addJob(planned, records))));
             });
   }
@@ -165,6 +175,7 @@ final class JobLauncher {
   private CompletableFuture<List<JobRecord>> claimOutput(
       PlannedRegions planned,
       Map<String, Deployment.Base> bases,
+      List<Repair> repairs,
       RestoreHistory history,
       boolean repetitionAllowed) {
     return CompletableFuture.allOf(
@@ -177,7 +188,7 @@ final class JobLauncher {
                         planning.checkRestore(
                             region, requireNonNull(bases.get(region.spec().region().name()))))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenApplyAsync(_ -> createRecords(planned, bases), context)
+        .thenApplyAsync(_ -> createRecords(planned, bases, repairs), context)
         .thenCompose(
             records ->
                 context
@@ -259,17 +270,18 @@ final class JobLauncher {
    * that the base refers to.
    */
   private List<JobRecord> createRecords(
-      PlannedRegions planned, Map<String, Deployment.Base> bases) {
+      PlannedRegions planned, Map<String, Deployment.Base> bases, List<Repair> repairs) {
     var records = new ArrayList<JobRecord>();
     for (JobChange region : planned.listInPlacementOrder()) {
       Deployment.Base base = bases.get(region.spec().region().name());
-      records.add(
-          createFirstRecord(
-              context,
-              region,
-              records,
-              base,
-              base == null ? 1 : CheckpointIds.getAttempt(base.checkpointId()) + 1));
+      int attempt = base == null ? 1 : CheckpointIds.getAttempt(base.checkpointId()) + 1;
+      JobRecord record = createFirstRecord(context, region, records, base, attempt);
+      List<Repair> ownRepairs =
+          repairs.stream()
+              .filter(repair -> region.plan().findVertex(repair.getVertexId()) >= 0)
+              .map(repair -> repair.withId(attempt))
+              .toList();
+      records.add(record.withDeployment(record.deployment().withRepairs(ownRepairs)));
     }
     RecordSizes.checkGrowth(List.of(), records);
     records.sort(Comparator.comparing(JobRecord::getJobId));

@@ -8,6 +8,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.LimitRemovals;
+import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.SavepointLink;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ final class SavepointImport {
   private final List<String> codeDigests;
   private final Map<String, Deployment.Base> bases = new TreeMap<>();
   private final RegionPlans plans;
+  private List<Repair> baseFloors = List.of();
 
   SavepointImport(
       LeaderContext context,
@@ -45,6 +47,11 @@ final class SavepointImport {
 
   RegionPlans getPlans() {
     return plans;
+  }
+
+  /** Returns the {@link OffsetBaseFloors}, once {@link #importState} has completed. */
+  List<Repair> getBaseFloors() {
+    return baseFloors;
   }
 
   /** Refuses plans that would lose the savepoint's channel state, output or records. */
@@ -116,7 +123,15 @@ final class SavepointImport {
             donors,
             CheckpointIds.createAssembledId(attempt, 0));
     return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
-        .thenComposeAsync(_ -> transfer.transferState(planned.regions()), context)
+        .thenComposeAsync(
+            _ -> context.callStore(() -> OffsetBaseFloors.readFloors(donors.values(), planned)),
+            context)
+        .thenComposeAsync(
+            floors -> {
+              baseFloors = floors;
+              return transfer.transferState(planned.regions());
+            },
+            context)
         .thenApply(
             assembled -> {
               bases.putAll(assembled);

@@ -54,7 +54,10 @@ final class PositionRepairs {
     partitionCount = fetchPartitionCount(knownCount);
     for (Repair repair : repairs) {
       Integer partition = repair.partition();
-      if (partition != null && partition >= partitionCount && context.ownsPartition(partition)) {
+      if (partition != null
+          && partition >= partitionCount
+          && context.ownsPartition(partition)
+          && !repair.isBaseAdvance()) {
         throw new RepairException(repair, "the source has no partition=" + partition);
       }
     }
@@ -105,7 +108,7 @@ final class PositionRepairs {
                         ? repair.offset() != null
                             && (repair.offset() >= 0 || skipsBacklog(repair) || checksStart)
                         : repair.partition() >= knownCount
-                            && context.ownsPartition(repair.partition()));
+                            && (repair.isBaseFloor() || context.ownsPartition(repair.partition())));
     if ((source.isBounded() && !source.hasVariableEnd()) || !affectsAddedPartition) {
       return knownCount;
     }
@@ -172,10 +175,13 @@ final class PositionRepairs {
       return start;
     }
     long offsetBase = adjustment.offsetBase();
-    if (OrderedOffsets.canRewind(offsetBase, start.position().nextOffset())) {
-      offsetBase = OrderedOffsets.computeNextBase(offsetBase);
-    }
     long repairOffset = requireNonNull(repair.offset());
+    if (OrderedOffsets.canRewind(offsetBase, start.position().nextOffset())) {
+      offsetBase =
+          repair.isBaseFloor()
+              ? Math.max(offsetBase, repairOffset)
+              : OrderedOffsets.computeNextBase(offsetBase);
+    }
     return new PartitionStart(
         start.position(),
         start.logIdentity(),

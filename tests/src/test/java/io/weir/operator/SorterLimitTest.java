@@ -56,7 +56,7 @@ final class SorterLimitTest {
             context,
             consumer,
             TimeResets.NONE,
-            new LogTimeSorter.Options(false, false, false, false));
+            new LogTimeSorter.Options(false, false, false, false, false, false));
     var bytes = new ByteWriter();
     int start = Records.startRecord(bytes, context.record(), new byte[0], 0, 0);
     bytes.writeBytes(new byte[128 * 1024]);

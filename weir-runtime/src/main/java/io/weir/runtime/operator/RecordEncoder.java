@@ -13,6 +13,7 @@ import io.weir.protocol.job.JobPlan;
 import io.weir.runtime.plan.StateCatalog;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Records;
+import io.weir.runtime.record.ResultPath;
 import io.weir.state.KeyHash;
 import io.weir.state.StateKey;
 import java.util.function.Function;
@@ -96,10 +97,17 @@ public final class RecordEncoder {
     if (value != null) {
       valueCodec.writeValue(value, output);
     }
+    ResultPath path = record.getResultPath();
+    if (!path.isEmpty()) {
+      path.writeTo(output);
+    }
     if (stamped) {
       Records.finishStampedRecord(output, start, record.getStamp());
     } else {
       Records.finishRecord(output, start);
+    }
+    if (!path.isEmpty()) {
+      Records.markResultPath(output.getArray(), start);
     }
   }
 }

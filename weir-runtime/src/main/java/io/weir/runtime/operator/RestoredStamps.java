@@ -12,6 +12,7 @@ import io.weir.runtime.plan.VersionOrder;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Stamp;
+import io.weir.runtime.record.Times;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -65,12 +66,14 @@ public final class RestoredStamps {
       Stamp stamp =
           Stamp.createProvisional(
               LOG_TIME_TICK,
-              Records.getLogTime(records, start),
+              Records.isAggregationResult(records, start)
+                  ? Times.UNKNOWN
+                  : Records.getLogTime(records, start),
               origin == Origins.NONE ? Long.MAX_VALUE : origin,
               Records.getInputOffset(records, start),
               former.getRound(),
               former.getTick());
-      copyWithStamp(records, start, stamp, output);
+      Records.copyWithStamp(records, start, stamp, output);
     }
     return output.toByteArray();
   }
@@ -81,7 +84,7 @@ public final class RestoredStamps {
    */
   public static byte[] stampByOffset(byte[] array, int start) {
     var output = new ByteWriter();
-    copyWithStamp(
+    Records.copyWithStamp(
         array,
         start,
         Stamp.createProvisional(OFFSET_TICK, Records.getOffset(array, start)),
@@ -109,12 +112,6 @@ public final class RestoredStamps {
                     && !VersionOrder.findSortedOperators(graph).contains(vertex.id()));
   }
 
-  private static void copyWithStamp(byte[] array, int start, Stamp stamp, ByteWriter output) {
-    int copyStart = output.getPosition();
-    Records.copyWithoutStamp(array, start, output);
-    Records.finishStampedRecord(output, copyStart, stamp);
-  }
-
   /**
    * An assembled checkpoint can have the stamps of several regions. This orders the records that no
    * stateful operator has emitted by their offsets, in a round between the rounds of those regions
@@ -136,7 +133,7 @@ public final class RestoredStamps {
           || (stamp.isNone() ? !includeUnstamped : stamp.isChild())) {
         Records.copyRecord(records, start, output);
       } else {
-        copyWithStamp(
+        Records.copyWithStamp(
             records,
             start,
             new Stamp(base.checkpointId(), Records.getOffset(records, start)),

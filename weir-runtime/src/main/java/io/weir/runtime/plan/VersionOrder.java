@@ -86,6 +86,26 @@ public final class VersionOrder {
             .anyMatch(upstream -> upstream.index() == node.index());
   }
 
+  /**
+   * Returns true if the results of one record of {@code node} can reach a join's versions or a
+   * sorted function on different channels.
+   */
+  public static boolean needsResultPaths(PhysicalGraph graph, Node node) {
+    Set<String> sortedNames = findSortedOperators(graph);
+    return graph.getEdges().stream()
+        .filter(
+            edge ->
+                carriesVersions(edge)
+                    || (PhysicalGraph.isStatefulProcess(edge.consumer())
+                        && sortedNames.contains(edge.consumer().name())))
+        .filter(
+            edge ->
+                graph.getInputProperties(edge.consumer(), edge.input().port()).order()
+                    == StreamProperties.Order.MULTIPLE_PATHS)
+        .flatMap(edge -> listOperatorsBefore(edge.consumer(), edge.input().port()).stream())
+        .anyMatch(upstream -> upstream.index() == node.index());
+  }
+
   static void checkEdges(PhysicalGraph graph) {
     for (PhysicalGraph.Edge edge : graph.getEdges()) {
       Node producer = graph.getVertices().get(edge.sourceVertex()).head();

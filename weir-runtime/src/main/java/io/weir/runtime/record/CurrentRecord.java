@@ -21,6 +21,7 @@ public class CurrentRecord implements RecordContext {
   public long logTime;
 
   private Stamp stamp = Stamp.NONE;
+  private ResultPath resultPath = ResultPath.EMPTY;
 
   public CurrentRecord(int taskIndex) {
     this.taskIndex = taskIndex;
@@ -32,6 +33,7 @@ public class CurrentRecord implements RecordContext {
     timestamp = other.timestamp;
     logTime = other.logTime;
     setStamp(other.stamp);
+    setResultPath(other.resultPath);
   }
 
   /** Describes a result of a window or a timer. Its log time precedes the end of the input. */
@@ -41,6 +43,7 @@ public class CurrentRecord implements RecordContext {
     this.timestamp = timestamp;
     this.logTime = Math.min(logTime, Times.END - 1);
     setStamp(Stamp.NONE);
+    setResultPath(ResultPath.EMPTY);
   }
 
   public final Stamp getStamp() {
@@ -52,6 +55,18 @@ public class CurrentRecord implements RecordContext {
   public final void setStamp(Stamp newStamp) {
     if (stamp != newStamp) {
       stamp = newStamp;
+    }
+  }
+
+  public final ResultPath getResultPath() {
+    return resultPath;
+  }
+
+  /** Avoids the write barrier like {@link #setStamp}. */
+  @SuppressWarnings("ReferenceEquality")
+  public final void setResultPath(ResultPath newPath) {
+    if (resultPath != newPath) {
+      resultPath = newPath;
     }
   }
 

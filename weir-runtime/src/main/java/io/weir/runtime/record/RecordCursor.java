@@ -123,8 +123,7 @@ public final class RecordCursor {
   /** Returns a reader of the current value, valid until the next call. */
   public ByteReader getValue() {
     int valueStart = Records.getKeyStart(start) + Records.getKeyLength(array, start);
-    int stampLength = Records.hasStamp(array, start) ? Stamp.getLengthBefore(array, position) : 0;
-    return value.wrapRange(array, valueStart, position - stampLength - valueStart);
+    return value.wrapRange(array, valueStart, Records.getValueEnd(array, start) - valueStart);
   }
 
   /** Appends the current record to {@code output}. */

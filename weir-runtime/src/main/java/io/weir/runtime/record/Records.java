@@ -1,5 +1,6 @@
 package io.weir.runtime.record;
 
+import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import io.weir.state.KeyHash;
@@ -9,10 +10,11 @@ import io.weir.state.KeyHash;
  *
  * <pre>
  * int length (of the whole record), int origin, long offset, long timestamp, long logTime,
- * unsigned short keyLength, key, value, optional stamp
+ * unsigned short keyLength, key, value, optional result path, optional stamp
  * </pre>
  *
- * <p>The sign bit of the length is set if the record ends with a {@link Stamp}.
+ * <p>The sign bit of the length is set if the record ends with a {@link Stamp}, and the next bit if
+ * it has a {@link ResultPath}.
  */
 public final class Records {
   public static final int MAX_KEY_BYTES = 32 * 1024;
@@ -21,6 +23,7 @@ public final class Records {
   public static final int CHUNK_PREFIX = 0;
 
   private static final int STAMP_FLAG = Integer.MIN_VALUE;
+  private static final int PATH_FLAG = 1 << 30;
   private static final int ORIGIN = 4;
   private static final int OFFSET = 8;
   private static final int TIMESTAMP = 16;
@@ -69,6 +72,11 @@ public final class Records {
     Bytes.putInt(output.getArray(), start, (output.getPosition() - start) | STAMP_FLAG);
   }
 
+  /** Declares that the value of a finished record is followed by a {@link ResultPath}. */
+  public static void markResultPath(byte[] array, int start) {
+    Bytes.putInt(array, start, Bytes.getInt(array, start) | PATH_FLAG);
+  }
+
   /** Appends a bare record whose value is {@code recordCount} and a sink's {@code chunk}. */
   public static void writeChunk(ByteWriter output, int recordCount, byte[] chunk) {
     int start = startBareRecord(output);
@@ -82,11 +90,22 @@ public final class Records {
   }
 
   public static void copyWithoutStamp(byte[] array, int start, ByteWriter output) {
-    int length = getLength(array, start);
-    int stampLength = hasStamp(array, start) ? Stamp.getLengthBefore(array, start + length) : 0;
     int copyStart = output.getPosition();
-    output.writeBytes(array, start, length - stampLength);
+    output.writeBytes(array, start, getStampStart(array, start) - start);
     finishRecord(output, copyStart);
+    if (hasResultPath(array, start)) {
+      markResultPath(output.getArray(), copyStart);
+    }
+  }
+
+  /** Appends a copy of the record that has {@code stamp} in place of its own. */
+  public static void copyWithStamp(byte[] array, int start, Stamp stamp, ByteWriter output) {
+    int copyStart = output.getPosition();
+    copyWithoutStamp(array, start, output);
+    finishStampedRecord(output, copyStart, stamp);
+    if (hasResultPath(array, start)) {
+      markResultPath(output.getArray(), copyStart);
+    }
   }
 
   /** Returns a copy of {@code records} without stamps. */
@@ -104,10 +123,11 @@ public final class Records {
     record.timestamp = getTimestamp(array, start);
     record.logTime = getLogTime(array, start);
     record.setStamp(getStamp(array, start));
+    record.setResultPath(getResultPath(array, start));
   }
 
   public static int getLength(byte[] array, int start) {
-    return Bytes.getInt(array, start) & ~STAMP_FLAG;
+    return Bytes.getInt(array, start) & ~(STAMP_FLAG | PATH_FLAG);
   }
 
   public static boolean hasStamp(byte[] array, int start) {
@@ -127,6 +147,39 @@ public final class Records {
     return hasStamp(array, start)
         ? Stamp.readBefore(array, start + getLength(array, start))
         : Stamp.NONE;
+  }
+
+  public static ResultPath getResultPath(byte[] array, int start) {
+    if (!hasResultPath(array, start)) {
+      return ResultPath.EMPTY;
+    }
+    int pathStart = getValueEnd(array, start);
+    return ResultPath.readFrom(
+        new ByteReader().wrapRange(array, pathStart, getStampStart(array, start) - pathStart));
+  }
+
+  static int getValueEnd(byte[] array, int start) {
+    int end = getStampStart(array, start);
+    return hasResultPath(array, start) ? end - ResultPath.getLengthBefore(array, end) : end;
+  }
+
+  private static boolean hasResultPath(byte[] array, int start) {
+    return (Bytes.getInt(array, start) & PATH_FLAG) != 0;
+  }
+
+  /** Returns the end of a record without a stamp. */
+  private static int getStampStart(byte[] array, int start) {
+    int end = start + getLength(array, start);
+    return hasStamp(array, start) ? end - Stamp.getLengthBefore(array, end) : end;
+  }
+
+  /** Returns true if the record has the stamp of a window or an interval join. */
+  public static boolean isAggregationResult(byte[] array, int start) {
+    if (getOrigin(array, start) != Origins.NONE) {
+      return false;
+    }
+    Stamp stamp = getStamp(array, start);
+    return !stamp.isNone() && !stamp.isChild();
   }
 
   public static int getOrigin(byte[] array, int start) {

@@ -41,7 +41,12 @@ public final class Stamp implements Comparable<Stamp> {
 
   /** Returns a key for sorting by the three values, which is no position in the order of stamps. */
   public static Stamp createSortKey(long first, long second, long third) {
-    return new Stamp(first, second, new long[] {third});
+    return createSortKey(first, second, third, ResultPath.EMPTY);
+  }
+
+  /** Returns a sort key in which {@code path} breaks the ties of the three values. */
+  public static Stamp createSortKey(long first, long second, long third, ResultPath path) {
+    return new Stamp(first, second, path.prependElement(third));
   }
 
   /**

@@ -79,6 +79,7 @@ final class OperatorChain {
 
   private final Emitter.Targets headTargets;
   private final @Nullable Stamper stamper;
+  private final ResultSequencer sequencer;
   private final boolean sorted;
   private @Nullable VersionPositions versionPositions;
 
@@ -92,9 +93,10 @@ final class OperatorChain {
     this.store = setup.store();
     sorted = VersionOrder.needsLogTimeOrder(setup.graph(), setup.vertexIndex());
     stamper = createStamper();
+    sequencer = new ResultSequencer(setup.context());
     Emitter.Targets targets = createTargets(vertex.head(), 1);
     if (VersionOrder.needsSequenceNumbers(setup.graph(), vertex.head())) {
-      targets = targets.wrapConsumers(new ResultSequencer(setup.context())::wrapConsumer);
+      targets = targets.wrapConsumers(sequencer::wrapConsumer);
     }
     headTargets = stamper == null ? targets : stamper.wrapTargets(targets);
     boolean loading = store == null && setup.context().vertex().kind() == JobPlan.VertexKind.KEYED;
@@ -146,7 +148,7 @@ final class OperatorChain {
     }
     // The consumers of a sorted function need its stamps only to break ties of the log time.
     if (!setup.graph().receivesStamps(head) || (sorted && PhysicalGraph.isStatefulProcess(head))) {
-      return new ClockStamper(setup.context());
+      return new ClockStamper(setup.context(), PhysicalGraph.isStatefulProcess(head));
     }
     return PhysicalGraph.isStatefulProcess(head)
         ? new InputStamper(
@@ -176,7 +178,12 @@ final class OperatorChain {
                   receivesUpdates,
                   !setup.graph().getInputProperties(head, 0).needsReordering(),
                   PhysicalGraph.hasTimers(head),
-                  sink != null && !needsOffsetOrder));
+                  sink != null && !needsOffsetOrder,
+                  sink != null,
+                  setup.graph().getInputProperties(head, 0).order()
+                          == StreamProperties.Order.MULTIPLE_PATHS
+                      && VersionOrder.listFunctionsBefore(head).stream()
+                          .noneMatch(PhysicalGraph::hasTimers)));
     }
     var rules =
         new OrderedOperator.Rules(
@@ -309,15 +316,47 @@ final class OperatorChain {
         .forEach(
             index ->
                 connect.accept(
-                    edges.get(index).input(), () -> createEdgeInput(index, operatorCount)));
+                    edges.get(index).input(),
+                    () ->
+                        numberUnionBranch(
+                            edges.get(index), createEdgeInput(index, operatorCount))));
     var sideOutputs = new HashMap<OutputTag<?>, Consumer<Object>>();
     consumers.forEach(
         (tag, list) ->
             tag.ifPresent(present -> sideOutputs.put(present, Stages.combineConsumers(list))));
-    return new Emitter.Targets(
-        producer.name(),
-        Stages.combineConsumers(consumers.getOrDefault(Optional.empty(), List.of())),
-        sideOutputs);
+    return numberResults(
+        producer,
+        new Emitter.Targets(
+            producer.name(),
+            Stages.combineConsumers(consumers.getOrDefault(Optional.empty(), List.of())),
+            sideOutputs));
+  }
+
+  private Emitter.Targets numberResults(Node producer, Emitter.Targets targets) {
+    if (!VersionOrder.needsResultPaths(setup.graph(), producer)) {
+      return targets;
+    }
+    return switch (producer.operation()) {
+      case Operation.FlatMap<?, ?> _ -> targets.wrapConsumers(sequencer::advancePaths);
+      case Operation.Stateless _ -> targets;
+      default -> targets.wrapConsumers(consumer -> sequencer.extendPaths(producer, consumer));
+    };
+  }
+
+  /** A union of this task's streams gives its consumer several results of one record. */
+  private Consumer<Object> numberUnionBranch(PhysicalGraph.Edge edge, Consumer<Object> input) {
+    long branchCount =
+        setup.graph().getEdges().stream()
+            .filter(
+                other ->
+                    other.sourceVertex() == edge.sourceVertex()
+                        && other.targetVertex() == edge.targetVertex()
+                        && other.input().port() == edge.input().port())
+            .count();
+    return branchCount > 1
+            && VersionOrder.needsResultPaths(setup.graph(), edge.input().output().node())
+        ? sequencer.advancePaths(input)
+        : input;
   }
 
   private Consumer<Object> createFusedConsumer(Node node, int operatorCount) {

@@ -3,6 +3,7 @@ package io.weir.runtime.operator.join;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
+import io.weir.runtime.record.ResultPath;
 import java.util.Arrays;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +15,15 @@ final class Version {
   /** Takes the origin's position in the stored form of a reference. No origin has this value. */
   private static final int REFERENCE_TAG = Integer.MIN_VALUE;
 
+  /** Precedes a result path, which the origin or {@link #REFERENCE_TAG} follows. */
+  private static final int PATH_TAG = Integer.MIN_VALUE + 1;
+
   private static final byte[] NO_BYTES = {};
 
   final long logTime;
   final int origin;
   final long offset;
+  final ResultPath path;
   private final byte[] encodedValue;
 
   /** The length of a value that is stored outside the segment, or 0. */
@@ -28,20 +33,31 @@ final class Version {
 
   /** Copies the remaining bytes of {@code input} as the value. */
   Version(long logTime, int origin, long offset, ByteReader input) {
+    this(logTime, origin, offset, ResultPath.EMPTY, input);
+  }
+
+  Version(long logTime, int origin, long offset, ResultPath path, ByteReader input) {
     this(
         logTime,
         origin,
         offset,
+        path,
         Arrays.copyOfRange(
             input.getArray(), input.getPosition(), input.getPosition() + input.getRemaining()),
         0);
   }
 
   private Version(
-      long logTime, int origin, long offset, byte[] encodedValue, int referencedLength) {
+      long logTime,
+      int origin,
+      long offset,
+      ResultPath path,
+      byte[] encodedValue,
+      int referencedLength) {
     this.logTime = logTime;
     this.origin = origin;
     this.offset = offset;
+    this.path = path;
     this.encodedValue = encodedValue;
     this.referencedLength = referencedLength;
   }
@@ -49,15 +65,25 @@ final class Version {
   static Version readFrom(ByteReader element) {
     long logTime = element.readLong();
     int origin = element.readInt();
+    ResultPath path = ResultPath.EMPTY;
+    if (origin == PATH_TAG) {
+      path = ResultPath.readFrom(element);
+      origin = element.readInt();
+    }
     if (origin != REFERENCE_TAG) {
-      return new Version(logTime, origin, element.readLong(), element);
+      return new Version(logTime, origin, element.readLong(), path, element);
     }
     int referencedLength = element.readInt();
-    return new Version(logTime, element.readInt(), element.readLong(), NO_BYTES, referencedLength);
+    return new Version(
+        logTime, element.readInt(), element.readLong(), path, NO_BYTES, referencedLength);
   }
 
   void writeTo(ByteWriter element) {
     element.writeLong(logTime);
+    if (!path.isEmpty()) {
+      element.writeInt(PATH_TAG);
+      path.writeTo(element);
+    }
     if (isReference()) {
       element.writeInt(REFERENCE_TAG);
       element.writeInt(referencedLength);
@@ -69,11 +95,16 @@ final class Version {
 
   /** This version must not be a reference. */
   Version withLogTime(long time) {
-    return new Version(time, origin, offset, new ByteReader(encodedValue));
+    return new Version(time, origin, offset, path, new ByteReader(encodedValue));
   }
 
   Version toReference() {
-    return new Version(logTime, origin, offset, NO_BYTES, encodedValue.length);
+    return new Version(logTime, origin, offset, path, NO_BYTES, encodedValue.length);
+  }
+
+  /** Compares this version with one of the same log time and origin. */
+  boolean isBefore(Version other) {
+    return offset != other.offset ? offset < other.offset : path.compareTo(other.path) < 0;
   }
 
   boolean isReference() {
@@ -102,7 +133,10 @@ final class Version {
   }
 
   long estimateHeapBytes() {
-    return OVERHEAD_BYTES + encodedValue.length + (value == null ? 0 : estimateValueBytes());
+    return OVERHEAD_BYTES
+        + path.estimateHeapBytes()
+        + encodedValue.length
+        + (value == null ? 0 : estimateValueBytes());
   }
 
   long estimateValueBytes() {

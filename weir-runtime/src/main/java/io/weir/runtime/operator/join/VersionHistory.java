@@ -331,7 +331,7 @@ final class VersionHistory {
   private Version appendVersion(int index, VersionSegment segment, Version version) {
     Version stored = version;
     Version previous = segment.findCounterpart(version);
-    if (previous == null || previous.offset <= version.offset) {
+    if (previous == null || !version.isBefore(previous)) {
       if (previous != null) {
         removeValue(previous);
       }

@@ -24,7 +24,7 @@ final class VersionSegment {
     for (; index > 0 && versions.get(index - 1).logTime == version.logTime; index--) {
       Version other = versions.get(index - 1);
       if (other.origin == version.origin) {
-        if (version.offset >= other.offset) {
+        if (!version.isBefore(other)) {
           versions.set(index - 1, version);
         }
         return;

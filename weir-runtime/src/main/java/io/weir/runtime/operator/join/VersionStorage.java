@@ -97,7 +97,7 @@ final class VersionStorage {
       isFull = readBatch(key, start, skippedCount, batchBytes, batch);
       for (Version version : batch.reversed()) {
         Version later = segment.findCounterpart(version);
-        if (later == null || later.offset < version.offset) {
+        if (later == null || later.isBefore(version)) {
           segment.addVersion(version.getEncodedLength() == 0 ? version : converter.apply(version));
         }
       }
@@ -113,7 +113,7 @@ final class VersionStorage {
             key,
             start,
             version ->
-                requireNonNull(current.findCounterpart(version)).offset == version.offset
+                !version.isBefore(requireNonNull(current.findCounterpart(version)))
                     ? writeValue(key, version)
                     : version.toReference());
     removeSegment(key, start);
@@ -149,6 +149,7 @@ final class VersionStorage {
         version.logTime,
         version.origin,
         version.offset,
+        version.path,
         new ByteReader().wrapRange(value.getArray(), 0, value.getPosition()));
   }
 

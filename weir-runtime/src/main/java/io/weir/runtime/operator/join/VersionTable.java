@@ -97,7 +97,13 @@ final class VersionTable {
     StateKey key = cursor.getKey();
     VersionHistory history = getHistory(key);
     long previousBytes = history.estimateHeapBytes();
-    var version = new Version(record.logTime, record.origin, record.offset, cursor.getValue());
+    var version =
+        new Version(
+            record.logTime,
+            record.origin,
+            record.offset,
+            record.getResultPath(),
+            cursor.getValue());
     if (!reordered || !ReplacedVersions.isReplaced(version, history)) {
       replaced.removeVersionsReplacedBy(version, history);
       if (version.isDeletion()) {

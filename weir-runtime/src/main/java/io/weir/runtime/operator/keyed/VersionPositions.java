@@ -7,6 +7,7 @@ import io.weir.api.io.ByteWriter;
 import io.weir.runtime.plan.VersionOrder;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Origins;
+import io.weir.runtime.record.ResultPath;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
@@ -29,11 +30,12 @@ public final class VersionPositions {
   /** The stored form. No later version has a lower log time. */
   record State(long time) {}
 
-  private record Position(long logTime, int origin, long offset) {
+  private record Position(long logTime, int origin, long offset, ResultPath path) {
     static final Comparator<Position> ORDER =
         Comparator.comparingLong(Position::logTime)
             .thenComparingInt(Position::origin)
-            .thenComparingLong(Position::offset);
+            .thenComparingLong(Position::offset)
+            .thenComparing(Position::path);
   }
 
   private final CurrentRecord current;
@@ -109,12 +111,17 @@ public final class VersionPositions {
         current.origin == Origins.NONE && lagMillis > 0
             ? Math.min(current.logTime, findTimerTime())
             : current.logTime;
-    var own = new Position(logTime, current.origin, current.offset);
+    var own = new Position(logTime, current.origin, current.offset, current.getResultPath());
     StateTable positions = requireNonNull(table);
     buffer.setPosition(0);
     if (positions.getValue(0, key, buffer)) {
       reader.wrapRange(buffer.getArray(), 0, buffer.getPosition());
-      var stored = new Position(reader.readLong() - 1, reader.readInt(), reader.readLong());
+      var stored =
+          new Position(
+              reader.readLong() - 1,
+              reader.readInt(),
+              reader.readLong(),
+              reader.getRemaining() > 0 ? ResultPath.readFrom(reader) : ResultPath.EMPTY);
       if (Position.ORDER.compare(stored, own) > 0) {
         return stored;
       }
@@ -123,6 +130,9 @@ public final class VersionPositions {
     buffer.writeLong(Times.addMillis(logTime, 1));
     buffer.writeInt(current.origin);
     buffer.writeLong(current.offset);
+    if (!own.path().isEmpty()) {
+      own.path().writeTo(buffer);
+    }
     positions.putValue(0, key, buffer.getArray(), 0, buffer.getPosition());
     return own;
   }
@@ -133,12 +143,13 @@ public final class VersionPositions {
   }
 
   private Position getPosition() {
-    return new Position(current.logTime, current.origin, current.offset);
+    return new Position(current.logTime, current.origin, current.offset, current.getResultPath());
   }
 
   private void setPosition(Position next) {
     current.logTime = next.logTime();
     current.origin = next.origin();
     current.offset = next.offset();
+    current.setResultPath(next.path());
   }
 }

@@ -4,6 +4,7 @@ import io.weir.protocol.job.CheckpointIds;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Frontier;
+import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Stamp;
 import java.util.function.Consumer;
 
@@ -22,12 +23,18 @@ public final class ClockStamper extends Stamper {
   private static final long IDLE_TICK = Long.MAX_VALUE / 2;
 
   private final OperatorContext context;
+  private final boolean stampsFunction;
   private long round;
   private long roundStartNanos;
   private long tick;
   private long recordCount;
 
-  public ClockStamper(OperatorContext context) {
+  /**
+   * If {@code stampsFunction}, a result without an origin gets a child stamp, which distinguishes
+   * it from that of a window or an interval join.
+   */
+  public ClockStamper(OperatorContext context, boolean stampsFunction) {
+    this.stampsFunction = stampsFunction;
     this.context = context;
     round = CheckpointIds.getFirstId(context.deployment().attempt());
     roundStartNanos = context.scheduler().getNanoTime();
@@ -58,7 +65,9 @@ public final class ClockStamper extends Stamper {
     CurrentRecord current = context.record();
     return value -> {
       recordCount++;
-      current.setStamp(new Stamp(round, tick++));
+      var stamp = new Stamp(round, tick++);
+      current.setStamp(
+          stampsFunction && current.origin == Origins.NONE ? stamp.createFirstChild(1) : stamp);
       consumer.accept(value);
     };
   }

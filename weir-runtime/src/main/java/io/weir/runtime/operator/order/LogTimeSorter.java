@@ -10,6 +10,7 @@ import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Records;
+import io.weir.runtime.record.ResultPath;
 import io.weir.runtime.record.Stamp;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
@@ -19,10 +20,10 @@ import java.util.ArrayList;
 import java.util.stream.Stream;
 
 /**
- * Passes records on in the order of their log times, partitions and offsets, so that each version
- * that a stateful function sends to a temporal join reflects exactly the records up to its own.
- * Records without a partition come last, and ties keep their order of arrival. The sort key
- * replaces a record's {@link Stamp}.
+ * Passes records on in the order of their log times, partitions, offsets and result paths, so that
+ * each version that a stateful function sends to a temporal join reflects exactly the records up to
+ * its own. Records without a partition come last, and ties keep their order of arrival. The sort
+ * key replaces a record's {@link Stamp}.
  */
 public final class LogTimeSorter implements Operator {
   private static final String SECTION = "log-time-order";
@@ -43,12 +44,17 @@ public final class LogTimeSorter implements Operator {
    *     source keeps the log times of each partition in order.
    * @param hasTimers true if the consumer's time must advance between two log times
    * @param forwardsBareRecords true if a record without a stamp has no header
+   * @param feedsSink true if the results of windows and interval joins keep their order of arrival
+   * @param comparesAllPaths true if result paths also order the records without an origin. Those of
+   *     timers do not compare with the others.
    */
   public record Options(
       boolean receivesUpdates,
       boolean arrivesInOffsetOrder,
       boolean hasTimers,
-      boolean forwardsBareRecords) {}
+      boolean forwardsBareRecords,
+      boolean feedsSink,
+      boolean comparesAllPaths) {}
 
   /**
    * The stored form. Updates with the stamp of an earlier round were emitted before their function
@@ -117,7 +123,8 @@ public final class LogTimeSorter implements Operator {
     var buffer = new ByteWriter();
     for (int position = cursor.getPosition(); cursor.advance(); position = cursor.getPosition()) {
       boolean unsorted =
-          options.receivesUpdates() && context.record().getStamp().getRound() < start.firstRound();
+          (options.receivesUpdates() && context.record().getStamp().getRound() < start.firstRound())
+              || (options.feedsSink() && Records.isAggregationResult(cursor.getArray(), position));
       addRecord(cursor.getArray(), position, unsorted, buffer);
       if (options.arrivesInOffsetOrder()) {
         overtaken.addRecord(cursor.getArray(), position, false);
@@ -291,10 +298,12 @@ public final class LogTimeSorter implements Operator {
             : Stamp.createSortKey(
                 Records.getLogTime(array, position),
                 origin == Origins.NONE ? Long.MAX_VALUE : origin,
-                Records.getInputOffset(array, position));
+                Records.getInputOffset(array, position),
+                origin == Origins.NONE && !options.comparesAllPaths()
+                    ? ResultPath.EMPTY
+                    : Records.getResultPath(array, position));
     buffer.setPosition(0);
-    Records.copyWithoutStamp(array, position, buffer);
-    Records.finishStampedRecord(buffer, 0, sortKey);
+    Records.copyWithStamp(array, position, sortKey, buffer);
     held.addRecord(buffer.getArray(), 0, sortKey);
   }
 }

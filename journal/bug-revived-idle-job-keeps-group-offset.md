@@ -2,11 +2,13 @@
 
 **Found by** an independent review of the Kafka fixes (a model).
 
-**Symptom.** The group stays at the cancelled successor's offsets until the task's attempt has committed a record.
+**Symptom.** The group stayed at the cancelled successor's offsets until the task's attempt had committed a record.
 
-**Cause.** That record is [the only evidence](bug-revived-job-keeps-group-offset.md) that the job has outlived its successor.
+**Cause.** That record was [the only evidence](bug-revived-job-keeps-group-offset.md) that the job has outlived its successor.
+An idle reader received the same calls as a paused one of a cancelled job, which must not commit.
 
-**Still open.** [Reading the group before the first fetch](bug-revived-job-backlog-keeps-group-offset.md) covers a backlog, unless the group's coordinator takes over 1 s.
-An idle reader receives the same calls as a paused one of a cancelled job, which must not commit (`GroupOffsetsTest.keepsTheOffsetsOfTheLaterAttempt`). A fix needs the coordinator's confirmation that the job is active, which the connector API lacks.
+**Fix.** `SourceReader.createCommitCallback` reports the commit of each snapshot. One that was taken after the successor's offsets were read is evidence too, since a cancelled job commits none.
 
-**Test.** The expected failure `GroupOffsetsTest.commitsTheOffsetOfAnIdleJobThatOutlivesItsSuccessor`.
+**Test.** `GroupOffsetsTest.commitsTheOffsetOfAnIdleJobThatOutlivesItsSuccessor`, `keepsASuccessorsOffsetAfterADelayedCommitCallback` and `CommitCallbackTest`.
+
+**Cost.** The offsets follow at the next checkpoint and refresh, within about 35 s. If two clusters run jobs of one name, the earlier job now overwrites the later one's offsets while idle too.

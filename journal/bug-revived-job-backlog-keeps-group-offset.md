@@ -6,7 +6,7 @@
 
 **Cause.** `SuccessorTracker` counts only records that are fetched after the group was read. The first read followed the backlog.
 
-**Fix.** `OffsetCommitter.observeWriters` reads the group before the first fetch. [An idle task](bug-revived-idle-job-keeps-group-offset.md) remains affected.
+**Fix.** `OffsetCommitter.observeWriters` reads the group before the first fetch. [An idle task](bug-revived-idle-job-keeps-group-offset.md) needed a further fix.
 
 **Test.** `GroupOffsetsTest.commitsTheBacklogOfAJobThatOutlivesItsSuccessor`.
 

@@ -15,4 +15,4 @@ If the later job commits again, it keeps the offsets for as long as it has a mem
 
 **Tests.** `GroupOffsetsTest.commitsTheOffsetsOfAJobThatOutlivesItsSuccessor`, `keepsASuccessorsOffsetAfterDelayedAcknowledgments` and `keepsTheOffsetOfAMemberOnlyIfItIsRunning`.
 
-**Cost.** [An idle task's offsets](bug-revived-idle-job-keeps-group-offset.md) follow only after its next record. If two clusters run jobs of one name, each attempt of the earlier job overwrites the later one's offsets once, for up to 5 s. Before Kafka 4.0, which has those members, it does so repeatedly.
+**Cost.** [An idle task's offsets](bug-revived-idle-job-keeps-group-offset.md) needed a further fix. If two clusters run jobs of one name, each attempt of the earlier job overwrites the later one's offsets once, for up to 5 s. Before Kafka 4.0, which has those members, it does so repeatedly.

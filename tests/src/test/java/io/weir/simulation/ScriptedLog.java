@@ -31,6 +31,9 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   /** The requests of all readers for the partition count. */
   int requestCount;
 
+  /** The creation time of the commit callback that has run last. */
+  long committedSnapshotMillis;
+
   /** The number of further calls of {@link #fetchOffsetRange} that fail. */
   int rangeFailureCount;
 
@@ -241,6 +244,12 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
 
     @Override
     public void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {}
+
+    @Override
+    public Runnable createCommitCallback() {
+      long snapshotMillis = queue.getMillis();
+      return () -> committedSnapshotMillis = snapshotMillis;
+    }
 
     @Override
     public void close() {

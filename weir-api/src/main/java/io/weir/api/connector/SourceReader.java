@@ -98,6 +98,14 @@ public interface SourceReader<T> extends AutoCloseable {
   /** Reports that a committed checkpoint covers everything before these offsets, by partition. */
   void acknowledgeOffsets(Map<Integer, Long> nextOffsets);
 
+  /**
+   * Called at each snapshot. The task runs the result once that checkpoint or a later one has
+   * committed, which proves that the job was still active after this call.
+   */
+  default Runnable createCommitCallback() {
+    return () -> {};
+  }
+
   /** Advises that, without a backlog, more than one fetch per {@code interval} gains nothing. */
   default void setFetchInterval(Duration interval) {}
 

@@ -140,6 +140,11 @@ final class KafkaReader<T> implements SourceReader<T> {
   }
 
   @Override
+  public Runnable createCommitCallback() {
+    return fetcher.createCommitCallback();
+  }
+
+  @Override
   public void setFetchInterval(Duration interval) {
     fetcher.setFetchInterval(interval);
   }

@@ -155,6 +155,11 @@ final class OffsetCommitter {
     acknowledged = nextOffsets;
   }
 
+  /** Thread-safe. */
+  Runnable createCommitCallback() {
+    return successors.createCommitCallback();
+  }
+
   void forgetCoordinator() {
     coordinator = null;
     inFlight = false;

@@ -165,6 +165,10 @@ final class TopicFetcher {
     committer.acknowledgeOffsets(nextOffsets);
   }
 
+  Runnable createCommitCallback() {
+    return committer.createCommitCallback();
+  }
+
   void setFetchInterval(Duration interval) {
     pacingNanos = Math.max(MIN_PACING_NANOS, interval.toNanos());
   }

@@ -8,7 +8,6 @@ import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -189,11 +188,45 @@ final class GroupOffsetsTest {
 
   /** Job 1 is restored at the end of the topic, beyond the offset of job 2. */
   @Test
-  @ExpectedFailure("revived-idle-job-keeps-group-offset")
-  void commitsTheOffsetOfAnIdleJobThatOutlivesItsSuccessor() {
+  void commitsTheOffsetOfAnIdleJobThatOutlivesItsSuccessor() throws IOException {
     TestKafka.waitUntil("the first commit", () -> commitOffset(2, 1, 50) == 50);
+    try (var producer = kafka.createProducer(Map.of())) {
+      for (int index = 0; index < 60; index++) {
+        var _ = producer.send(new ProducerRecord<>(topic, "key", "value"));
+      }
+    }
+    var context = new ConnectorContext(topic, "id", 1, 9, "source", 1 << 20);
+    KafkaSource<String> source = TestReader.createSource(kafka.createSettings(Map.of()), topic);
+    try (var idle = new TestReader(source, context, 60)) {
+      idle.reader.acknowledgeOffsets(Map.of(0, 60L));
+      idle.reader.pollRecords(idle);
 
-    assertThat(commitOffset(1, 9, 60)).isEqualTo(60);
+      TestKafka.waitUntil(
+          "the idle job's commit",
+          () -> {
+            idle.reader.createCommitCallback().run();
+            return fetchOffset(topic) == 60;
+          });
+    }
+  }
+
+  /** A paused worker of job 1 learns of the commit of a snapshot from before its pause. */
+  @Test
+  void keepsASuccessorsOffsetAfterADelayedCommitCallback() throws IOException {
+    var context = new ConnectorContext(topic, "id", 1, 9, "source", 1 << 20);
+    var paused = new OffsetCommitter(topic, "weir-" + topic, context, (_, _, _) -> true, Map::of);
+    paused.acknowledgeOffsets(Map.of(0, 60L));
+    Runnable callback = paused.createCommitCallback();
+    TestKafka.waitUntil("the first commit", () -> commitOffset(2, 1, 50) == 50);
+    try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
+      for (int index = 0; index < 3; index++) {
+        callback.run();
+        paused.commitLatest(client);
+        client.awaitResponses();
+      }
+    }
+
+    assertThat(fetchOffset(topic)).isEqualTo(50);
   }
 
   /** A paused worker of job 1 receives the acknowledgments of records that it had fetched. */

@@ -211,6 +211,11 @@ final class LimitedReader implements SourceReader<Object> {
   }
 
   @Override
+  public Runnable createCommitCallback() {
+    return reader.createCommitCallback();
+  }
+
+  @Override
   public void setFetchInterval(Duration interval) {
     fetchInterval = interval;
     reader.setFetchInterval(interval);

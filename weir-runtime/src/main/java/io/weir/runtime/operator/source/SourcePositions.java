@@ -33,13 +33,15 @@ final class SourcePositions {
    */
   record State(long time, List<SourcePartition.Position> positions) {}
 
+  private record PendingSnapshot(
+      List<SourcePartition.Position> positions, Runnable commitCallback) {}
+
   private final OperatorContext context;
   private final SourceReader<Object> reader;
   private final @Nullable SharedSource shared;
   private final JumpSettings jumpSettings;
   private final List<SourcePartition> partitions;
-  private final NavigableMap<Long, List<SourcePartition.Position>> positionsByCheckpoint =
-      new TreeMap<>();
+  private final NavigableMap<Long, PendingSnapshot> positionsByCheckpoint = new TreeMap<>();
 
   /** The log identities of the partitions that had finished before the restore. */
   private final Map<Integer, String> finishedIdentities = new HashMap<>();
@@ -174,14 +176,17 @@ final class SourcePositions {
     } catch (IOException exception) {
       throw PositionErrors.createFailure(context, exception);
     }
-    positionsByCheckpoint.put(snapshot.getCheckpointId(), positions);
+    positionsByCheckpoint.put(
+        snapshot.getCheckpointId(), new PendingSnapshot(positions, reader.createCommitCallback()));
   }
 
   void acknowledgeCheckpoint(long checkpointId) {
-    NavigableMap<Long, List<SourcePartition.Position>> committed =
+    NavigableMap<Long, PendingSnapshot> committed =
         positionsByCheckpoint.headMap(checkpointId, true);
     if (!committed.isEmpty()) {
-      acknowledgePositions(committed.lastEntry().getValue());
+      PendingSnapshot latest = committed.lastEntry().getValue();
+      acknowledgePositions(latest.positions());
+      latest.commitCallback().run();
       committed.clear();
     }
   }

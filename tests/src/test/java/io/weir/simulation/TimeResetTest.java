@@ -12,11 +12,13 @@ import io.weir.api.Parameters;
 import io.weir.api.SourceStream;
 import io.weir.api.Windows;
 import io.weir.api.function.TemporalJoinFunction;
+import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.Repair;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,21 @@ final class TimeResetTest {
     assertThatThrownBy(() -> resetTime("items", 99, null)).hasMessageContaining("partition=99");
     assertThatThrownBy(() -> resetTime("items", null, WRONG_TIME - 1))
         .hasMessageContaining("has emitted its results");
+  }
+
+  @Test
+  void countsNoRefusedRepairAsALostWorker() {
+    startJob(1);
+    for (int count = 0; count < 3; count++) {
+      queue.runUntil(2_000, () -> false);
+      assertThatThrownBy(() -> resetTime("items", 99, null)).hasMessageContaining("partition=99");
+    }
+    queue.runUntil(2_000, () -> false);
+
+    var view =
+        cluster.callLeader(leader -> CompletableFuture.completedFuture(leader.getJob("job")));
+    assertThat(queue.runUntil(1_000, view::isDone)).isTrue();
+    assertThat(((JobView) ((Optional<?>) view.join()).orElseThrow()).stallCause()).isNull();
   }
 
   private void startJob(long seed) {

@@ -93,6 +93,7 @@ record RegionHistory(
     List<JobRecord.Failure> losses =
         listErrors().stream()
             .filter(loss -> !loss.error().causedByJob() && !CrashHistory.describesEnd(loss.error()))
+            .filter(loss -> loss.error().refusedRepairId() == 0)
             .toList();
     if (losses.size() < REPEATED_LOSS_COUNT) {
       return null;

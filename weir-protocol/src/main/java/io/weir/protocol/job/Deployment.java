@@ -160,6 +160,17 @@ public record Deployment(
     return base != null && base.plan().hasSameTasks(plan);
   }
 
+  /**
+   * Returns true if an update has changed a function that used no event time. Such an update may
+   * add records behind the function's stored time, so that time is not restored.
+   */
+  public boolean discardsStoredTime(JobPlan.Vertex vertex) {
+    return base != null
+        && base.plan().findOperator(vertex.id()) instanceof OperatorDescription.Keyed stored
+        && !stored.usesEventTime()
+        && !stored.equals(plan.findOperator(vertex.id()));
+  }
+
   /** Returns true if there is a base whose channels all exist in this attempt. */
   public boolean keepsChannelsOfBase() {
     return base != null && plan.keepsChannelsOf(base.plan());

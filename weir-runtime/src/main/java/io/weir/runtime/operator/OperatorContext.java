@@ -6,7 +6,6 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.KeyGroupRange;
-import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.Repair;
 import io.weir.runtime.channel.TaskSignals;
 import io.weir.runtime.record.CurrentRecord;
@@ -62,16 +61,8 @@ public record OperatorContext(
     return deployment.job().region().sharedSourceIds().contains(vertex.id());
   }
 
-  /**
-   * Returns true if an update has changed a function that used no event time. Such an update may
-   * add records behind the function's stored time, so that time is not restored.
-   */
   public boolean discardsStoredTime() {
-    Deployment.Base base = deployment.base();
-    return base != null
-        && base.plan().findOperator(vertex.id()) instanceof OperatorDescription.Keyed stored
-        && !stored.usesEventTime()
-        && !stored.equals(deployment.plan().findOperator(vertex.id()));
+    return deployment.discardsStoredTime(vertex);
   }
 
   /** Returns the repairs that the operator must apply to its restored state, oldest first. */

@@ -46,6 +46,7 @@ final class BaseCheckpoint {
             && !CheckpointIds.isAssembled(getCheckpointId())
             && deployment.repairs().stream()
                 .noneMatch(repair -> repair.action() == Repair.Action.RESET_TIME)
+            && deployment.plan().vertices().stream().noneMatch(deployment::discardsStoredTime)
             && deployment.plan().vertices().stream().noneMatch(this::needsCommonFloor);
   }
 

@@ -4,8 +4,9 @@
 - **Symptom.** An update added a shared source, and one region failed as it started. The job's savepoint was refused with "operators can move between regions only at equal offsets", even with its own JAR and parameters.
 - **Cause.** A savepoint has only the plans of its checkpoints, so the new source [seemed to move](bug-partial-upgrade-locks-region.md) to the failing region.
 - **Fix.** If the restore has the savepoint's code digest, its plans count as the deployed ones.
-  With other code or parameters, a region's plan counts as deployed if it gains only operators that are newer than its checkpoint, and that stay in their other regions. A checkpoint's plan describes the whole job, and so shows which are newer.
-- **Test.** `PartialUpgradeTest.restoresASavepointWithANewSharedSourceThatOneRegionHasCommitted` and `restoresTheSavepointOfAPartialUpgradeWithCorrectedParameters`.
+- **Test.** `PartialUpgradeTest.restoresASavepointWithANewSharedSourceThatOneRegionHasCommitted`.
 - **Cost.** None.
-- **Open.** An assembled checkpoint describes only its own region. A failing region has one if a restore has both moved a sink and added the source. A correction then takes a `job update` after the restore.
-  `restoresTheSavepointOfAPartialUpgradeThatHasAlsoMovedASink` is an expected failure.
+- **Failed attempt.** With other code or parameters, an operator counted as deployed if a region with a higher attempt had stored it. But any restart raises a region's attempt, and a plan describes only its own region.
+  A restore that gave a region a copy of an old join then started it without versions, as an independent review (a model) showed. The attempt was withdrawn, and `refusesToStartAnEmptyCopyOfAnOperatorWhoseRegionHasRestarted` fails with it.
+- **Open.** A correction takes a `job update` after the restore. A fix must store each region's deployed operators in the savepoint.
+  `restoresTheSavepointOfAPartialUpgradeWithCorrectedParameters` and `restoresTheSavepointOfAPartialUpgradeThatHasAlsoMovedASink` are expected failures.

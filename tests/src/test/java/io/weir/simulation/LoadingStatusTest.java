@@ -2,10 +2,10 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.EventTime;
 import io.weir.coordinator.leader.JobView;
 import io.weir.simulation.UpdateScenario.Counted;
 import java.nio.file.Path;
-import io.weir.api.EventTime;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;

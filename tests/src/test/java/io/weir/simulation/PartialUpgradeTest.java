@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.DataStream;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
 import io.weir.store.MemoryStore;
@@ -96,9 +97,10 @@ final class PartialUpgradeTest {
     assertRestoreOfPartialUpgrade(seed, 2);
   }
 
-  @SeededTest(seedCount = 4)
-  void restoresTheSavepointOfAPartialUpgradeWithCorrectedParameters(long seed) {
-    assertRestoreOfPartialUpgrade(seed, 3);
+  @Test
+  @ExpectedFailure("partial-upgrade-savepoint-refused")
+  void restoresTheSavepointOfAPartialUpgradeWithCorrectedParameters() {
+    assertRestoreOfPartialUpgrade(0, 3);
   }
 
   @Test
@@ -120,6 +122,35 @@ final class PartialUpgradeTest {
     UpdateScenario scenario = startPartialUpgrade(0, "readings,versions", true);
     var parameters = new HashMap<>(createParameters("readings,versions", 3));
     parameters.remove(REGION_PARAMETER);
+
+    assertThat(replaceJob(scenario, parameters, "").exceptionNow())
+        .hasMessageContaining("only at equal offsets");
+  }
+
+  @Test
+  void refusesToStartAnEmptyCopyOfAnOperatorWhoseRegionHasRestarted() {
+    var scenario =
+        new UpdateScenario(
+            0,
+            directory,
+            (_, graph) -> {
+              DataStream<Item> joined = graph.joinReadings(false);
+              graph.writeRows(joined, "joined", Item.class);
+              graph.writeRows(graph.getReadings(), "copied", Item.class);
+              if (graph.parameters.getString(REGION_PARAMETER).contains("joined-again")) {
+                graph.writeRows(joined, "joined-again", Item.class);
+              }
+            });
+    scenario.submitJob(createParameters("readings", 1));
+    for (String failingRegionName : List.of("main", "", "main")) {
+      scenario.failingRegionName = failingRegionName;
+      scenario.cluster.workerIds.forEach(id -> scenario.cluster.restartNode(id, 100));
+      scenario.appendReading(0);
+      scenario.advanceClock(60_000);
+    }
+    var parameters = new HashMap<>(createParameters("readings", 2));
+    parameters.put(REGION_PARAMETER, "copied,joined-again");
+    parameters.put(RuntimeParameters.ALLOW_UNEQUAL_OFFSETS, "true");
 
     assertThat(replaceJob(scenario, parameters, "").exceptionNow())
         .hasMessageContaining("only at equal offsets");

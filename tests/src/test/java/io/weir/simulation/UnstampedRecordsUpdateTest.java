@@ -15,6 +15,7 @@ import io.weir.store.MemoryStore;
 import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -101,7 +102,9 @@ final class UnstampedRecordsUpdateTest {
 
     var spec = new JobSpec("", 0, "job", "", UPDATE, List.of(), 0);
     assertThat(scenario.callLeader(leader -> leader.restoreJob(spec, store, null)))
-        .isCompletedExceptionally();
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining("without their emission order");
   }
 
   private UpdateScenario startJobWithoutStamps(long seed) {

@@ -1,7 +1,5 @@
 package io.weir.coordinator.leader;
 
-import static java.util.Objects.requireNonNull;
-
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
@@ -12,7 +10,6 @@ import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.SavepointLink;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -160,45 +157,18 @@ final class SavepointImport {
 
   /**
    * A savepoint has no deployed plans. If it has the code digest of {@code planned}, its regions
-   * had deployed the same operators, including those that their checkpoints lack. Otherwise that is
-   * assumed only for the operators that are newer than a region's checkpoint.
+   * had deployed the same operators, including those that their checkpoints lack.
    */
   private RegionPlans addDeployedPlans(PlannedRegions planned) {
     JobSpec spec = planned.regions().getFirst().spec();
-    if (codeDigests.isEmpty()) {
+    if (codeDigests.isEmpty() || !codeDigests.stream().allMatch(spec::matchesCodeDigest)) {
       return plans;
     }
-    boolean keepsCode = codeDigests.stream().allMatch(spec::matchesCodeDigest);
     return new RegionPlans(
         collectBasePlans(),
         planned.regions().stream()
             .filter(region -> bases.containsKey(region.spec().region().name()))
-            .filter(region -> keepsCode || gainsOnlyNewerOperators(region, planned))
             .collect(Collectors.toMap(region -> region.spec().region().name(), JobChange::plan)));
-  }
-
-  /**
-   * Returns true if each operator of {@code region} that only other regions have stored stays in
-   * those, and was added to the job after the checkpoint of {@code region}. The plan of a
-   * checkpoint describes the operators of all regions, unless it is assembled.
-   */
-  private boolean gainsOnlyNewerOperators(JobChange region, PlannedRegions planned) {
-    Deployment.Base own = requireNonNull(bases.get(region.spec().region().name()));
-    var gainedIds = new HashSet<>(region.plan().listOperatorIds());
-    gainedIds.removeAll(own.plan().listOperatorIds());
-    for (Map.Entry<String, Deployment.Base> other : bases.entrySet()) {
-      JobChange successor = planned.findRegion(other.getKey());
-      boolean isNewer =
-          CheckpointIds.getAttempt(other.getValue().checkpointId())
-              > CheckpointIds.getAttempt(own.checkpointId());
-      for (String id : other.getValue().plan().listOperatorIds()) {
-        boolean isKept = successor != null && successor.plan().listOperatorIds().contains(id);
-        if (gainedIds.contains(id) && !(isNewer && isKept && own.plan().findOperator(id) == null)) {
-          return false;
-        }
-      }
-    }
-    return own.plan().isDescribed() && !CheckpointIds.isAssembled(own.checkpointId());
   }
 
   private static JobChange adaptToBase(JobChange change, Deployment.@Nullable Base base) {

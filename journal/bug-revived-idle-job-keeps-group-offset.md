@@ -11,4 +11,4 @@ An idle reader received the same calls as a paused one of a cancelled job, which
 
 **Test.** `GroupOffsetsTest.commitsTheOffsetOfAnIdleJobThatOutlivesItsSuccessor`, `keepsASuccessorsOffsetAfterADelayedCommitCallback` and `CommitCallbackTest`.
 
-**Cost.** The offsets follow at the next checkpoint and refresh, within about 35 s. If two clusters run jobs of one name, the earlier job now overwrites the later one's offsets while idle too.
+**Cost.** The offsets follow at the next checkpoint and refresh; the delay was not measured. If two clusters run jobs of one name, the earlier job now overwrites the later one's offsets while idle too.

@@ -10,6 +10,7 @@ Once its records are removed, it cannot be told from a [partial commit](bug-part
 **Fix.** At SIGTERM each shard ignores further commits, publishes and confirms its committed output, and writes a `ShutdownMarker` to the store.
 The marker names the attempt, not a sequence, so it also covers a prepared transaction whose commit never reached the worker. It is read only if the sink cannot verify a publication.
 
-**Test.** `PublicationConfirmationTest.confirmsTheOutputAtAShutdown` and `recordsNoShutdownWithoutAConfirmation`. On real processes, 4 of 4 stops under load wrote the markers and continued exactly. That script also passes without the markers, so it does not reproduce the bug.
+**Test.** `PublicationConfirmationTest.confirmsTheOutputAtAShutdown` and `recordsNoShutdownWithoutAConfirmation`. They call the shutdown directly.
+An independent review (a model) sent the signal to real processes, and let the open transaction time out before the records were deleted. The former code needed `reset-sink` after its first stop, and the fix was exact in 4 of 4.
 
 **Cost.** One PUT per shard, and up to 2.5 s before a worker exits. A shutdown that cannot reach the destination or the store in that time counts as a crash.

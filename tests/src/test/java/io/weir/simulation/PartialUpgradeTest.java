@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -129,23 +130,42 @@ final class PartialUpgradeTest {
 
   @Test
   void refusesToStartAnEmptyCopyOfAnOperatorWhoseRegionHasRestarted() {
+    var failing = new AtomicBoolean();
     var scenario =
         new UpdateScenario(
             0,
             directory,
-            (_, graph) -> {
-              DataStream<Item> joined = graph.joinReadings(false);
-              graph.writeRows(joined, "joined", Item.class);
-              graph.writeRows(graph.getReadings(), "copied", Item.class);
+            (self, graph) -> {
+              DataStream<Item> versions = graph.readLog("versions", self.versions);
+              DataStream<Item> joined =
+                  graph
+                      .getReadings()
+                      .keyBy(Integer.class, Item::id)
+                      .<Item, Item>joinTemporal(
+                          "join",
+                          versions.keyBy(Integer.class, Item::id),
+                          Item.class,
+                          (item, _, output) -> output.emit(item));
+              graph.writeRows(
+                  joined.filter(
+                      _ -> {
+                        if (failing.get()) {
+                          throw new IllegalStateException("injected failure");
+                        }
+                        return true;
+                      }),
+                  "joined",
+                  Item.class);
+              graph.writeRows(graph.getReadings().union(versions), "copied", Item.class);
               if (graph.parameters.getString(REGION_PARAMETER).contains("joined-again")) {
                 graph.writeRows(joined, "joined-again", Item.class);
               }
             });
     scenario.submitJob(createParameters("readings", 1));
-    for (String failingRegionName : List.of("main", "", "main")) {
-      scenario.failingRegionName = failingRegionName;
-      scenario.cluster.workerIds.forEach(id -> scenario.cluster.restartNode(id, 100));
+    for (boolean fails : List.of(true, false, true)) {
+      failing.set(fails);
       scenario.appendReading(0);
+      scenario.releaseAllReadings();
       scenario.advanceClock(60_000);
     }
     var parameters = new HashMap<>(createParameters("readings", 2));

@@ -31,12 +31,13 @@ import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
@@ -78,6 +79,10 @@ final class AlertRuleSimulationTest {
   private Supplier<CheckedJob> jobFactory = WindowJob::new;
   private boolean hasKeyedSink = true;
   private long publishedByteCount;
+  private long versionLagMillis;
+
+  /** By offset of "input", the offsets of the versions that it was joined with, or -1 for none. */
+  private final Map<Long, Set<Long>> joinedVersions = new TreeMap<>();
 
   /** What lies between the input of a {@link JoinJob} and its sink. */
   enum JoinRoute {
@@ -104,8 +109,16 @@ final class AlertRuleSimulationTest {
       var input = graph.readFrom("input", new ClockSource(), eventTime);
       var keyed = input.keyBy(Long.class, offset -> offset % 2);
       var versions =
-          graph.readFrom("versions", new ClockSource()).keyBy(Long.class, offset -> offset % 2);
-      TemporalJoinFunction<Long, Long, Long> function = (offset, _, output) -> output.emit(offset);
+          graph
+              .readFrom("versions", new ClockSource(versionLagMillis))
+              .keyBy(Long.class, offset -> offset % 2);
+      TemporalJoinFunction<Long, Long, Long> function =
+          (offset, version, output) -> {
+            joinedVersions
+                .computeIfAbsent(offset, _ -> new TreeSet<>())
+                .add(version == null ? -1 : version);
+            output.emit(offset);
+          };
       DataStream<Long> results =
           route == JoinRoute.BROADCAST
               ? keyed.joinBroadcast("join", versions, Long.class, function)
@@ -140,6 +153,17 @@ final class AlertRuleSimulationTest {
   }
 
   private final class ClockSource implements Source<Long> {
+    private final long lagMillis;
+
+    ClockSource() {
+      this(0);
+    }
+
+    /** Each partition ends {@code lagMillis} before its {@code inputEndMillis}. */
+    ClockSource(long lagMillis) {
+      this.lagMillis = lagMillis;
+    }
+
     @Override
     public Class<Long> getRecordType() {
       return Long.class;
@@ -157,16 +181,18 @@ final class AlertRuleSimulationTest {
 
     @Override
     public SourceReader<Long> createReader(ConnectorContext context, Runnable wakeUp) {
-      return new ClockReader(wakeUp);
+      return new ClockReader(wakeUp, lagMillis);
     }
   }
 
   private final class ClockReader implements SourceReader<Long> {
     private final Map<Integer, Long> offsets = new TreeMap<>();
     private final Runnable wakeUp;
+    private final long lagMillis;
     private long wakeUpMillis;
 
-    ClockReader(Runnable wakeUp) {
+    ClockReader(Runnable wakeUp, long lagMillis) {
+      this.lagMillis = lagMillis;
       this.wakeUp = wakeUp;
     }
 
@@ -186,7 +212,8 @@ final class AlertRuleSimulationTest {
         record.array = new byte[1];
         record.valueLength = 1;
         if (sourceError.isEmpty()
-            && record.timestamp <= Math.min(queue.getMillis(), inputEndMillis[record.partition])
+            && record.timestamp
+                <= Math.min(queue.getMillis(), inputEndMillis[record.partition] - lagMillis)
             && !output.shouldDeferRecord(record.partition, record.timestamp)) {
           position.setValue(record.nextOffset);
           var _ = output.emitRecord(record, (_, _, _) -> record.offset);
@@ -373,30 +400,44 @@ final class AlertRuleSimulationTest {
         .contains(
             "operator join", "source=input partition=", "offset=30", "time=1970-01-01T01:00:00Z");
     assertThat(rules.getLastScrape())
-        .contains("offset=30", "repair reset-time job", "--time INSTANT");
+        .contains("offset=30", "repair reset-time job", "--offset 30`");
     assertThat(rules.getFiredNames()).contains(STALE_OUTPUT);
     assertThat(publishedByteCount).isLessThanOrEqualTo(60);
 
     for (int count = 0; count < inputEndMillis.length; count++) {
-      Matcher command =
-          Pattern.compile(
-                  "`weir job repair reset-time job --operator (\\S+) --partition (\\d) --time (\\S+)`")
-              .matcher(String.valueOf(status.stallCause()));
-      assertThat(command.find()).as(status.stallCause()).isTrue();
-      var repair =
-          new Repair(
-              0,
-              Repair.Action.RESET_TIME,
-              command.group(1),
-              Integer.valueOf(command.group(2)),
-              null,
-              Instant.parse(command.group(3)).toEpochMilli());
-      CompletableFuture<?> result = cluster.callLeader(leader -> leader.repairJob("job", repair));
-      observeJob(40);
-      assertThat(result).isCompleted();
+      applyRepair(parsePrintedRepair());
     }
     assertThat(status.stallCause()).isNull();
     assertThat(publishedByteCount).isGreaterThan(110);
+  }
+
+  @ParameterizedTest
+  @EnumSource(JoinRoute.class)
+  void keepsTheVersionsOfRecordsThatArriveAfterTheRepairWasPrinted(JoinRoute route)
+      throws IOException {
+    versionLagMillis = 10 * RECORD_INTERVAL_MILLIS;
+    startJoinJob(route, MISDATED_TIMES);
+    for (int count = 0; count < inputEndMillis.length; count++) {
+      Repair repair = parsePrintedRepair();
+      appendRecords(400);
+      applyRepair(repair);
+    }
+    appendRecords(20);
+
+    assertThat(status.stallCause()).isNull();
+    assertThat(joinedVersions.get(30L)).isNotEmpty().doesNotContain(-1L);
+    for (long offset = 31; offset < 860; offset++) {
+      assertThat(joinedVersions.get(offset)).as("offset=%d", offset).containsExactly(offset - 2);
+    }
+  }
+
+  @Test
+  void reportsNoStallForSparseRecordsBeforeADelayedOne() throws IOException {
+    long intervalMillis = Duration.ofMinutes(15).toMillis();
+    startJoinJob(
+        JoinRoute.TEMPORAL,
+        offset -> offset == 59 ? 55 * intervalMillis + 60_000 : offset * intervalMillis);
+    assertThat(status.stallCause()).isNull();
   }
 
   @ParameterizedTest
@@ -493,6 +534,32 @@ final class AlertRuleSimulationTest {
     jobFactory = () -> new JoinJob(route, timeFunction);
     startJob();
     observeJob(50);
+  }
+
+  private Repair parsePrintedRepair() {
+    Matcher command =
+        Pattern.compile(
+                "`weir job repair reset-time job --operator (\\S+) --partition (\\d) --offset (\\d+)`")
+            .matcher(String.valueOf(status.stallCause()));
+    assertThat(command.find()).as(status.stallCause()).isTrue();
+    return new Repair(
+        0,
+        Repair.Action.RESET_TIME,
+        command.group(1),
+        Integer.valueOf(command.group(2)),
+        Long.valueOf(command.group(3)),
+        null);
+  }
+
+  private void applyRepair(Repair repair) {
+    CompletableFuture<?> result = cluster.callLeader(leader -> leader.repairJob("job", repair));
+    observeJob(40);
+    assertThat(result).isCompleted();
+  }
+
+  private void appendRecords(long recordCount) {
+    Arrays.fill(inputEndMillis, inputEndMillis[0] + recordCount * RECORD_INTERVAL_MILLIS);
+    observeJob(10);
   }
 
   private void startJob() throws IOException {

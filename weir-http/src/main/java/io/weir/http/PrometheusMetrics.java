@@ -122,9 +122,8 @@ final class PrometheusMetrics {
         labels,
         cause == null ? 0 : 1);
     if (cause != null) {
-      // A duration, or the log time in a repair command, would start a new series at each scrape.
-      String stableCause =
-          DURATION.matcher(cause).replaceAll("N $1").replaceAll("--time \\S+Z", "--time INSTANT");
+      // A duration would start a new series at each scrape.
+      String stableCause = DURATION.matcher(cause).replaceAll("N $1");
       addSample(
           "job_stall_cause",
           "1, with the start of the cause as a label.",

@@ -25,6 +25,7 @@ final class RepairRequestTest {
     "set-position, input, , latest, , --offset latest",
     "set-position, input, , skip-removed, , --offset skip-removed",
     "skip-record, input, 3, 17, , --partition 3 --offset 17",
+    "reset-time, input, 0, 5, , --partition 0 --offset 5",
     "reset-time, input, , , 2027-01-31T13:00:00+01:00, --time 2027-01-31T12:00:00Z",
     "take-over-sink, output, , , , --operator output"
   })
@@ -56,6 +57,9 @@ final class RepairRequestTest {
     "set-position, input, , 5, , needs a partition",
     "set-position, input, 0, -1, , is not earliest",
     "set-position, input, 0, 99999999999999999999, , is not earliest",
+    "reset-time, input, , 5, , needs a partition",
+    "reset-time, input, 0, latest, , either a time or a number",
+    "reset-time, input, 0, 5, 2027-01-31T12:00:00Z, either a time or a number",
     "reset-time, input, 0, , yesterday, is not an instant",
     "reset-time, input, 0, , +999999999-01-01T00:00:00Z, is not an instant"
   })

@@ -216,7 +216,7 @@ public final class JobCommand {
               names = "--offset",
               paramLabel = "N|earliest|latest|skip-removed",
               description =
-                  "For set-position: the next offset to read. For skip-record: the record to drop.")
+                  "For set-position: the next offset to read. For skip-record: the record to drop. For reset-time: the only record to move.")
           @Nullable String offset,
       @Option(
               names = "--time",

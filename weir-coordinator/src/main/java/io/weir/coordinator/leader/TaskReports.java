@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -63,29 +62,26 @@ record TaskReports(JobPlan plan, List<@Nullable AttemptReport> reports) {
                 TreeMap::new))
         .values()
         .stream()
-        .flatMap(
-            record ->
-                findPartitionLogTime(record)
-                    .filter(record::isFarAheadOf)
-                    .map(logTime -> describeMisdatedRecord(record, logTime, jobName))
-                    .stream())
+        .filter(this::isFarAheadOfPartition)
+        .map(record -> describeMisdatedRecord(record, jobName))
         .findFirst()
         .orElse(null);
   }
 
-  private Optional<Long> findPartitionLogTime(WaitingRecordReport record) {
+  private boolean isFarAheadOfPartition(WaitingRecordReport record) {
     return streamTasks()
         .filter(task -> getVertex(task).id().equals(record.sourceId()))
         .flatMap(task -> task.partitions().stream())
         .filter(partition -> partition.partition() == record.partition())
-        .map(AttemptReport.PartitionReport::logTime)
-        .filter(logTime -> logTime != Long.MIN_VALUE)
-        .findFirst();
+        .anyMatch(
+            partition ->
+                partition.logTime() != Long.MIN_VALUE
+                    && record.isFarAheadOf(partition.logTime())
+                    && record.logTime() - partition.logTime() > partition.maxLeadMillis());
   }
 
-  private static String describeMisdatedRecord(
-      WaitingRecordReport record, long partitionLogTime, String jobName) {
-    return "ordered output waits in operator %s for the record at source=%s partition=%d offset=%d, whose time=%s is far ahead of its partition. If it is misdated, run `%s --partition %d --time %s`"
+  private static String describeMisdatedRecord(WaitingRecordReport record, String jobName) {
+    return "ordered output waits in operator %s for the record at source=%s partition=%d offset=%d, whose time=%s is far ahead of its partition. If it is misdated, run `%s --partition %d --offset %d`"
         .formatted(
             record.joinId(),
             record.sourceId(),
@@ -94,7 +90,7 @@ record TaskReports(JobPlan plan, List<@Nullable AttemptReport> reports) {
             Instant.ofEpochMilli(record.logTime()),
             Repair.Action.RESET_TIME.formatCommand(jobName, record.sourceId()),
             record.partition(),
-            Instant.ofEpochMilli(partitionLogTime));
+            record.offset());
   }
 
   private @Nullable String describeFirstStall(Stream<AttemptReport.TaskReport> tasks) {

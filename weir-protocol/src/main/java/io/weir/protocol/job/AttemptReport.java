@@ -109,8 +109,15 @@ public record AttemptReport(
    * One source partition.
    *
    * @param silenceMillis the time since its last record or heartbeat
+   * @param maxLeadMillis how far its reporting interval can put a record ahead of {@code logTime}
    */
-  public record PartitionReport(int partition, long nextOffset, long logTime, long silenceMillis) {}
+  public record PartitionReport(
+      int partition, long nextOffset, long logTime, long silenceMillis, long maxLeadMillis) {
+    /** Creates a report whose {@code maxLeadMillis} is 0. */
+    public PartitionReport(int partition, long nextOffset, long logTime, long silenceMillis) {
+      this(partition, nextOffset, logTime, silenceMillis, 0);
+    }
+  }
 
   /**
    * The phases of one checkpoint, each the maximum over all workers.

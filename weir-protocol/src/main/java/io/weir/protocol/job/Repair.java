@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param operatorId for {@code set-position}, {@code REGION/ID} selects one copy of a shared source
  * @param partition null for all partitions
  * @param offset the next offset to read, one of the constants, or the offset of the record to skip
+ *     or to reset
  */
 public record Repair(
     int id,
@@ -72,7 +73,7 @@ public record Repair(
       return switch (this) {
         case SET_POSITION, SKIP_RECORD -> Set.of("partition", "offset");
         case ACCEPT_LOG -> Set.of("partition");
-        case RESET_TIME -> Set.of("partition", "time");
+        case RESET_TIME -> Set.of("partition", "offset", "time");
         case TAKE_OVER_SINK, RESET_SINK, DIVERT_RECORD -> Set.of();
       };
     }
@@ -82,11 +83,21 @@ public record Repair(
     return new Repair(assignedId, action, operatorId, partition, offset, timeMillis);
   }
 
-  /** Gives a {@code reset-time} without a time the time {@code epochMillis}. */
+  /** Gives a {@code reset-time} without a time or an offset the time {@code epochMillis}. */
   public Repair withDefaultTime(long epochMillis) {
-    return action == Action.RESET_TIME && timeMillis == null
+    return action == Action.RESET_TIME && timeMillis == null && offset == null
         ? new Repair(id, action, operatorId, partition, offset, epochMillis)
         : this;
+  }
+
+  /** Returns true for a {@code reset-time} of one record, which keeps its partition's log time. */
+  public boolean resetsRecordTime() {
+    return action == Action.RESET_TIME && offset != null;
+  }
+
+  /** Returns true for a {@code reset-time} that lowers the log times of whole partitions. */
+  public boolean resetsPartitionTime() {
+    return action == Action.RESET_TIME && offset == null;
   }
 
   /** Returns {@code operatorId} without its region. */
@@ -174,6 +185,10 @@ public record Repair(
     }
     if (action == Action.SKIP_RECORD && (offset == null || offset < 0)) {
       throw new IllegalArgumentException("skip-record needs a number as its offset");
+    }
+    if (action == Action.RESET_TIME && offset != null && (offset < 0 || timeMillis != null)) {
+      throw new IllegalArgumentException(
+          "reset-time takes either a time or a number as its offset");
     }
     if (offset != null && offset >= 0 && partition == null) {
       throw new IllegalArgumentException("offset=" + offset + " needs a partition");

@@ -6,6 +6,7 @@ import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.protocol.job.Repair;
 import io.weir.runtime.plan.UpstreamSources;
+import io.weir.runtime.record.OrderedOffsets;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Times;
@@ -20,6 +21,8 @@ public final class TimeResets {
   public static final TimeResets NONE = new TimeResets(List.of(), 0, Set.of(), Map.of());
 
   private final List<Repair> repairs;
+  private final List<Repair> recordResets;
+  private final Map<String, Long> unresetTimes;
   private final long latenessMillis;
 
   /** The sources that a record without an origin can derive from. */
@@ -38,9 +41,11 @@ public final class TimeResets {
             .mapToLong(id -> unresetTimes.getOrDefault(id, Times.UNKNOWN))
             .reduce(Times.UNKNOWN, Math::max);
     this.recordSourceIds = recordSourceIds;
+    this.unresetTimes = unresetTimes;
+    this.recordResets = repairs.stream().filter(Repair::resetsRecordTime).toList();
     this.repairs =
         repairs.stream()
-            .filter(repair -> repair.action() == Repair.Action.RESET_TIME)
+            .filter(Repair::resetsPartitionTime)
             .sorted(Comparator.comparingLong(TimeResets::getTime))
             .toList();
     this.latenessMillis = latenessMillis;
@@ -76,7 +81,7 @@ public final class TimeResets {
         context.restored().getUnresetTimes());
   }
 
-  /** Returns the resets in ascending order of their times. */
+  /** Returns the resets of whole partitions in ascending order of their times. */
   public List<Repair> getRepairs() {
     return repairs;
   }
@@ -97,8 +102,7 @@ public final class TimeResets {
     for (Repair repair : repairs) {
       if (origin == Origins.NONE
           ? recordSourceIds.contains(repair.operatorId())
-          : Origins.getSourceCode(origin) == Origins.computeSourceCode(repair.operatorId())
-              && repair.coversPartition(Origins.getPartition(origin))) {
+          : coversOrigin(repair, origin)) {
         result =
             Math.min(
                 result,
@@ -121,6 +125,40 @@ public final class TimeResets {
           limitLogTime(Records.getOrigin(result, start), Records.getLogTime(result, start)));
     }
     return result;
+  }
+
+  /**
+   * Returns {@code records} with those that a reset names by offset lowered to their partition's
+   * log time in the restored checkpoint. No watermark is beyond that time, so none has to fall.
+   */
+  public byte[] applyRecordResets(byte[] records) {
+    byte[] result = recordResets.isEmpty() ? records : records.clone();
+    for (Repair repair : recordResets) {
+      long partitionTime =
+          unresetTimes.getOrDefault(
+              formatPartitionId(repair.operatorId(), requireNonNull(repair.partition())),
+              Times.END);
+      long offset = requireNonNull(repair.offset());
+      for (int start = 0; start < result.length; start += Records.getLength(result, start)) {
+        if (coversOrigin(repair, Records.getOrigin(result, start))
+            && OrderedOffsets.getLogOffset(Records.getOffset(result, start)) == offset) {
+          Records.setLogTime(
+              result, start, Math.min(Records.getLogTime(result, start), partitionTime));
+        }
+      }
+    }
+    return result;
+  }
+
+  /** Returns the key of a partition's log time in the restored state's unreset times. */
+  public static String formatPartitionId(String sourceId, int partition) {
+    return sourceId + "/" + partition;
+  }
+
+  private static boolean coversOrigin(Repair repair, int origin) {
+    return origin != Origins.NONE
+        && Origins.getSourceCode(origin) == Origins.computeSourceCode(repair.operatorId())
+        && repair.coversPartition(Origins.getPartition(origin));
   }
 
   public static long getTime(Repair repair) {

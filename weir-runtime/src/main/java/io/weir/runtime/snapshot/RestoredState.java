@@ -42,7 +42,8 @@ public final class RestoredState {
 
   /**
    * Returns, by source id, the highest log time among the partitions that no {@code reset-time}
-   * covers. It is empty unless the attempt applies a reset.
+   * lowers, and by {@code SOURCE/PARTITION} the log time of each of them. It is empty unless the
+   * attempt applies a reset.
    */
   public Map<String, Long> getUnresetTimes() {
     return unresetTimes;

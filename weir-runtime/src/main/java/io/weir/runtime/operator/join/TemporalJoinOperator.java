@@ -318,7 +318,7 @@ public final class TemporalJoinOperator implements Operator {
       UnaryOperator<byte[]> stampRule,
       Blob blob) {
     byte[] stored = resets.limitLogTimes(blob.readBytes());
-    byte[] records = stampRule.apply(stored);
+    byte[] records = stampRule.apply(resets.applyRecordResets(stored));
     outputTimeLimit.addRestoredRecords(records);
     if (!context.restored().isRescaled()
         && resets.getRepairs().isEmpty()

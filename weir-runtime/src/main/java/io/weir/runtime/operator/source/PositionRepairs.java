@@ -141,7 +141,7 @@ final class PositionRepairs {
       return start;
     }
     if (repair.action() == Repair.Action.RESET_TIME) {
-      return resetTime(repair, start);
+      return repair.resetsPartitionTime() ? resetTime(repair, start) : start;
     }
     if (repair.action() == Repair.Action.SKIP_RECORD) {
       return skipRecord(repair, start);

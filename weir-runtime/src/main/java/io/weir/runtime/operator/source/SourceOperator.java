@@ -362,7 +362,8 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
                     partition.index,
                     partition.nextOffset,
                     partition.finished ? Times.END : partition.logTime,
-                    partition.measureSilenceMillis(nowNanos)))
+                    partition.measureSilenceMillis(nowNanos),
+                    partition.jumps.findMaxLead()))
         .toList();
   }
 

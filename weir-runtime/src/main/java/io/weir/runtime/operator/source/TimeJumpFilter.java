@@ -498,7 +498,7 @@ final class TimeJumpFilter {
   }
 
   /** Returns how far the partition's reporting interval can put a record ahead of the log time. */
-  private long findMaxLead() {
+  long findMaxLead() {
     long intervalMillis =
         Math.max(
             cadence.findIntervalMillis(partition.logTime, settings),

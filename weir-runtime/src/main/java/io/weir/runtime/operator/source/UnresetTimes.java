@@ -5,6 +5,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.Repair;
+import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.state.TaskSnapshot;
@@ -30,7 +31,10 @@ public final class UnresetTimes {
             .anyMatch(node -> node.operation() instanceof Operation.TemporalJoin);
   }
 
-  /** Returns the highest of them by source id. Retains one checkpoint object at a time. Blocks. */
+  /**
+   * Returns the value of {@link RestoredState#getUnresetTimes}. Retains one checkpoint object at a
+   * time. Blocks.
+   */
   public static Map<String, Long> readTimes(Deployment deployment, JobStorage storage)
       throws IOException {
     var times = new HashMap<String, Long>();
@@ -45,7 +49,13 @@ public final class UnresetTimes {
             .readSections(SourcePositions.SECTION, SourcePositions.State.class).stream()
                 .flatMap(section -> section.value().positions().stream())
                 .filter(position -> !isReset(deployment, id, position.partition()))
-                .forEach(position -> times.merge(id, position.logTime(), Math::max));
+                .forEach(
+                    position -> {
+                      times.merge(id, position.logTime(), Math::max);
+                      times.put(
+                          TimeResets.formatPartitionId(id, position.partition()),
+                          position.logTime());
+                    });
       }
     }
     return times;
@@ -68,6 +78,7 @@ public final class UnresetTimes {
 
   private static boolean isReset(Deployment deployment, String sourceId, int partition) {
     return streamResets(deployment)
+        .filter(Repair::resetsPartitionTime)
         .anyMatch(
             repair -> repair.operatorId().equals(sourceId) && repair.coversPartition(partition));
   }

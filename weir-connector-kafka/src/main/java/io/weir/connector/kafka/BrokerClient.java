@@ -47,6 +47,7 @@ final class BrokerClient implements AutoCloseable {
   private final BrokerConnections connections;
   private final int requestTimeoutMillis;
   private final List<Completion> completions = new ArrayList<>();
+  private volatile boolean stopRequested;
   private long maxPollMillis = Long.MAX_VALUE;
 
   BrokerClient(KafkaSettings settings) {
@@ -330,6 +331,15 @@ final class BrokerClient implements AutoCloseable {
   /** Thread-safe. */
   void wakeUp() {
     connections.wakeUp();
+  }
+
+  /** Ends the repetition of throttled fetches. Any thread may call it. */
+  void requestStop() {
+    stopRequested = true;
+  }
+
+  boolean isStopRequested() {
+    return stopRequested;
   }
 
   @Override

@@ -66,6 +66,9 @@ final class ClientThread {
   /** Does not wait for the thread. */
   void requestStop() {
     stopped = true;
+    if (activeClient instanceof BrokerClient client) {
+      client.requestStop();
+    }
     if (started.get()) {
       wakeUp();
     }

@@ -1,8 +1,8 @@
 package io.weir.connector.kafka;
 
 import java.io.IOException;
-import java.util.Map;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -57,14 +57,9 @@ final class FetchedRange {
     long byteCount = 0;
     long offset = startOffset;
     while (offset < endOffset) {
-      FetchResponse response =
-          client.sendRequest(
-              leader, LogRequests.createFetch(topic, Map.of(partition, offset), 0, FETCH_BYTES));
-      var partitions = LogRequests.getPartitions(response, topic);
-      if (partitions.isEmpty()) {
-        throw new IOException("broker=" + leader + " has throttled a fetch of topic=" + topic);
-      }
-      FetchResponseData.PartitionData data = partitions.getFirst();
+      FetchResponseData.PartitionData data =
+          LogRequests.fetchPartition(
+              client, leader, new TopicPartition(topic, partition), offset, FETCH_BYTES);
       if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
         return false;
       }

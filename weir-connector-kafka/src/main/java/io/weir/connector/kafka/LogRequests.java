@@ -76,6 +76,30 @@ final class LogRequests {
   }
 
   /**
+   * Fetches up to {@code maxBytes} at {@code offset}, and repeats a throttled fetch until a stop is
+   * requested. The connection delays each repetition until the throttle has ended.
+   */
+  static FetchResponseData.PartitionData fetchPartition(
+      BrokerClient client, Node leader, TopicPartition partition, long offset, int maxBytes)
+      throws IOException {
+    var request =
+        createFetch(partition.topic(), Map.of(partition.partition(), offset), 0, maxBytes);
+    while (true) {
+      FetchResponse response = client.sendRequest(leader, request);
+      var partitions = getPartitions(response, partition.topic());
+      if (!partitions.isEmpty()) {
+        return partitions.getFirst();
+      }
+      if (response.throttleTimeMs() <= 0) {
+        throw new IOException("the fetch response of broker=" + leader + " lacks " + partition);
+      }
+      if (client.isStopRequested()) {
+        throw new IOException("the client has stopped during a throttled fetch of " + partition);
+      }
+    }
+  }
+
+  /**
    * Returns a write of one batch to each partition, which all replicas acknowledge if {@code
    * replicated}.
    */

@@ -7,7 +7,6 @@ import io.weir.api.connector.SourceReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.Node;
@@ -254,18 +253,14 @@ final class PositionValidator {
   /** Returns the first batch that ends after {@code offset}, or null if that is out of range. */
   private @Nullable RecordBatch fetchFirstBatch(
       BrokerClient client, Node leader, TopicPartition partition, long offset) throws IOException {
-    FetchResponse response =
-        client.sendRequest(
-            leader, LogRequests.createFetch(topic, Map.of(partition.partition(), offset), 0, 1));
-    for (var data : LogRequests.getPartitions(response, topic)) {
-      if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
-        return null;
-      }
-      BrokerClient.checkError(data.errorCode(), "read " + partition);
-      RecordBatch batch = ((MemoryRecords) FetchResponse.recordsOrFail(data)).firstBatch();
-      if (batch != null) {
-        return batch;
-      }
+    var data = LogRequests.fetchPartition(client, leader, partition, offset, 1);
+    if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+      return null;
+    }
+    BrokerClient.checkError(data.errorCode(), "read " + partition);
+    RecordBatch batch = ((MemoryRecords) FetchResponse.recordsOrFail(data)).firstBatch();
+    if (batch != null) {
+      return batch;
     }
     throw new IOException("the fetch of " + partition + " at offset=" + offset + " has no batch");
   }

@@ -15,11 +15,15 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -410,6 +414,43 @@ final class TombstoneExpiryTest {
     assertThatCode(() -> readRange(source, 4, 5, "4")).doesNotThrowAnyException();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completesAThrottledScan(boolean hasKeyDecoder) throws Exception {
+    identity = identity.withEndSample(null);
+    throttleAlternateFetches();
+
+    readRange(hasKeyDecoder ? source : plainSource, 1, 4, "1", "3");
+    readRange(source, 4, 5, "4");
+  }
+
+  @Test
+  void endsAThrottledFetchWhenItsThreadStops() {
+    var failure = new CompletableFuture<IOException>();
+    var partition = new TopicPartition(FakeBroker.TOPIC, 0);
+    var thread =
+        new ClientThread(
+            FakeBroker.createSettings(Map.of(), broker),
+            "throttled-fetch",
+            client -> {
+              try {
+                var _ = LogRequests.fetchPartition(client, broker.node, partition, 0, 1);
+              } catch (IOException exception) {
+                failure.complete(exception);
+              }
+            },
+            failure::completeExceptionally);
+    broker.handlers.put(
+        ApiKeys.FETCH,
+        _ -> {
+          thread.requestStop();
+          return new FetchResponseData().setThrottleTimeMs(5);
+        });
+    thread.wakeUp();
+
+    assertThat(failure.join()).hasMessageContaining("has stopped");
+  }
+
   @Test
   void acceptsAKeyDecoderAfterARecentGapWasPassed() throws Exception {
     advanceTime(RETENTION_MILLIS / 2);
@@ -583,6 +624,17 @@ final class TombstoneExpiryTest {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  /** Each fetch that returns records exhausts the quota. */
+  private void throttleAlternateFetches() {
+    var fetchCount = new AtomicInteger();
+    broker.handlers.put(
+        ApiKeys.FETCH,
+        request ->
+            fetchCount.getAndIncrement() % 2 == 0
+                ? broker.fetchRecords((FetchRequest) request)
+                : new FetchResponseData().setThrottleTimeMs(5));
   }
 
   private void removeEvenOffsets() {

@@ -53,7 +53,12 @@ public final class TimeResets {
 
   /** Returns the resets of the task's source. */
   public static TimeResets findForSource(OperatorContext context) {
-    return new TimeResets(context.listRepairs(), 0, Set.of(), Map.of());
+    return selectResets(context.listRepairs());
+  }
+
+  /** Returns the resets among {@code repairs}, for records with an origin and no lateness. */
+  public static TimeResets selectResets(List<Repair> repairs) {
+    return new TimeResets(repairs, 0, Set.of(), Map.of());
   }
 
   /** Returns the resets of the sources whose time reaches {@code node}, for its port 0. */

@@ -5,9 +5,11 @@ import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Times;
 import io.weir.state.StateKey;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -157,20 +159,38 @@ final class VersionHistory {
     return false;
   }
 
+  /** Retains one segment at a time, and one version for each time that versions move to. */
   void applyResets(TimeResets resets) {
     int firstIndex = findSegmentIndex(resets.limitWatermark(Times.END));
-    var merged = new VersionSegment();
-    for (int index = firstIndex; index < segmentCount; index++) {
-      for (Version version : storage.readSegment(key, starts[index]).versions) {
-        // Of the versions that move to one time, the latest wins whatever its partition.
-        merged.putVersion(
-            resolveReference(version)
-                .withLogTime(resets.limitLogTime(version.origin, version.logTime)));
-        removeValue(version);
+    long[] storedStarts = Arrays.copyOfRange(starts, firstIndex, segmentCount);
+    unloadSegments();
+    removeStarts(firstIndex + 1, segmentCount);
+    var movedByTime = new TreeMap<Long, Version>();
+    for (long start : storedStarts) {
+      var kept = new ArrayList<Version>();
+      for (Version version : storage.readSegment(key, start).versions) {
+        long logTime = resets.limitLogTime(version.origin, version.logTime);
+        if (logTime == version.logTime) {
+          kept.add(version);
+        } else {
+          // Of the versions that move to one time, the latest wins whatever its partition.
+          movedByTime.put(logTime, resolveReference(version).withLogTime(logTime));
+          removeValue(version);
+        }
       }
+      storage.removeSegment(key, start);
+      if (start == storedStarts[0]) {
+        splitSegment(firstIndex, kept);
+      } else if (!kept.isEmpty()) {
+        insertSegments(segmentCount, kept);
+      }
+      unloadSegments();
     }
-    removeSegments(firstIndex + 1, segmentCount);
-    splitSegment(firstIndex, merged.versions);
+    for (Version version : movedByTime.values()) {
+      removeVersions(version.logTime, version.logTime, _ -> true);
+      addVersion(version, Times.UNKNOWN);
+      unloadSegments();
+    }
   }
 
   void unloadSegments() {
@@ -261,7 +281,12 @@ final class VersionHistory {
   private void splitSegment(int index, List<Version> versions) {
     int end = findSegmentEnd(versions, 0);
     replaceSegment(index, versions.subList(0, end));
-    for (int nextIndex = index + 1; end < versions.size(); nextIndex++) {
+    insertSegments(index + 1, versions.subList(end, versions.size()));
+  }
+
+  private void insertSegments(int index, List<Version> versions) {
+    int end = 0;
+    for (int nextIndex = index; end < versions.size(); nextIndex++) {
       int start = end;
       end = findSegmentEnd(versions, start);
       insertSegment(nextIndex, versions.subList(start, end));
@@ -300,6 +325,11 @@ final class VersionHistory {
       storage.removeSegment(key, starts[index]);
       cacheSegment(index, null);
     }
+    removeStarts(fromIndex, toIndex);
+  }
+
+  /** Removes uncached segments from the index only. */
+  private void removeStarts(int fromIndex, int toIndex) {
     System.arraycopy(starts, toIndex, starts, fromIndex, segmentCount - toIndex);
     System.arraycopy(segments, toIndex, segments, fromIndex, segmentCount - toIndex);
     segmentCount -= toIndex - fromIndex;

@@ -62,16 +62,6 @@ final class VersionSegment {
     return false;
   }
 
-  /** Replaces all versions with the same log time. */
-  void putVersion(Version version) {
-    for (int count = countVersionsThrough(version.logTime);
-        count > 0 && versions.get(count - 1).logTime == version.logTime;
-        count--) {
-      versions.remove(count - 1);
-    }
-    addVersion(version);
-  }
-
   /** Returns the versions that affect a lookup from {@code minTime} on. */
   List<Version> selectVersionsFrom(long minTime) {
     int start = Math.max(0, countVersionsThrough(minTime) - 1);

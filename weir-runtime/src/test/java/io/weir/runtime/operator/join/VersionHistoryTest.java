@@ -9,7 +9,10 @@ import io.weir.api.io.Codec;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.protocol.job.KeyGroupRange;
+import io.weir.protocol.job.Repair;
 import io.weir.runtime.TestTasks;
+import io.weir.runtime.operator.TimeResets;
+import io.weir.runtime.record.Origins;
 import io.weir.state.KeyHash;
 import io.weir.state.StateKey;
 import io.weir.state.checkpoint.StateBackend;
@@ -20,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -125,17 +129,7 @@ final class VersionHistoryTest {
                               .get(count - 1)
                               .getValue(ID_CODEC, UnaryOperator.identity()));
             }
-            long referenceCount = 0;
-            for (long start : storage.readIndex(key)) {
-              VersionSegment segment = storage.readSegment(key, start);
-              assertThat(segment.storedBytes).isLessThan(500_000);
-              referenceCount += segment.versions.stream().filter(Version::isReference).count();
-            }
-            var valueCount = new AtomicLong();
-            store
-                .getTable("version-values", KeyedStore.NO_LIST)
-                .visitKeys(0, _ -> valueCount.incrementAndGet());
-            assertThat(valueCount).hasValue(referenceCount);
+            assertSegmentSizesAndReferences(store, storage, key);
 
             Version version = createVersion(random, minTime);
             switch (random.nextInt(20)) {
@@ -154,6 +148,95 @@ final class VersionHistoryTest {
             }
           }
         });
+  }
+
+  @Test
+  void retainsNoOtherPartitionsVersionsInAReset() throws IOException {
+    runWithStorage(
+        storage -> {
+          var history = new VersionHistory(createKey(), storage);
+          for (int time = 0; time < VERSION_COUNT; time++) {
+            history.addVersion(
+                new Version(time, createOrigin(time % 2), time, new ByteReader(new byte[10_000])),
+                -1);
+          }
+          history.unloadSegments();
+
+          history.applyResets(TimeResets.selectResets(List.of(createReset(1, 2))));
+
+          assertThat(history.estimateHeapBytes()).isLessThan(1 << 20);
+          assertThat(history.findPreviousVersion(createOrigin(1), VERSION_COUNT).logTime)
+              .isEqualTo(2);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 6, 9, 14, 20, 30, 60, 200})
+  void matchesAModelAfterResets(int timeCount) throws IOException {
+    var random = new Random(timeCount);
+    StateKey key = createKey();
+    runWithStore(
+        store -> {
+          var storage = new VersionStorage(store, true);
+          var history = new VersionHistory(key, storage);
+          var model = new VersionSegment();
+          for (int offset = 0; offset < 80; offset++) {
+            var version =
+                new Version(
+                    random.nextInt(timeCount),
+                    createOrigin(random.nextInt(6)),
+                    offset,
+                    new ByteReader(createVersion(random, 0).getEncodedValue()));
+            history.addVersion(version, -1);
+            model.addVersion(version);
+          }
+          TimeResets resets =
+              TimeResets.selectResets(
+                  random
+                      .ints(3, 0, 6)
+                      .mapToObj(partition -> createReset(partition, random.nextInt(timeCount)))
+                      .toList());
+          var expectedValues = new TreeMap<Long, Object>();
+          expectedValues.put(0L, null);
+          for (Version version : model.versions) {
+            expectedValues.put(
+                resets.limitLogTime(version.origin, version.logTime),
+                version.getValue(ID_CODEC, UnaryOperator.identity()));
+          }
+
+          new VersionHistory(key, storage).applyResets(resets);
+
+          var restored = new VersionHistory(key, storage);
+          assertThat(restored.isAffectedBy(resets)).isFalse();
+          for (long time = 0; time < timeCount; time++) {
+            assertThat(restored.findValue(time, ID_CODEC, key, new RecentLookups(1)))
+                .isEqualTo(expectedValues.floorEntry(time).getValue());
+          }
+          assertSegmentSizesAndReferences(store, storage, key);
+        });
+  }
+
+  private static void assertSegmentSizesAndReferences(
+      KeyedStore store, VersionStorage storage, StateKey key) {
+    long referenceCount = 0;
+    for (long start : storage.readIndex(key)) {
+      VersionSegment segment = storage.readSegment(key, start);
+      assertThat(segment.storedBytes).isLessThan(500_000);
+      referenceCount += segment.versions.stream().filter(Version::isReference).count();
+    }
+    var valueCount = new AtomicLong();
+    store
+        .getTable("version-values", KeyedStore.NO_LIST)
+        .visitKeys(0, _ -> valueCount.incrementAndGet());
+    assertThat(valueCount).hasValue(referenceCount);
+  }
+
+  private static int createOrigin(int partition) {
+    return Origins.createOrigin(Origins.computeSourceCode("versions"), partition);
+  }
+
+  private static Repair createReset(int partition, long timeMillis) {
+    return new Repair(0, Repair.Action.RESET_TIME, "versions", partition, null, timeMillis);
   }
 
   private static Version createVersion(Random random, long minTime) {

@@ -15,6 +15,7 @@ import io.weir.runtime.record.Stamp;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
+import io.weir.state.SnapshotSections;
 import io.weir.state.SnapshotSections.HeldRecords;
 import java.util.ArrayList;
 import java.util.stream.Stream;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
  * key replaces a record's {@link Stamp}.
  */
 public final class LogTimeSorter implements Operator {
-  private static final String SECTION = "log-time-order";
+  private static final String SECTION = SnapshotSections.SORT_BUFFER;
   private static final String START_SECTION = "log-time-order-start";
   private static final int MAX_GROUP_LENGTH = 64;
 
@@ -105,7 +106,9 @@ public final class LogTimeSorter implements Operator {
 
   private static Stream<byte[]> streamRecords(OperatorContext context) {
     var headers = new ChunkHeaders(context);
-    return streamBlobs(context).map(blob -> headers.markRecords(blob.readBytes()));
+    return streamBlobs(context)
+        .map(blob -> headers.markRecords(blob.readBytes()))
+        .map(records -> OrderedOperator.adaptShardKeys(context, records));
   }
 
   @Override

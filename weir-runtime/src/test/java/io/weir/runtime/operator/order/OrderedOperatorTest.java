@@ -12,6 +12,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.protocol.concurrent.Scheduler;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.TestTasks;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
@@ -186,6 +189,62 @@ final class OrderedOperatorTest {
     processRecord(new Input(0, 1, (byte) 0, 0));
     processRecord(windowResult);
     assertThat(drainOperator()).hasSize(3).endsWith(windowResult);
+  }
+
+  @Test
+  void keepsTheOrderOfASortersRecordThatMovedToTheFirstShard() {
+    var sorter =
+        new LogTimeSorter(
+            context,
+            new RecordingOperator(),
+            TimeResets.NONE,
+            new LogTimeSorter.Options(false, false, false, false, true, false));
+    byte[] bytes = encodeRecord(new Input(0, 0, (byte) 1, 0));
+    var cursor = new RecordCursor(context.record());
+    cursor.wrapRange(bytes, 0, bytes.length);
+    sorter.processRecords(0, cursor);
+    var snapshot = new SnapshotWriter(1, context.storage());
+    sorter.writeSnapshot(snapshot);
+    context =
+        createFirstShardContext(
+            new RestoredState(List.of(snapshot.finishSnapshot(0, 0, null)), false));
+    operator =
+        new OrderedOperator(
+            context,
+            new RecordingOperator(),
+            origin -> frontier[origin],
+            OrderedOperator.Rules.DEFAULT);
+    processRecord(new Input(1, 0, (byte) 0, 1));
+    frontier[1] = 1;
+    assertThat(drainOperator()).isEmpty();
+
+    frontier[0] = 1;
+    assertThat(drainOperator()).extracting(Input::sequence).containsExactly(0, 1);
+  }
+
+  private OperatorContext createFirstShardContext(RestoredState restored) {
+    Deployment deployment = context.deployment();
+    var edge =
+        new JobPlan.Edge(
+            "edge",
+            0,
+            deployment.plan().findVertex(context.vertex().id()),
+            JobPlan.Routing.FIRST_SHARD,
+            "local",
+            TransportScope.PROCESS);
+    var plan = new JobPlan(deployment.plan().vertices(), List.of(edge), 0);
+    return new OperatorContext(
+        new Deployment(deployment.job(), 1, plan, deployment.placement(), null),
+        context.vertex(),
+        context.record(),
+        context.signals(),
+        restored,
+        context.storage(),
+        context.scheduler(),
+        context.taskExecutor(),
+        context.wakeUp(),
+        context.memoryLimit(),
+        context.leaderEpochMillis());
   }
 
   private static OperatorContext createContext(RestoredState restored) {

@@ -1,6 +1,7 @@
 package io.weir.simulation;
 
 import static io.weir.protocol.job.RuntimeParameters.ALLOW_PARTIAL_RESULTS;
+import static io.weir.protocol.job.RuntimeParameters.ALLOW_REPEATED_OUTPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.connector.ChunkBuilder;
@@ -16,14 +17,17 @@ import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.SinkEncoding;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.store.MemoryStore;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Changes a sink whose shards hold encoded rows behind a temporal join. */
@@ -86,18 +90,61 @@ final class SinkBuffersUpdateTest {
   @SeededTest(seedCount = 2)
   void refusesHeldRowsWithAnUnknownHeader(long seed) throws IOException {
     UpdateScenario scenario = startJob(2 * seed, false);
-    MemoryStore store = saveJob(scenario);
-    Savepoint savepoint = Savepoint.readFrom(store);
-    JobPlan plan = savepoint.plan();
-    savepoint
-        .withPlan(
-            plan.withVertices(plan.vertices().stream().map(Retention::removeEntries).toList()))
-        .writeTo(store);
+    MemoryStore store = saveJobWithoutEntries(scenario);
 
     assertThat(restoreJob(scenario, store, Map.of()).exceptionNow())
         .hasMessageContaining("does not name the columns");
     assertThat(restoreJob(scenario, store, Map.of(ALLOW_PARTIAL_RESULTS, "true"))).isCompleted();
     checkRows(scenario, 1);
+  }
+
+  @SeededTest(seedCount = 2)
+  void movesHeldRowsWithAnUnknownHash(long seed) throws IOException {
+    sink.fieldName = "price";
+    UpdateScenario scenario = startJob(2 * seed, false);
+    MemoryStore store = saveJobWithoutEntries(scenario);
+    sink.hash = 0;
+
+    assertThat(restoreJob(scenario, store, Map.of())).isCompleted();
+    checkRows(scenario, 0);
+  }
+
+  @SeededTest(seedCount = 2)
+  void keepsAllShardsForAnUnknownHashWithoutHeldRows(long seed) throws IOException {
+    sink.fieldName = "price";
+    UpdateScenario scenario = startJob(2 * seed, false);
+    scenario.releaseAllReadings();
+    scenario.waitUntil(() -> sink.publishedIds.size() >= 8);
+    MemoryStore store = saveJobWithoutEntries(scenario);
+    // The restored job has another id, and so starts its own sequences.
+    Arrays.fill(sink.sequences, 0);
+
+    assertThat(restoreJob(scenario, store, Map.of(ALLOW_REPEATED_OUTPUT, "true"))).isCompleted();
+    checkRows(scenario, 1);
+  }
+
+  @Test
+  @ExpectedFailure("earlier-savepoint-unchecked-sink")
+  void keepsTheOrderOfAnUnknownHashInAnotherRegion() throws IOException {
+    sink.fieldName = "price";
+    UpdateScenario scenario = startJob(0, false);
+    MemoryStore store = saveJobWithoutEntries(scenario);
+    sink.hash = 0;
+
+    if (!restoreJob(scenario, store, createParameters(1)).isCompletedExceptionally()) {
+      checkRows(scenario, 0);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("earlier-savepoint-unchecked-sink")
+  void refusesAMissingFieldOfAnEarlierRelease() throws IOException {
+    sink.fieldName = "price";
+    UpdateScenario scenario = startJob(0, false);
+    MemoryStore store = saveJobWithoutEntries(scenario);
+    sink.fieldName = "cents";
+
+    assertThat(restoreJob(scenario, store, Map.of())).isCompletedExceptionally();
   }
 
   @SeededTest(seedCount = 2)
@@ -195,6 +242,18 @@ final class SinkBuffersUpdateTest {
     return store;
   }
 
+  /** Returns a savepoint with the plan of release 0.2.0. The job must have one region. */
+  private static MemoryStore saveJobWithoutEntries(UpdateScenario scenario) throws IOException {
+    MemoryStore store = saveJob(scenario);
+    Savepoint savepoint = Savepoint.readFrom(store);
+    JobPlan plan = savepoint.plan();
+    savepoint
+        .withPlan(
+            plan.withVertices(plan.vertices().stream().map(Retention::removeEntries).toList()))
+        .writeTo(store);
+    return store;
+  }
+
   private static CompletableFuture<?> restoreJob(
       UpdateScenario scenario, MemoryStore store, Map<String, String> parameters) {
     var spec = new JobSpec("", 0, "job", "", parameters, List.of(), 0);
@@ -209,12 +268,13 @@ final class SinkBuffersUpdateTest {
     assertThat(sink.publishingShards).containsExactly(expectedShard);
   }
 
-  /** All records have the hash 1. A chunk has one header byte, and one byte for each id. */
+  /** All records have the same hash. A chunk has one header byte, and one byte for each id. */
   private static final class RecordingSink implements Sink<Item> {
     final List<Integer> publishedIds = new ArrayList<>();
     final Set<Integer> publishingShards = new HashSet<>();
     boolean hashConsistent = true;
     boolean checkFails;
+    int hash = 1;
     String fieldName = "";
     String fieldType = "long";
     private final long[] sequences = new long[2];
@@ -227,6 +287,11 @@ final class SinkBuffersUpdateTest {
     @Override
     public boolean fetchHashConsistency() {
       return hashConsistent;
+    }
+
+    @Override
+    public String describeHash() {
+      return fieldName.isEmpty() ? "" : "constant " + hash;
     }
 
     @Override
@@ -256,7 +321,7 @@ final class SinkBuffersUpdateTest {
     public SinkEncoder<Item> createEncoder() {
       return (item, output) -> {
         output.writeByte((byte) item.id());
-        return 1;
+        return hash;
       };
     }
 

@@ -136,6 +136,7 @@ final class JobLauncher {
     return planJob(
             applyChannelDefaults(request.withParameters(parameters), channels), restore.getPlans())
         .thenApply(restore::adaptRegions)
+        .thenCompose(restore::limitSinkRouting)
         .thenCompose(
             planned -> {
               Deployment.Origin origin = savepoint.createBase().origin();

@@ -72,6 +72,35 @@ final class SavepointImport {
         planned.readParameterNames());
   }
 
+  /** Applies {@link UnknownSinkHashes}. The result completes in the mailbox. */
+  CompletableFuture<PlannedRegions> limitSinkRouting(PlannedRegions planned) {
+    var donors = new TreeMap<String, StateTransfer.Donor>();
+    bases.forEach(
+        (name, base) -> {
+          // SinkBuffers cannot merge the shards of a base that is assembled from several regions.
+          if (planned.findRegion(name) instanceof JobChange region
+              && !UnknownSinkHashes.listSinkIds(base, region.plan()).isEmpty()
+              && !addDeployedPlans(planned).needsTransfer(region, planned.regions())) {
+            donors.put(
+                name, new StateTransfer.Donor(source, Savepoint.getRegionId(name), base, null));
+          }
+        });
+    if (donors.isEmpty()) {
+      return CompletableFuture.completedFuture(planned);
+    }
+    return context
+        .callStore(
+            () -> {
+              var regions = new ArrayList<JobChange>();
+              for (JobChange region : planned.regions()) {
+                StateTransfer.Donor donor = donors.get(region.spec().region().name());
+                regions.add(donor == null ? region : UnknownSinkHashes.limitRouting(donor, region));
+              }
+              return new PlannedRegions(regions, planned.readParameterNames());
+            })
+        .whenCompleteAsync((_, _) -> {}, context);
+  }
+
   /**
    * Returns the bases by region name. The result completes in the mailbox.
    *

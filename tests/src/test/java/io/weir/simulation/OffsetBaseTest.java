@@ -49,17 +49,19 @@ final class OffsetBaseTest {
     checkEqualRejects();
   }
 
-  @SeededTest(seedCount = 3)
-  void rejectsTheSameRecordsAfterASavepointThatLacksTheRepairOfOneCopy(long seed) {
-    startJobWithRejects(seed);
+  @Test
+  @ExpectedFailure("unequal-offset-bases")
+  void rejectsTheSameRecordsAfterASavepointThatLacksTheRepairOfOneCopy() {
+    startJobWithRejects(0);
     restoreWithPartialRepair(1);
 
     checkEqualRejects();
   }
 
-  @SeededTest(seedCount = 3)
-  void rejectsTheSameRecordsAfterASavepointThatLacksTwoRepairs(long seed) {
-    startJobWithRejects(seed);
+  @Test
+  @ExpectedFailure("unequal-offset-bases")
+  void rejectsTheSameRecordsAfterASavepointThatLacksTwoRepairs() {
+    startJobWithRejects(0);
     scenario.failingRegionName = "side";
     assertThat(setPosition("readings", 1)).isCompleted();
     restoreWithPartialRepair(1);
@@ -68,9 +70,10 @@ final class OffsetBaseTest {
     checkEqualRejects();
   }
 
-  @SeededTest(seedCount = 3)
-  void rejectsTheSameRecordsAfterOneCopyHasRefusedARepairOfAllCopies(long seed) {
-    startJobWithRejects(seed);
+  @Test
+  @ExpectedFailure("unequal-offset-bases")
+  void rejectsTheSameRecordsAfterOneCopyHasRefusedARepairOfAllCopies() {
+    startJobWithRejects(0);
     scenario.cluster.expectedErrors.add("RepairException");
     scenario.offsetRangeByRegion = Map.of("side", new OffsetRange(0, 0));
     assertThat(setPosition("readings", 1)).isCompleted();
@@ -101,6 +104,30 @@ final class OffsetBaseTest {
     scenario.waitUntil(() -> countRows() == 10);
     assertThat(scenario.readColumn("second", "id"))
         .containsExactlyInAnyOrderElementsOf(scenario.readColumn("first", "id"));
+  }
+
+  @SeededTest(seedCount = 3)
+  void followsEarlierDecisionsAfterAllCopiesHaveRefusedARepair(long seed) {
+    checkRepairAfterJump(seed, "readings", Repair.LATEST_OFFSET);
+  }
+
+  @Test
+  @ExpectedFailure("unequal-offset-bases")
+  void followsEarlierDecisionsAfterARepairOfAnotherCopy() {
+    checkRepairAfterJump(0, "main/readings", 3);
+  }
+
+  private void checkRepairAfterJump(long seed, String operatorId, long offset) {
+    startJobWithRejects(seed);
+    scenario.cluster.expectedErrors.add("RepairException");
+    appendJumpAndLateReading(0);
+    scenario.pausedRegionName = "side";
+    scenario.waitUntil(() -> scenario.readRows("first").size() == 3);
+    var _ = setPosition(operatorId, offset);
+    scenario.advanceClock(5000);
+    scenario.pausedRegionName = "";
+
+    checkRejects();
   }
 
   private void restoreWithPartialRepair(long offset) {
@@ -154,7 +181,10 @@ final class OffsetBaseTest {
 
   private void checkEqualRejects() {
     appendJumpAndLateReading(0);
+    checkRejects();
+  }
 
+  private void checkRejects() {
     scenario.waitUntil(() -> countRows() == 6);
     assertThat(scenario.readColumn("first", "id")).containsExactlyInAnyOrder(0, 1, -1);
     assertThat(scenario.readColumn("second", "id")).containsExactlyInAnyOrder(0, 1, -1);

@@ -10,7 +10,6 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RegionRole;
-import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
 import java.util.ArrayList;
@@ -52,8 +51,7 @@ final class JobLauncher {
         () ->
             planJob(request, new RegionPlans(Map.of()))
                 .thenCompose(this::reserveId)
-                .thenCompose(
-                    planned -> addJob(planned, createRecords(planned, Map.of(), List.of()))));
+                .thenCompose(planned -> addJob(planned, createRecords(planned, Map.of()))));
   }
 
   CompletableFuture<PlannedJob> restoreJob(
@@ -144,10 +142,7 @@ final class JobLauncher {
               if (origin == null) {
                 return reserveId(planned)
                     .thenCompose(_ -> restore.importState(planned, linkPrefix))
-                    .thenCompose(
-                        bases ->
-                            addJob(
-                                planned, createRecords(planned, bases, restore.getBaseFloors())));
+                    .thenCompose(bases -> addJob(planned, createRecords(planned, bases)));
               }
               var history =
                   new RestoreHistory(source, context.services.store().getObjectStore(), planned);
@@ -162,12 +157,7 @@ final class JobLauncher {
                           .thenCompose(_ -> restore.importState(planned, linkPrefix))
                           .thenCompose(
                               bases ->
-                                  claimOutput(
-                                          planned,
-                                          bases,
-                                          restore.getBaseFloors(),
-                                          history,
-                                          repetitionAllowed)
+                                  claimOutput(planned, bases, history, repetitionAllowed)
                                       .thenCompose(records -> addJob(planned, records))));
             });
   }
@@ -176,7 +166,6 @@ final class JobLauncher {
   private CompletableFuture<List<JobRecord>> claimOutput(
       PlannedRegions planned,
       Map<String, Deployment.Base> bases,
-      List<Repair> repairs,
       RestoreHistory history,
       boolean repetitionAllowed) {
     return CompletableFuture.allOf(
@@ -189,7 +178,7 @@ final class JobLauncher {
                         planning.checkRestore(
                             region, requireNonNull(bases.get(region.spec().region().name()))))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenApplyAsync(_ -> createRecords(planned, bases, repairs), context)
+        .thenApplyAsync(_ -> createRecords(planned, bases), context)
         .thenCompose(
             records ->
                 context
@@ -271,18 +260,17 @@ final class JobLauncher {
    * that the base refers to.
    */
   private List<JobRecord> createRecords(
-      PlannedRegions planned, Map<String, Deployment.Base> bases, List<Repair> repairs) {
+      PlannedRegions planned, Map<String, Deployment.Base> bases) {
     var records = new ArrayList<JobRecord>();
     for (JobChange region : planned.listInPlacementOrder()) {
       Deployment.Base base = bases.get(region.spec().region().name());
-      int attempt = base == null ? 1 : CheckpointIds.getAttempt(base.checkpointId()) + 1;
-      JobRecord record = createFirstRecord(context, region, records, base, attempt);
-      List<Repair> ownRepairs =
-          repairs.stream()
-              .filter(repair -> region.plan().findVertex(repair.getVertexId()) >= 0)
-              .map(repair -> repair.withId(attempt))
-              .toList();
-      records.add(record.withDeployment(record.deployment().withRepairs(ownRepairs)));
+      records.add(
+          createFirstRecord(
+              context,
+              region,
+              records,
+              base,
+              base == null ? 1 : CheckpointIds.getAttempt(base.checkpointId()) + 1));
     }
     RecordSizes.checkGrowth(List.of(), records);
     records.sort(Comparator.comparing(JobRecord::getJobId));

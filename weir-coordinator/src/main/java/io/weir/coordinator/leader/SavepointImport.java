@@ -6,7 +6,6 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.LimitRemovals;
-import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.SavepointLink;
 import java.util.ArrayList;
@@ -26,7 +25,6 @@ final class SavepointImport {
   private final List<String> codeDigests;
   private final Map<String, Deployment.Base> bases = new TreeMap<>();
   private final RegionPlans plans;
-  private List<Repair> baseFloors = List.of();
 
   SavepointImport(
       LeaderContext context,
@@ -44,11 +42,6 @@ final class SavepointImport {
 
   RegionPlans getPlans() {
     return plans;
-  }
-
-  /** Returns the {@link OffsetBaseFloors}, once {@link #importState} has completed. */
-  List<Repair> getBaseFloors() {
-    return baseFloors;
   }
 
   /** Refuses plans that would lose the savepoint's channel state, output or records. */
@@ -149,15 +142,7 @@ final class SavepointImport {
             donors,
             CheckpointIds.createAssembledId(attempt, 0));
     return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
-        .thenComposeAsync(
-            _ -> context.callStore(() -> OffsetBaseFloors.readFloors(donors.values(), planned)),
-            context)
-        .thenComposeAsync(
-            floors -> {
-              baseFloors = floors;
-              return transfer.transferState(planned.regions());
-            },
-            context)
+        .thenComposeAsync(_ -> transfer.transferState(planned.regions()), context)
         .thenApply(
             assembled -> {
               bases.putAll(assembled);

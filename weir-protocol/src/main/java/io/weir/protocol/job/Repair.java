@@ -114,10 +114,10 @@ public record Repair(
     return region.name() + "/" + vertexId;
   }
 
-  /** Returns true if the copies that do not apply this repair raise their offset bases. */
+  /** Returns true if the copies that this repair does not select raise their offset bases. */
   public boolean advancesOtherCopies() {
     return action == Action.SET_POSITION
-        && !isBaseAdvance()
+        && operatorId.indexOf('/') > 0
         && !Objects.equals(offset, SKIP_REMOVED_OFFSET);
   }
 
@@ -129,28 +129,13 @@ public record Repair(
     return new Repair(id, action, "/" + getVertexId(), partition, Long.MAX_VALUE, null);
   }
 
-  /**
-   * Returns a repair that only raises the offset bases of the partitions 0 to {@code lastPartition}
-   * to {@code minBase}, which is its offset.
-   */
-  public static Repair createBaseFloor(String vertexId, int lastPartition, long minBase) {
-    return new Repair(0, Action.SET_POSITION, "/" + vertexId, lastPartition, minBase, null);
-  }
-
-  /** Returns true for a result of {@link #createBaseFloor}. */
-  public boolean isBaseFloor() {
-    return isBaseAdvance() && !Objects.equals(offset, Long.MAX_VALUE);
-  }
-
-  /** Returns true for a result of {@link #createBaseAdvance} or {@link #createBaseFloor}. */
+  /** Returns true for a result of {@link #createBaseAdvance}. */
   public boolean isBaseAdvance() {
     return operatorId.startsWith("/");
   }
 
   public boolean coversPartition(int partitionIndex) {
-    return partition == null
-        || partition == partitionIndex
-        || (partitionIndex < partition && isBaseFloor());
+    return partition == null || partition == partitionIndex;
   }
 
   /** Returns the command line that requests this repair. */

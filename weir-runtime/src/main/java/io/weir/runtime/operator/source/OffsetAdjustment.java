@@ -1,16 +1,16 @@
 package io.weir.runtime.operator.source;
 
+import io.weir.codec.Codecs;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.SnapshotSections;
-import io.weir.state.checkpoint.StoredAdjustments;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The lasting effects of repairs on one partition.
+ * The lasting effects of repairs on one partition. A stored form.
  *
  * @param offsetBase see {@link io.weir.runtime.record.OrderedOffsets}
  * @param skippedOffsets the unread records to drop
@@ -20,42 +20,42 @@ record OffsetAdjustment(long offsetBase, List<Long> skippedOffsets) {
 
   private static final String SECTION = SnapshotSections.OFFSET_ADJUSTMENTS;
 
+  /** The stored form of a task's adjustments. */
+  record State(Map<Integer, OffsetAdjustment> adjustmentByPartition) {}
+
   static void writeAdjustments(List<SourcePartition> partitions, SnapshotWriter snapshot) {
-    var adjustments = new TreeMap<Integer, StoredAdjustments.Adjustment>();
-    for (SourcePartition partition : partitions) {
-      OffsetAdjustment adjustment = partition.getAdjustment();
-      if (!adjustment.equals(NONE)) {
-        adjustments.put(
-            partition.index,
-            new StoredAdjustments.Adjustment(adjustment.offsetBase, adjustment.skippedOffsets));
-      }
-    }
+    var adjustments = new TreeMap<Integer, OffsetAdjustment>();
+    partitions.forEach(partition -> adjustments.put(partition.index, partition.getAdjustment()));
+    adjustments.values().removeIf(NONE::equals);
     if (!adjustments.isEmpty()) {
-      snapshot.putSection(SECTION, StoredAdjustments.class, new StoredAdjustments(adjustments));
+      snapshot.putSection(SECTION, State.class, new State(adjustments));
     }
   }
 
   static Map<Integer, OffsetAdjustment> readAdjustments(RestoredState restored) {
     var adjustments = new HashMap<Integer, OffsetAdjustment>();
-    for (var section : restored.readSections(SECTION, StoredAdjustments.class)) {
-      section
-          .value()
-          .adjustmentByPartition()
-          .forEach(
-              (partition, stored) ->
-                  adjustments.put(
-                      partition,
-                      new OffsetAdjustment(stored.offsetBase(), stored.skippedOffsets())));
-    }
-    for (var section :
-        restored.readSections(
-            SnapshotSections.INHERITED_ADJUSTMENTS, SnapshotSections.InheritedAdjustments.class)) {
-      StoredAdjustments.decodeOffsetBases(section.value().sections())
-          .forEach(
-              (partition, base) ->
-                  adjustments.put(
-                      partition, adjustments.getOrDefault(partition, NONE).raiseBase(base)));
-    }
+    restored
+        .readSections(SECTION, State.class)
+        .forEach(section -> adjustments.putAll(section.value().adjustmentByPartition()));
+    restored
+        .readSections(
+            SnapshotSections.INHERITED_ADJUSTMENTS, SnapshotSections.InheritedAdjustments.class)
+        .stream()
+        .flatMap(section -> section.value().sections().stream())
+        .flatMap(
+            bytes ->
+                Codecs.forType(State.class)
+                    .fromBytes(bytes)
+                    .adjustmentByPartition()
+                    .entrySet()
+                    .stream())
+        .forEach(
+            inherited ->
+                adjustments.put(
+                    inherited.getKey(),
+                    adjustments
+                        .getOrDefault(inherited.getKey(), NONE)
+                        .raiseBase(inherited.getValue().offsetBase())));
     return adjustments;
   }
 

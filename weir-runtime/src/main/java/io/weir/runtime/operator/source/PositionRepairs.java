@@ -54,10 +54,7 @@ final class PositionRepairs {
     partitionCount = fetchPartitionCount(knownCount);
     for (Repair repair : repairs) {
       Integer partition = repair.partition();
-      if (partition != null
-          && partition >= partitionCount
-          && context.ownsPartition(partition)
-          && !repair.isBaseAdvance()) {
+      if (partition != null && partition >= partitionCount && context.ownsPartition(partition)) {
         throw new RepairException(repair, "the source has no partition=" + partition);
       }
     }
@@ -108,7 +105,7 @@ final class PositionRepairs {
                         ? repair.offset() != null
                             && (repair.offset() >= 0 || skipsBacklog(repair) || checksStart)
                         : repair.partition() >= knownCount
-                            && (repair.isBaseFloor() || context.ownsPartition(repair.partition())));
+                            && context.ownsPartition(repair.partition()));
     if ((source.isBounded() && !source.hasVariableEnd()) || !affectsAddedPartition) {
       return knownCount;
     }
@@ -175,13 +172,10 @@ final class PositionRepairs {
       return start;
     }
     long offsetBase = adjustment.offsetBase();
-    long repairOffset = requireNonNull(repair.offset());
     if (OrderedOffsets.canRewind(offsetBase, start.position().nextOffset())) {
-      offsetBase =
-          repair.isBaseFloor()
-              ? Math.max(offsetBase, repairOffset)
-              : OrderedOffsets.computeNextBase(offsetBase);
+      offsetBase = OrderedOffsets.computeNextBase(offsetBase);
     }
+    long repairOffset = requireNonNull(repair.offset());
     return new PartitionStart(
         start.position(),
         start.logIdentity(),

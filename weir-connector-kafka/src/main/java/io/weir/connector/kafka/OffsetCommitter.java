@@ -165,6 +165,10 @@ final class OffsetCommitter {
     inFlight = false;
   }
 
+  boolean hasUnansweredCommit() {
+    return membership.hasUnansweredCommit();
+  }
+
   /** The first call must precede the first fetch. */
   void commitIfDue(BrokerClient client) throws IOException {
     if (!observationStarted) {
@@ -226,7 +230,7 @@ final class OffsetCommitter {
     if (offsets.isEmpty()) {
       return;
     }
-    if (membership.hasUnansweredCommit()) {
+    if (hasUnansweredCommit()) {
       // That commit must not overwrite this one. The next heartbeats join under a new id.
       removeMember(
           client,

@@ -103,17 +103,11 @@ final class GroupOffsetsTest {
     TestKafka.waitUntil("the first commit", () -> commitOffset(2, 1, 5) == 5);
     String group = "weir-" + topic;
     var context = new ConnectorContext(topic, "id", 2, 2, "source", 1 << 20);
-    var admittedOffset = new AtomicLong();
-    OffsetCommitter.CommitGuard guard =
-        (_, _, offset) -> {
-          admittedOffset.set(offset);
-          return true;
-        };
-    var committer = new OffsetCommitter(topic, group, context, guard, Map::of);
+    var committer = new OffsetCommitter(topic, group, context, (_, _, _) -> true, Map::of);
     committer.acknowledgeOffsets(Map.of(0, 10L));
     // The connection closes after the start of the commit request, and before its response.
     try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
-      while (admittedOffset.get() != 10) {
+      while (!committer.hasUnansweredCommit()) {
         committer.commitIfDue(client);
         client.pollResponses(100);
       }

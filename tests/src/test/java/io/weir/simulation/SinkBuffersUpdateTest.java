@@ -99,6 +99,34 @@ final class SinkBuffersUpdateTest {
   }
 
   @SeededTest(seedCount = 2)
+  void acceptsAnUnknownHeaderOnlyForRowsWithTheRecordPrefix(long seed) throws IOException {
+    sink.recordPrefix = "{";
+    UpdateScenario scenario = startJob(2 * seed, false);
+    MemoryStore store = saveJobWithoutEntries(scenario);
+
+    sink.recordPrefix = "[";
+    assertThat(restoreJob(scenario, store, Map.of()).exceptionNow())
+        .hasMessageContaining("does not name the columns");
+    sink.recordPrefix = "{";
+    assertThat(restoreJob(scenario, store, createParameters(seed))).isCompleted();
+    checkRows(scenario, 1);
+  }
+
+  @Test
+  @ExpectedFailure("dropped-column-fails-held-rows")
+  void refusesAMissingFieldThatAnEarlierUpdateRemoved() {
+    sink.fieldName = "price";
+    UpdateScenario scenario = startJob(0, false);
+    sink.fieldName = "cents";
+    sink.hasRemovedFields = true;
+    rescaleJob(scenario).join();
+    scenario.advanceClock(1000);
+    sink.hasRemovedFields = false;
+
+    assertThat(rescaleJob(scenario)).isCompletedExceptionally();
+  }
+
+  @SeededTest(seedCount = 2)
   void movesHeldRowsWithAnUnknownHash(long seed) throws IOException {
     sink.fieldName = "price";
     UpdateScenario scenario = startJob(2 * seed, false);
@@ -274,6 +302,8 @@ final class SinkBuffersUpdateTest {
     final Set<Integer> publishingShards = new HashSet<>();
     boolean hashConsistent = true;
     boolean checkFails;
+    boolean hasRemovedFields;
+    String recordPrefix = "";
     int hash = 1;
     String fieldName = "";
     String fieldType = "long";
@@ -306,7 +336,12 @@ final class SinkBuffersUpdateTest {
 
     @Override
     public List<String> fetchMissingFields(List<String> names) {
-      return names;
+      return hasRemovedFields ? List.of() : names;
+    }
+
+    @Override
+    public String getRecordPrefix() {
+      return recordPrefix;
     }
 
     @Override
@@ -320,6 +355,7 @@ final class SinkBuffersUpdateTest {
     @Override
     public SinkEncoder<Item> createEncoder() {
       return (item, output) -> {
+        recordPrefix.chars().forEach(character -> output.writeByte((byte) character));
         output.writeByte((byte) item.id());
         return hash;
       };
@@ -341,7 +377,8 @@ final class SinkBuffersUpdateTest {
         @Override
         public void publishChunks(List<byte[]> chunks, long lastSequence) {
           for (byte[] chunk : chunks) {
-            for (int index = 1; index < chunk.length; index++) {
+            int recordLength = recordPrefix.length() + 1;
+            for (int index = recordLength; index < chunk.length; index += recordLength) {
               publishedIds.add((int) chunk[index]);
               publishingShards.add(shard);
             }

@@ -1,5 +1,7 @@
 package io.weir.coordinator.leader;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Placement;
@@ -21,12 +23,14 @@ import java.util.TreeMap;
  *
  * @param mergedSinkIds the sinks whose records must move to their first shard
  * @param conflictBySinkId why a sink cannot take its records, if it has any
+ * @param prefixBySinkId the start of the records to which a conflict does not apply
  */
 record SinkBuffers(
     String regionName,
     StateTransfer.Donor donor,
     List<String> mergedSinkIds,
-    Map<String, String> conflictBySinkId) {
+    Map<String, String> conflictBySinkId,
+    Map<String, String> prefixBySinkId) {
   static List<SinkBuffers> listAffectedBuffers(
       RegionPlans plans, Map<String, StateTransfer.Donor> donors, List<JobChange> targets) {
     var affected = new ArrayList<SinkBuffers>();
@@ -51,7 +55,10 @@ record SinkBuffers(
   /** Blocking. */
   void checkRecords() throws IOException {
     for (Map.Entry<String, String> conflict : conflictBySinkId.entrySet()) {
-      if (donor.readVertex(conflict.getKey()).hasBufferedInput()) {
+      CheckpointAssembler vertex = donor.readVertex(conflict.getKey());
+      String prefix = prefixBySinkId.get(conflict.getKey());
+      if (vertex.hasBufferedInput()
+          && (prefix == null || !vertex.hasBufferedValuePrefix(prefix.getBytes(UTF_8)))) {
         throw new RefusalException(
             "sink %s holds output that waits for earlier records, as behind a join, and cannot take it, since %s"
                 .formatted(conflict.getKey(), conflict.getValue()));
@@ -102,6 +109,7 @@ record SinkBuffers(
     JobPlan merged =
         SinkRouting.replaceRouting(base.plan(), mergedSinkIds, JobPlan.Routing.FIRST_SHARD);
     var conflicts = new TreeMap<String, String>();
+    var prefixes = new TreeMap<String, String>();
     for (JobPlan.Vertex vertex : base.plan().vertices()) {
       String id = vertex.id();
       if (vertex.kind() != JobPlan.VertexKind.SINK || target.plan().findVertex(id) < 0) {
@@ -111,12 +119,15 @@ record SinkBuffers(
       if (conflict != null) {
         conflicts.put(id, conflict);
       } else if (lacksHeader(base, target, id)) {
+        Retention.listValues(target.plan(), id, SinkEncoding.RECORD_PREFIX)
+            .forEach(prefix -> prefixes.put(id, prefix));
         conflicts.put(
             id,
             "a savepoint of an earlier release does not name the columns of those rows: restore it with the columns that its job wrote and pass --allow-partial-results, then change them with job update");
       }
     }
-    return new SinkBuffers(target.spec().region().name(), donor, mergedSinkIds, conflicts);
+    return new SinkBuffers(
+        target.spec().region().name(), donor, mergedSinkIds, conflicts, prefixes);
   }
 
   /** The records of a sink that lists its fields name them, and need no header for that. */

@@ -19,6 +19,9 @@ public final class SinkEncoding {
   /** The previous plan's {@link #FIELDS} that the destination lacked at this plan's creation. */
   public static final String MISSING_FIELDS = "missing-sink-fields";
 
+  /** The start of each record that needs no particular chunk header, if the sink declares one. */
+  public static final String RECORD_PREFIX = "sink-record-prefix";
+
   private SinkEncoding() {}
 
   public static boolean usesFirstShard(JobPlan plan, String sinkId) {

@@ -1,9 +1,15 @@
 package io.weir.runtime.record;
 
+import static io.weir.state.RecordFraming.KEY;
+import static io.weir.state.RecordFraming.KEY_LENGTH;
+import static io.weir.state.RecordFraming.PATH_FLAG;
+import static io.weir.state.RecordFraming.STAMP_FLAG;
+
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import io.weir.state.KeyHash;
+import io.weir.state.RecordFraming;
 
 /**
  * The binary form of a record, on edges and in buffers that checkpoints store.
@@ -22,14 +28,10 @@ public final class Records {
   /** Precedes a chunk among the bare records of a keyed sink. No record has this length. */
   public static final int CHUNK_PREFIX = 0;
 
-  private static final int STAMP_FLAG = Integer.MIN_VALUE;
-  private static final int PATH_FLAG = 1 << 30;
   private static final int ORIGIN = 4;
   private static final int OFFSET = 8;
   private static final int TIMESTAMP = 16;
   private static final int LOG_TIME = 24;
-  private static final int KEY_LENGTH = 32;
-  private static final int KEY = 34;
 
   private Records() {}
 
@@ -127,7 +129,7 @@ public final class Records {
   }
 
   public static int getLength(byte[] array, int start) {
-    return Bytes.getInt(array, start) & ~(STAMP_FLAG | PATH_FLAG);
+    return RecordFraming.getLength(array, start);
   }
 
   public static boolean hasStamp(byte[] array, int start) {
@@ -225,7 +227,7 @@ public final class Records {
   }
 
   public static int getKeyLength(byte[] array, int start) {
-    return Short.toUnsignedInt(Bytes.getShort(array, start + KEY_LENGTH));
+    return RecordFraming.getKeyLength(array, start);
   }
 
   public static long computeKeyHash(byte[] array, int start) {

@@ -33,11 +33,14 @@ public final class SinkRules {
                   Retention.listValues(previous, vertex.id(), SinkEncoding.HASH),
                   hash));
     }
+    String prefix = sink.getRecordPrefix();
     return Stream.of(
             Retention.createEntry(SinkEncoding.HASH, hash),
             Retention.createEntry(SinkEncoding.FIELDS, sink.listFields()),
             Retention.createEntry(SinkEncoding.FIELD_TYPES, sink.listFieldTypes()),
             Retention.createEntry(SinkEncoding.CONSTRAINTS, sink.listConstraints()),
+            Retention.createEntry(
+                SinkEncoding.RECORD_PREFIX, prefix.isEmpty() ? List.of() : List.of(prefix)),
             Retention.createEntry(
                 SinkEncoding.MISSING_FIELDS, fetchMissingFields(vertex.id(), sink, previous)))
         .filter(entry -> !entry.valueSchemas().isEmpty())

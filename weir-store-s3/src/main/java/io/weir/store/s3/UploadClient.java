@@ -28,6 +28,9 @@ final class UploadClient implements AutoCloseable {
   /** How many times faster than an upload the server is first assumed to write an object. */
   private static final int SERVER_SPEEDUP = 16;
 
+  /** A timeout grows in proportion to the size, but the server can be slow for any object. */
+  private static final long MIN_PACED_BYTES = 1 << 20;
+
   private final S3Location location;
   private final UploadPacer pacer;
 
@@ -86,7 +89,7 @@ final class UploadClient implements AutoCloseable {
 
   CopyObjectResponse copyObject(CopyObjectRequest.Builder request, long sizeBytes) {
     return copyPacer.sendObject(
-        sizeBytes / SERVER_SPEEDUP,
+        computePacedBytes(sizeBytes),
         timeout ->
             openClient()
                 .copyObject(
@@ -97,7 +100,7 @@ final class UploadClient implements AutoCloseable {
 
   void completeUpload(CompleteMultipartUploadRequest.Builder request, long sizeBytes) {
     completionPacer.sendObject(
-        sizeBytes / SERVER_SPEEDUP,
+        computePacedBytes(sizeBytes),
         timeout ->
             openClient()
                 .completeMultipartUpload(
@@ -123,6 +126,11 @@ final class UploadClient implements AutoCloseable {
       client = location.createClient(Duration.ZERO);
     }
     return client;
+  }
+
+  /** Returns the size of an upload that takes as long as the server's write of an object. */
+  private static long computePacedBytes(long sizeBytes) {
+    return Math.max(MIN_PACED_BYTES, sizeBytes / SERVER_SPEEDUP);
   }
 
   private static boolean probeServer(S3Client client, S3Location location) {

@@ -119,8 +119,17 @@ class S3FaultTest {
   @ValueSource(strings = {"CopyObjectResult", "CompleteMultipartUploadResult"})
   @Timeout(300)
   void waitsWhileTheServerWritesALargeObject(String resultTag) throws IOException {
+    assertSlowWriteSucceeds(resultTag, 17 << 20);
+  }
+
+  @Test
+  @Timeout(300)
+  void waitsWhileTheServerCopiesASmallObject() throws IOException {
+    assertSlowWriteSucceeds("CopyObjectResult", 100);
+  }
+
+  private void assertSlowWriteSucceeds(String resultTag, int sizeBytes) throws IOException {
     boolean isCopy = resultTag.equals("CopyObjectResult");
-    int sizeBytes = 17 << 20;
     byte[] body =
         "<%1$s><ETag>e</ETag></%1$s>".formatted(resultTag).getBytes(StandardCharsets.UTF_8);
     HttpHandler slowResponse =

@@ -797,6 +797,51 @@ final class SinkProgressSimulationTest {
   }
 
   @Test
+  @ExpectedFailure("reset-then-cancel-refuses-savepoint")
+  void restoresASavepointWhoseOutputWasPublishedAfterAReset() {
+    startJob(1, true);
+    MemoryStore savepoint = stopWithUncheckedChunks();
+    resetStoppedSink();
+    long lineCount = job.sink.lineCount;
+    callLeader(leader -> leader.cancelJob("job", false));
+    assertThat(job.sink.lineCount).isGreaterThan(lineCount);
+
+    assertThatCode(() -> restoreJob("job", savepoint)).doesNotThrowAnyException();
+
+    assertExactOutput();
+  }
+
+  @Test
+  @ExpectedFailure("reset-then-cancel-refuses-savepoint")
+  void restoresASavepointWithAnIdleUnkeyedSinkAfterAResetAndACancellation() {
+    startJob(0, true);
+    job.secondOutput.ignoreOrder();
+    parameters = Map.of(SECOND_SINK_PARAMETER, "quiet");
+    MemoryStore savepoint = stopWithUncheckedChunks();
+    resetStoppedSink();
+    callLeader(leader -> leader.cancelJob("job", false));
+
+    assertThatCode(() -> restoreJob("job", savepoint)).doesNotThrowAnyException();
+  }
+
+  /** Returns a savepoint whose unpublished chunks all exceed its publication limit. */
+  private MemoryStore stopWithUncheckedChunks() {
+    callLeader(leader -> leader.stopJob("job"));
+    job.sink.available = false;
+    updateJob(parameters);
+    runFor(3000);
+    MemoryStore savepoint = stopWithSavepoint();
+    runFor(2000);
+    job.sink.available = true;
+    return savepoint;
+  }
+
+  private void resetStoppedSink() {
+    var reset = new Repair(0, Repair.Action.RESET_SINK, "sink", null, null, null);
+    callLeader(leader -> leader.repairJob("job", reset));
+  }
+
+  @Test
   void restoresASavepointThatFollowsAResetWithoutACheckpoint() {
     startJob(0, true);
     updateJob(Map.of(NO_OUTPUT_PARAMETER, "true"));

@@ -5,6 +5,6 @@
 - **Cause.** The results of one record share its log time, origin and offset, so `VersionSegment` and `LogTimeSorter` took them in the order of arrival, which the shuffle changed.
 - **Fix.** Where results can reach versions or a sorted function on different channels, each task appends a sequence number to the record's `ResultPath`. Both compare it after the offset. A flag in the record's length and a tag in the stored version mark the path, so earlier data reads as having an empty one.
 - **Rejected.** A refusal would stop correct jobs whose `flatMap` emits one version for each key. Stamps are shared by the results of a stateless function, and updates replace them.
-- **Still open.** A sorter behind a function with timers ignores the paths of records without an origin. The results of a stateless function then tie on their stamp. Comparing those paths orders them, but puts a timer's result before the earlier result of a window's record with the same log time, which is worse. Left to try: break the ties of stamps by path in `MergeBuffer` and `ReorderBuffer`.
+- **Still open.** A sorter behind a function with timers, or behind [one that ignored paths](bug-window-paths-reorder-function.md), ignores the paths of records without an origin. The results of a stateless function then tie on their stamp. Comparing those paths orders them, but puts a timer's result before the earlier result of a window's record with the same log time, which is worse. Left to try: break the ties of stamps by path in `MergeBuffer` and `ReorderBuffer`.
 - **Test.** `ResultPathTest`.
 - **Cost.** On those routes, 8 bytes and 16 more per task for each record and stored version, and an allocation per result. The time was not measured.

@@ -120,6 +120,37 @@ final class ResultPathTest {
     }
   }
 
+  @SeededTest(seedCount = 8)
+  void keepsTheEmissionOrderOfAFunctionBehindSeveralWindowTasks(
+      long seed, @TempDir Path directory) {
+    checkLastResult(
+        seed,
+        directory,
+        items ->
+            expandItems(items)
+                .keyBy(Integer.class, index -> index)
+                .window(Windows.tumbling(Duration.ofSeconds(1)))
+                .<Integer>process("window", Integer.class, (_, _, context) -> context.emit(0))
+                .keyBy(Integer.class, _ -> 0)
+                .reduce("count", (previous, _) -> (previous + 1) % RESULT_COUNT)
+                .keyBy(Integer.class, _ -> 0)
+                // The first count out of sequence makes all later results -2.
+                .reduce(
+                    "check",
+                    (previous, next) -> next == (previous + 1) % RESULT_COUNT ? next : -2));
+  }
+
+  @Test
+  @ExpectedFailure("flat-map-versions-stale")
+  void reducesTheResultsOfAFlatMapBehindAWindowAndAFunctionInOrder(@TempDir Path directory) {
+    for (int seed = 0; seed < 8; seed++) {
+      checkLastResult(
+          seed,
+          directory.resolve("seed-" + seed),
+          items -> keepLatest(shuffleResults(expandItems(reduceByIndex(closeWindows(items))))));
+    }
+  }
+
   private static DataStream<Integer> emitFromTimers(DataStream<Item> items, int resultCount) {
     return items
         .keyBy(Integer.class, _ -> 0)

@@ -106,6 +106,31 @@ public final class VersionOrder {
         .anyMatch(upstream -> upstream.index() == node.index());
   }
 
+  /**
+   * Returns true if the sorter of {@code node} may order records without an origin by their result
+   * paths. A path that a stateful function before it ignored contradicts that function's emission
+   * order.
+   */
+  public static boolean canCompareAllPaths(PhysicalGraph graph, Node node) {
+    return graph.getInputProperties(node, 0).order() == StreamProperties.Order.MULTIPLE_PATHS
+        && listFunctionsBefore(node).stream()
+            .allMatch(function -> emitsInPathOrder(graph, function));
+  }
+
+  private static boolean emitsInPathOrder(PhysicalGraph graph, Node function) {
+    StreamProperties input = graph.getInputProperties(function, 0);
+    // With Updates.NONE, every record has an origin, so the sorter compares its path.
+    return !PhysicalGraph.hasTimers(function)
+        && (input.order() == StreamProperties.Order.MULTIPLE_PATHS
+            || input.updates() == StreamProperties.Updates.NONE);
+  }
+
+  /** Returns true if an interval join's results reach {@code node} without an aggregation. */
+  public static boolean followsIntervalJoin(Node node) {
+    return listOperatorsBefore(node).stream()
+        .anyMatch(upstream -> upstream.operation() instanceof Operation.IntervalJoin);
+  }
+
   static void checkEdges(PhysicalGraph graph) {
     for (PhysicalGraph.Edge edge : graph.getEdges()) {
       Node producer = graph.getVertices().get(edge.sourceVertex()).head();

@@ -179,11 +179,8 @@ final class OperatorChain {
                   !setup.graph().getInputProperties(head, 0).needsReordering(),
                   PhysicalGraph.hasTimers(head),
                   sink != null && !needsOffsetOrder,
-                  sink != null,
-                  setup.graph().getInputProperties(head, 0).order()
-                          == StreamProperties.Order.MULTIPLE_PATHS
-                      && VersionOrder.listFunctionsBefore(head).stream()
-                          .noneMatch(PhysicalGraph::hasTimers)));
+                  sink != null && VersionOrder.followsIntervalJoin(head),
+                  VersionOrder.canCompareAllPaths(setup.graph(), head)));
     }
     var rules =
         new OrderedOperator.Rules(

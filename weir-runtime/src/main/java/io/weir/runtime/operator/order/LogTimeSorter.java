@@ -45,7 +45,8 @@ public final class LogTimeSorter implements Operator {
    *     source keeps the log times of each partition in order.
    * @param hasTimers true if the consumer's time must advance between two log times
    * @param forwardsBareRecords true if a record without a stamp has no header
-   * @param feedsSink true if the results of windows and interval joins keep their order of arrival
+   * @param bypassesAggregations true if the results of windows and interval joins keep their order
+   *     of arrival
    * @param comparesAllPaths true if result paths also order the records without an origin. Those of
    *     timers do not compare with the others.
    */
@@ -54,7 +55,7 @@ public final class LogTimeSorter implements Operator {
       boolean arrivesInOffsetOrder,
       boolean hasTimers,
       boolean forwardsBareRecords,
-      boolean feedsSink,
+      boolean bypassesAggregations,
       boolean comparesAllPaths) {}
 
   /**
@@ -127,7 +128,8 @@ public final class LogTimeSorter implements Operator {
     for (int position = cursor.getPosition(); cursor.advance(); position = cursor.getPosition()) {
       boolean unsorted =
           (options.receivesUpdates() && context.record().getStamp().getRound() < start.firstRound())
-              || (options.feedsSink() && Records.isAggregationResult(cursor.getArray(), position));
+              || (options.bypassesAggregations()
+                  && Records.isAggregationResult(cursor.getArray(), position));
       addRecord(cursor.getArray(), position, unsorted, buffer);
       if (options.arrivesInOffsetOrder()) {
         overtaken.addRecord(cursor.getArray(), position, false);

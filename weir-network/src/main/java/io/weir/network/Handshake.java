@@ -10,7 +10,7 @@ import io.weir.protocol.net.NodeAddress;
  */
 sealed interface Handshake {
   /** Rises with each change of a frame or a message that an earlier node cannot read. */
-  int WIRE_VERSION = 5;
+  int WIRE_VERSION = 6;
 
   String ACCEPTOR = "accept";
   String CONNECTOR = "connect";

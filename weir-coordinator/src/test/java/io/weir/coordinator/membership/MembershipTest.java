@@ -58,14 +58,14 @@ class MembershipTest {
     }
   }
 
-  /** Release 0.2.0 reads versions 1 and 2, and reads its registration before its first write. */
+  /** Release 0.3.0 reads versions 1 to 3, and reads its registration before its first write. */
   @Test
   void raisesFormatVersionOfRegistrationAndKeepsIdentityObject() throws Exception {
     running.clear();
     String registrationName = ReplicaRegistry.REGISTRATION_PREFIX + "a";
     for (String name : List.of(registrationName, ClusterIdentity.OBJECT_NAME)) {
       byte[] bytes = store.readObject(name);
-      bytes[0] = 2;
+      bytes[0] = 3;
       var checksum = new CRC32C();
       checksum.update(bytes, 0, bytes.length - Integer.BYTES);
       Bytes.putInt(bytes, bytes.length - Integer.BYTES, (int) checksum.getValue());
@@ -75,7 +75,7 @@ class MembershipTest {
 
     assertThat(startReplica("a", "host-a", "secret", "a")).isEqualTo(storedIdentity);
 
-    assertThat(store.readObject(registrationName)[0]).isGreaterThan((byte) 2);
+    assertThat(store.readObject(registrationName)[0]).isGreaterThan((byte) 3);
     assertThat(store.readObject(ClusterIdentity.OBJECT_NAME)).isEqualTo(storedIdentity);
   }
 

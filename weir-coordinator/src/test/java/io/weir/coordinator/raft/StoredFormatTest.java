@@ -149,7 +149,7 @@ final class StoredFormatTest {
         .containsExactly(FINAL_STATE);
   }
 
-  /** Release 0.2.0 reads versions 1 and 2, and would misread the checkpoints of this release. */
+  /** Release 0.3.0 reads versions 1 to 3, and would misread the checkpoints of this release. */
   @Test
   void writesJobRecordAndSavepointInVersionThatEarlierReleasesRefuse() throws IOException {
     var store = new MemoryStore(() -> {});
@@ -158,7 +158,7 @@ final class StoredFormatTest {
     assertThat(store.listObjects("", ""))
         .hasSize(2)
         .allSatisfy(
-            object -> assertThat(store.readObject(object.name())[0]).isGreaterThan((byte) 2));
+            object -> assertThat(store.readObject(object.name())[0]).isGreaterThan((byte) 3));
   }
 
   @Test

@@ -4,32 +4,25 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
 import io.weir.codec.Codecs;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.util.Properties;
 import java.util.zip.CRC32C;
 
 /**
  * The stored form of control records: a version byte, the derived binary form, and the CRC-32C of
  * both.
  *
- * <p>Version 1 is read through its frozen schemas, which match components by name. A component that
- * version 1 lacks gets the value that {@link io.weir.codec.DefaultFor} states.
+ * <p>Earlier versions are read through their frozen schemas, which match components, enum constants
+ * and subtypes by name. A removed component is skipped, and an added one gets the value that {@link
+ * io.weir.codec.DefaultFor} states. A stored constant or subtype cannot be removed.
  *
- * <p>Versions 2 and 3 have one layout. The version also rises with the data that the records refer
- * to, such as checkpoints, so that an earlier release refuses a store or savepoint at its start.
+ * <p>The version also rises with the data that the records refer to, such as checkpoints, so that
+ * an earlier release refuses a store or savepoint at its start.
  */
 public final class StoredFormat {
-  private static final byte FORMAT_VERSION = 3;
-  private static final String VERSION_1_SCHEMAS = "version-1-schemas.properties";
-  private static final ClassValue<Codec<?>> VERSION_1_CODECS =
-      new ClassValue<>() {
-        @Override
-        protected Codec<?> computeValue(Class<?> type) {
-          return Codecs.forStoredSchema(type, readVersion1Schema(type));
-        }
-      };
+  private static final byte FORMAT_VERSION = 4;
+  private static final FrozenSchemas VERSION_1_SCHEMAS = new FrozenSchemas(1);
+
+  /** Version 3 has the same layout. */
+  private static final FrozenSchemas VERSION_2_SCHEMAS = new FrozenSchemas(2);
 
   private StoredFormat() {}
 
@@ -60,22 +53,13 @@ public final class StoredFormat {
           "a stored %s of %d bytes has an invalid checksum"
               .formatted(type.getSimpleName(), bytes.length));
     }
-    Codec<?> codec = isVersion1(bytes) ? VERSION_1_CODECS.get(type) : Codecs.forType(type);
+    Codec<?> codec =
+        switch (bytes[0]) {
+          case 1 -> VERSION_1_SCHEMAS.get(type);
+          case 2, 3 -> VERSION_2_SCHEMAS.get(type);
+          default -> Codecs.forType(type);
+        };
     return type.cast(codec.readValue(new ByteReader().wrapRange(bytes, 1, checksumOffset - 1)));
-  }
-
-  private static String readVersion1Schema(Class<?> type) {
-    var schemas = new Properties();
-    try (InputStream input = StoredFormat.class.getResourceAsStream(VERSION_1_SCHEMAS)) {
-      schemas.load(input);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-    String schema = schemas.getProperty(type.getSimpleName());
-    if (schema == null) {
-      throw new IllegalStateException("formatVersion=1 has no " + type.getSimpleName());
-    }
-    return schema;
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

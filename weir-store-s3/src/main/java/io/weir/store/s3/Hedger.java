@@ -17,7 +17,8 @@ import java.util.function.Supplier;
 
 /**
  * Repeats an idempotent request that is slower than most of the recent ones, and returns at the
- * first success. See journal/write-path.md.
+ * first success. While the server throttles, a request is slow because it backs off, and is not
+ * repeated. See journal/write-path.md.
  */
 final class Hedger implements AutoCloseable {
   private static final int SAMPLE_COUNT = 64;
@@ -41,9 +42,11 @@ final class Hedger implements AutoCloseable {
   private final Semaphore hedgePermits;
 
   private final int copyCount;
+  private final ThrottlingMonitor throttling;
 
   /** Sends a small request {@code copyCount} times at once. */
-  Hedger(int copyCount) {
+  Hedger(int copyCount, ThrottlingMonitor throttling) {
+    this.throttling = throttling;
     this.copyCount = copyCount;
     hedgePermits = new Semaphore(MAX_HEDGE_COUNT * copyCount);
   }
@@ -60,7 +63,7 @@ final class Hedger implements AutoCloseable {
       if (extraCount == 0 && !waitForEnd(original, computeDelayNanos(sizeBytes))) {
         extraCount = 1;
       }
-      for (; extraCount > 0 && hedgePermits.tryAcquire(); extraCount--) {
+      for (; extraCount > 0 && !throttling.isThrottled() && hedgePermits.tryAcquire(); extraCount--) {
         CompletableFuture<?> hedge =
             CompletableFuture.supplyAsync(request, executor).thenAccept(result::complete);
         var _ =
@@ -104,10 +107,14 @@ final class Hedger implements AutoCloseable {
   private <T> T sendTimed(Supplier<T> request) {
     long startNanos = System.nanoTime();
     T response = request.get();
-    synchronized (this) {
-      latencyNanos[(int) (requestCount++ % SAMPLE_COUNT)] = System.nanoTime() - startNanos;
+    if (!throttling.isThrottled()) {
+      recordLatency(System.nanoTime() - startNanos);
     }
     return response;
+  }
+
+  private synchronized void recordLatency(long nanos) {
+    latencyNanos[(int) (requestCount++ % SAMPLE_COUNT)] = nanos;
   }
 
   private synchronized long computeDelayNanos(long sizeBytes) {

@@ -7,14 +7,18 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
 /**
@@ -26,6 +30,9 @@ final class ParallelUploader {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ParallelUploader.class);
   private static final int MAX_CONNECTIONS_PER_OBJECT = 8;
+
+  /** The user metadata that identifies the upload of an object. */
+  private static final String TOKEN_NAME = "weir-upload";
 
   /** Each upload has one connection in any case. This limit leaves some for other requests. */
   private static final int MAX_EXTRA_CONNECTION_COUNT = 24;
@@ -46,19 +53,16 @@ final class ParallelUploader {
   }
 
   void uploadObject(String key, ObjectContent content) throws IOException {
+    String token = UUID.randomUUID().toString();
     String uploadId =
         client
-            .createMultipartUpload(request -> request.bucket(location.bucket()).key(key))
+            .createMultipartUpload(
+                request ->
+                    request.bucket(location.bucket()).key(key).metadata(Map.of(TOKEN_NAME, token)))
             .uploadId();
     try {
       List<CompletedPart> parts = uploadParts(key, uploadId, content);
-      uploadClient.completeUpload(
-          CompleteMultipartUploadRequest.builder()
-              .bucket(location.bucket())
-              .key(key)
-              .uploadId(uploadId)
-              .multipartUpload(upload -> upload.parts(parts)),
-          content.getSizeBytes());
+      completeUpload(key, uploadId, token, parts, content.getSizeBytes());
     } catch (IOException | RuntimeException exception) {
       abortUpload(key, uploadId);
       throw exception;
@@ -105,6 +109,36 @@ final class ParallelUploader {
       return upload.finishParts();
     } finally {
       extraConnections.release(connectionCount - 1);
+    }
+  }
+
+  /**
+   * An upload no longer exists once it is complete, so the repetition of a request whose response
+   * was lost gets 404. So does an aborted upload, whose {@code token} no object has.
+   */
+  private void completeUpload(
+      String key, String uploadId, String token, List<CompletedPart> parts, long sizeBytes) {
+    try {
+      uploadClient.completeUpload(
+          CompleteMultipartUploadRequest.builder()
+              .bucket(location.bucket())
+              .key(key)
+              .uploadId(uploadId)
+              .multipartUpload(upload -> upload.parts(parts)),
+          sizeBytes);
+    } catch (S3Exception exception) {
+      if (exception.statusCode() != HttpStatusCode.NOT_FOUND || !hasToken(key, token)) {
+        throw exception;
+      }
+    }
+  }
+
+  private boolean hasToken(String key, String token) {
+    try {
+      var object = client.headObject(request -> request.bucket(location.bucket()).key(key));
+      return object.metadata().containsValue(token);
+    } catch (NoSuchKeyException _) {
+      return false;
     }
   }
 

@@ -78,12 +78,12 @@ record S3Location(
         Integer.parseInt(copies));
   }
 
-  S3Client createClient() {
-    return createClient(Duration.ofSeconds(10));
+  S3Client createClient(ThrottlingMonitor throttling) {
+    return createClient(throttling, Duration.ofSeconds(10));
   }
 
   /** A {@code socketTimeout} of zero disables it. */
-  S3Client createClient(Duration socketTimeout) {
+  S3Client createClient(ThrottlingMonitor throttling, Duration socketTimeout) {
     S3ClientBuilder builder =
         S3Client.builder()
             .region(Region.of(region))
@@ -100,6 +100,7 @@ record S3Location(
                 configuration ->
                     configuration
                         .retryStrategy(createRetryStrategy())
+                        .addExecutionInterceptor(throttling)
                         .addExecutionInterceptor(new ResponseBodyInterceptor()));
     if (endpoint != null) {
       // Compatible servers often lack bucket host names and trailing checksums, and require
@@ -126,15 +127,17 @@ record S3Location(
 
   /**
    * Adds 409 ConditionalRequestConflict, which S3 asks clients to retry, to the SDK's conditions,
-   * and a response that ends within its XML.
+   * and a response that ends within its XML. The SDK's retry quota is off: sustained throttling
+   * would exhaust it, and leave each request one attempt.
    */
   private static RetryStrategy createRetryStrategy() {
     return AwsRetryStrategy.standardRetryStrategy().toBuilder()
         .maxAttempts(MAX_ATTEMPT_COUNT)
+        .circuitBreakerEnabled(false)
         .backoffStrategy(
             BackoffStrategy.exponentialDelay(Duration.ofMillis(20), Duration.ofSeconds(1)))
         .throttlingBackoffStrategy(
-            BackoffStrategy.exponentialDelay(Duration.ofMillis(100), Duration.ofSeconds(2)))
+            BackoffStrategy.exponentialDelay(Duration.ofMillis(100), ThrottlingMonitor.MAX_BACKOFF))
         .retryOnException(
             failure -> failure instanceof S3Exception response && response.statusCode() == 409)
         .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)

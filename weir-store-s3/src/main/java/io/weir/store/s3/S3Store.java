@@ -67,14 +67,16 @@ final class S3Store implements ScanningStore {
   private final Hedger hedger;
 
   /** Against the latencies of small requests, every large one would seem slow. */
-  private final Hedger largeRequestHedger = new Hedger(1);
+  private final Hedger largeRequestHedger;
 
   S3Store(S3Location location) {
     this.location = location;
     this.bucket = location.bucket();
-    this.client = location.createClient();
-    hedger = new Hedger(location.copyCount());
-    uploadClient = new UploadClient(location, client);
+    var throttling = new ThrottlingMonitor();
+    this.client = location.createClient(throttling);
+    hedger = new Hedger(location.copyCount(), throttling);
+    largeRequestHedger = new Hedger(1, throttling);
+    uploadClient = new UploadClient(location, client, throttling);
     uploader = new ParallelUploader(client, uploadClient, location);
   }
 

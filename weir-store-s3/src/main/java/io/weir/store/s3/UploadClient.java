@@ -32,6 +32,7 @@ final class UploadClient implements AutoCloseable {
   private static final long MIN_PACED_BYTES = 1 << 20;
 
   private final S3Location location;
+  private final ThrottlingMonitor throttling;
   private final UploadPacer pacer;
 
   /** The rates of copies and of completions depend neither on the link nor on each other. */
@@ -41,7 +42,8 @@ final class UploadClient implements AutoCloseable {
   private @Nullable S3Client client;
   private boolean closed;
 
-  UploadClient(S3Location location, S3Client probeClient) {
+  UploadClient(S3Location location, S3Client probeClient, ThrottlingMonitor throttling) {
+    this.throttling = throttling;
     this.location = location;
     BooleanSupplier serverProbe = () -> probeServer(probeClient, location);
     pacer = new UploadPacer(serverProbe);
@@ -123,7 +125,7 @@ final class UploadClient implements AutoCloseable {
       throw SdkException.create("the store is closed", null);
     }
     if (client == null) {
-      client = location.createClient(Duration.ZERO);
+      client = location.createClient(throttling, Duration.ZERO);
     }
     return client;
   }

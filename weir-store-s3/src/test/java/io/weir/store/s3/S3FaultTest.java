@@ -22,10 +22,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,6 +38,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the store against scripted responses. */
 class S3FaultTest {
+  private static final String UPLOAD_START =
+      "<InitiateMultipartUploadResult><UploadId>u1</UploadId></InitiateMultipartUploadResult>";
+
   private final Queue<HttpHandler> responses = new ConcurrentLinkedQueue<>();
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private HttpServer server;
@@ -78,6 +83,82 @@ class S3FaultTest {
     addError(412, "PreconditionFailed");
     assertThat(store.putIfAbsent("a", new byte[10])).isFalse();
     assertThat(responses).isEmpty();
+  }
+
+  /** The SDK's quota would end after 100 retries. */
+  @Test
+  void keepsRetryingUnderSustainedThrottling() {
+    HttpHandler throttleThreeAttempts =
+        exchange -> {
+          if (exchange.getRequestHeaders().getFirst("amz-sdk-request").startsWith("attempt=4")) {
+            exchange.sendResponseHeaders(200, -1);
+          } else {
+            createError(503, "SlowDown").handle(exchange);
+          }
+        };
+    responses.addAll(Collections.nCopies(4 * 60, throttleThreeAttempts));
+
+    List<Future<Boolean>> results =
+        IntStream.range(0, 60)
+            .mapToObj(index -> executor.submit(() -> store.putIfAbsent("a" + index, new byte[1])))
+            .toList();
+
+    assertThat(results).allSatisfy(result -> assertThat(result.get()).isTrue());
+  }
+
+  /** The first request has no latency samples, so it would be hedged after 1 s. */
+  @Test
+  void sendsNoHedgeWhileARequestBacksOff() throws IOException {
+    responses.add(
+        exchange -> {
+          exchange.getResponseHeaders().add("Retry-After", "2");
+          createError(503, "SlowDown").handle(exchange);
+        });
+    var attempt = new AtomicReference<String>();
+    responses.add(
+        exchange -> {
+          attempt.set(exchange.getRequestHeaders().getFirst("amz-sdk-request"));
+          exchange.sendResponseHeaders(200, -1);
+        });
+
+    store.putObject("a", ObjectContent.wrapBytes(new byte[1]));
+
+    assertThat(attempt.get()).startsWith("attempt=2");
+  }
+
+  @Test
+  void acceptsAnUploadWhoseCompletionLostItsResponse() throws IOException {
+    addRepeatedCompletion(UnaryOperator.identity());
+    store.putObject("a", ObjectContent.wrapBytes(new byte[9 << 20]));
+    assertThat(responses).isEmpty();
+  }
+
+  @Test
+  void reportsAnAbortedUploadWhoseKeyHasAnotherObject() {
+    addRepeatedCompletion(token -> "not-" + token);
+    responses.add(exchange -> exchange.sendResponseHeaders(204, -1));
+    assertThatThrownBy(() -> store.putObject("a", ObjectContent.wrapBytes(new byte[9 << 20])))
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("404");
+  }
+
+  /** {@code storedToken} maps the token of an upload of two parts to that of the stored object. */
+  private void addRepeatedCompletion(UnaryOperator<String> storedToken) {
+    String header = "x-amz-meta-weir-upload";
+    var token = new AtomicReference<String>();
+    responses.add(
+        exchange -> {
+          token.set(exchange.getRequestHeaders().getFirst(header));
+          createResponse(200, UPLOAD_START, 0).handle(exchange);
+        });
+    responses.addAll(Collections.nCopies(2, exchange -> exchange.sendResponseHeaders(200, -1)));
+    addResponse(200, "<CompleteMultipartUploadResult>", 100);
+    addError(404, "NoSuchUpload");
+    responses.add(
+        exchange -> {
+          exchange.getResponseHeaders().add(header, storedToken.apply(token.get()));
+          exchange.sendResponseHeaders(200, -1);
+        });
   }
 
   @Test
@@ -143,10 +224,7 @@ class S3FaultTest {
           }
         };
     if (!isCopy) {
-      addResponse(
-          200,
-          "<InitiateMultipartUploadResult><UploadId>u1</UploadId></InitiateMultipartUploadResult>",
-          0);
+      addResponse(200, UPLOAD_START, 0);
     }
     responses.addAll(Collections.nCopies(100, slowResponse));
 
@@ -160,10 +238,7 @@ class S3FaultTest {
   /** No part is answered before all four have arrived. */
   @Test
   void sendsPartsConcurrentlyAndAbortsAfterARefusal() {
-    addResponse(
-        200,
-        "<InitiateMultipartUploadResult><UploadId>u1</UploadId></InitiateMultipartUploadResult>",
-        0);
+    addResponse(200, UPLOAD_START, 0);
     var arrivals = new Phaser(4);
     for (int part = 0; part < 4; part++) {
       responses.add(
@@ -270,7 +345,7 @@ class S3FaultTest {
   void hedgesAStalledRequest() throws IOException {
     var requestCount = new AtomicInteger();
     var stall = new CompletableFuture<Integer>();
-    try (var hedger = new Hedger(1)) {
+    try (var hedger = new Hedger(1, new ThrottlingMonitor())) {
       assertThat(
               hedger.sendRequest(1, () -> requestCount.incrementAndGet() == 1 ? stall.join() : 2))
           .isEqualTo(2);
@@ -283,7 +358,7 @@ class S3FaultTest {
   void returnsTheFirstOfSeveralCopies() throws IOException {
     var requestCount = new AtomicInteger();
     var stall = new CompletableFuture<Integer>();
-    try (var hedger = new Hedger(3)) {
+    try (var hedger = new Hedger(3, new ThrottlingMonitor())) {
       assertThat(hedger.sendRequest(1, () -> requestCount.incrementAndGet() < 3 ? stall.join() : 3))
           .isEqualTo(3);
     } finally {
@@ -307,16 +382,23 @@ class S3FaultTest {
   }
 
   private void addError(int status, String code) {
-    addResponse(status, "<Error><Code>" + code + "</Code></Error>", 0);
+    responses.add(createError(status, code));
+  }
+
+  private void addResponse(int status, String body, int contentLength) {
+    responses.add(createResponse(status, body, contentLength));
+  }
+
+  private static HttpHandler createError(int status, String code) {
+    return createResponse(status, "<Error><Code>" + code + "</Code></Error>", 0);
   }
 
   /** A {@code contentLength} of 0 selects chunked encoding. */
-  private void addResponse(int status, String body, int contentLength) {
-    responses.add(
-        exchange -> {
-          exchange.sendResponseHeaders(status, contentLength);
-          exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
-          exchange.getResponseBody().flush();
-        });
+  private static HttpHandler createResponse(int status, String body, int contentLength) {
+    return exchange -> {
+      exchange.sendResponseHeaders(status, contentLength);
+      exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+      exchange.getResponseBody().flush();
+    };
   }
 }

@@ -56,7 +56,8 @@ class S3StoreTest extends ObjectStoreContract {
   @Test
   void abortsOnlyTheExpiredUploadsBelowItsPrefix() {
     var location = S3Location.parseUri(URI.create(server.getStoreUri("expiry")));
-    try (S3Client client = location.createClient()) {
+    var throttling = new ThrottlingMonitor();
+    try (S3Client client = location.createClient(throttling)) {
       for (String key : List.of("expiry/own", "expiry-other/foreign")) {
         client.createMultipartUpload(request -> request.bucket(location.bucket()).key(key));
       }
@@ -69,7 +70,7 @@ class S3StoreTest extends ObjectStoreContract {
                   .map(upload -> upload.key())
                   .filter(key -> key.startsWith("expiry"))
                   .toList();
-      var uploader = new ParallelUploader(client, new UploadClient(location, client), location);
+      var uploader = new ParallelUploader(client, new UploadClient(location, client, throttling), location);
       uploader.abortExpiredUploads(Instant.now());
       assertThat(listKeys.get()).hasSize(2);
       uploader.abortExpiredUploads(

@@ -63,7 +63,9 @@ final class Hedger implements AutoCloseable {
       if (extraCount == 0 && !waitForEnd(original, computeDelayNanos(sizeBytes))) {
         extraCount = 1;
       }
-      for (; extraCount > 0 && !throttling.isThrottled() && hedgePermits.tryAcquire(); extraCount--) {
+      for (;
+          extraCount > 0 && !throttling.isThrottled() && hedgePermits.tryAcquire();
+          extraCount--) {
         CompletableFuture<?> hedge =
             CompletableFuture.supplyAsync(request, executor).thenAccept(result::complete);
         var _ =

@@ -70,7 +70,8 @@ class S3StoreTest extends ObjectStoreContract {
                   .map(upload -> upload.key())
                   .filter(key -> key.startsWith("expiry"))
                   .toList();
-      var uploader = new ParallelUploader(client, new UploadClient(location, client, throttling), location);
+      var uploader =
+          new ParallelUploader(client, new UploadClient(location, client, throttling), location);
       uploader.abortExpiredUploads(Instant.now());
       assertThat(listKeys.get()).hasSize(2);
       uploader.abortExpiredUploads(

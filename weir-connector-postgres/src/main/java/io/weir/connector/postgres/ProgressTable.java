@@ -106,13 +106,6 @@ final class ProgressTable {
         .formatted(name, condition, REQUIRE_DURABILITY);
   }
 
-  /** Returns the id of the writer that has last claimed the shard, if it belongs to this job. */
-  Optional<UUID> readWriterId(ConnectorContext context, int shard) throws IOException {
-    return readRow(context.jobName(), context, shard)
-        .filter(row -> row.progress().jobSequence() == context.jobSequence())
-        .map(Row::writerId);
-  }
-
   /** Gives the shard's row to {@code writerId}, and returns its sequence. */
   long claimShard(ConnectorContext context, int shard, ShardClaim claim, UUID writerId)
       throws SQLException, IOException {

@@ -27,12 +27,10 @@ final class RowConverter {
 
   private final TableCatalog catalog;
   private final JsonText jsonText = new JsonText();
-  private final boolean requiresUnits;
+
   private final @Nullable String moneySeparator;
 
-  /** With {@code requiresUnits}, it refuses a number for an interval without a unit. */
-  RowConverter(TableCatalog catalog, boolean requiresUnits) {
-    this.requiresUnits = requiresUnits;
+  RowConverter(TableCatalog catalog) {
     moneySeparator = catalog.moneySeparator();
     this.catalog = catalog;
   }
@@ -100,7 +98,7 @@ final class RowConverter {
           "22008");
     }
     boolean number = json.startsWith("-") || Character.isDigit(json.charAt(0));
-    if (requiresUnits && type.isUnitlessInterval() && number) {
+    if (type.isUnitlessInterval() && number) {
       throw new SQLException(
           "column=%s has no unit for value=%s from before an update: alter its type back until that row is published"
               .formatted(path, json),

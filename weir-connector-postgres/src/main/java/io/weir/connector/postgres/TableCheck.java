@@ -109,20 +109,16 @@ final class TableCheck {
     if (!defects.isEmpty()) {
       throw new SQLException(defects.getFirst().getFirst(), "55000");
     }
-    checkIntervalUnits(session, catalog, mapping, 0);
+    checkIntervalUnits(session, catalog, mapping);
     for (TableColumn column : statements.columns()) {
       checkType(session, new TableStatements(catalog, mapping, List.of(column)));
     }
   }
 
   /**
-   * Returns the count of numeric components whose column or field is an interval without a unit.
-   * PostgreSQL reads those as seconds.
-   *
-   * @throws SQLException if it exceeds {@code maxUnitlessCount}
+   * Refuses a numeric component for an interval without a unit, which PostgreSQL reads as seconds.
    */
-  static int checkIntervalUnits(
-      Session session, TableCatalog catalog, TableMapping mapping, int maxUnitlessCount)
+  static void checkIntervalUnits(Session session, TableCatalog catalog, TableMapping mapping)
       throws SQLException {
     var columnTypes = new LinkedHashMap<String, String>();
     catalog.attributes().forEach(attribute -> columnTypes.put(attribute.name(), attribute.type()));
@@ -130,13 +126,12 @@ final class TableCheck {
         catalog.types().stream().anyMatch(TableCatalog.DataType::isInterval)
             ? listUnitlessIntervals(session, "", columnTypes, mapping.type())
             : List.of();
-    if (defects.size() > maxUnitlessCount) {
+    if (!defects.isEmpty()) {
       throw new SQLException(
           String.join(", and ", defects)
               + ": write a String such as \"1500 milliseconds\", or for seconds alter the type to \"interval second\"",
           "42804");
     }
-    return defects.size();
   }
 
   private static List<String> listUnitlessIntervals(

@@ -40,8 +40,7 @@ final class TableWriter implements SinkWriter {
   private final TableMapping mapping;
   private final StatementLimit limit;
   private final ProgressTable progress;
-  private final UUID writerId;
-  private final boolean requiresUnits;
+  private final UUID writerId = UUID.randomUUID();
   private String description;
   private TableCatalog catalog;
   private RowConverter converter;
@@ -50,26 +49,16 @@ final class TableWriter implements SinkWriter {
   /** The rows of the whole chunks after {@code previousSequence}, up to {@code lastSequence}. */
   private record Transaction(List<StagedRow> rows, long previousSequence, long lastSequence) {}
 
-  private TableWriter(
-      Session session,
-      TableMapping mapping,
-      StatementLimit limit,
-      ConnectorContext context,
-      int shard)
-      throws SQLException, IOException {
+  private TableWriter(Session session, TableMapping mapping, StatementLimit limit)
+      throws SQLException {
     this.session = session;
     this.mapping = mapping;
     this.limit = limit;
     description = TableCatalog.fetchDescription(session, mapping.table());
     catalog = TableCatalog.parseDescription(description);
     progress = new ProgressTable(session, catalog);
-    int maxUnitlessCount =
-        progress.readWriterId(context, shard).map(WriterId::getUnitlessCount).orElse(0);
-    requiresUnits = maxUnitlessCount == 0;
-    converter = new RowConverter(catalog, requiresUnits);
-    writerId =
-        WriterId.createId(
-            TableCheck.checkIntervalUnits(session, catalog, mapping, maxUnitlessCount));
+    converter = new RowConverter(catalog);
+    TableCheck.checkIntervalUnits(session, catalog, mapping);
   }
 
   static TableWriter claimShard(
@@ -83,7 +72,7 @@ final class TableWriter implements SinkWriter {
     try {
       Session session = database.openSession();
       try {
-        var writer = new TableWriter(session, mapping, limit, context, shard);
+        var writer = new TableWriter(session, mapping, limit);
         writer.publishedSequence =
             writer.progress.claimShard(context, shard, claim, writer.writerId);
         return writer;
@@ -191,9 +180,9 @@ final class TableWriter implements SinkWriter {
       return false;
     }
     TableCatalog altered = TableCatalog.parseDescription(current);
-    TableCheck.checkIntervalUnits(session, altered, mapping, WriterId.getUnitlessCount(writerId));
+    TableCheck.checkIntervalUnits(session, altered, mapping);
     catalog = altered;
-    converter = new RowConverter(altered, requiresUnits);
+    converter = new RowConverter(altered);
     description = current;
     return true;
   }

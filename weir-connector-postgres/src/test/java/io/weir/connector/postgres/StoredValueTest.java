@@ -7,7 +7,6 @@ import io.weir.api.connector.RecordDiverter.RefusedRecord;
 import io.weir.api.connector.RecordRefusedException;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkWriter;
-import io.weir.testing.ExpectedFailure;
 import java.sql.DriverManager;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -337,7 +336,7 @@ class StoredValueTest extends TableTest {
   }
 
   @Test
-  void continuesAnAcceptedJobThatWritesSecondsInAMap() throws Exception {
+  void writesSecondsInAMapOnceItsFieldsNameTheUnit() throws Exception {
     record Durations(Map<String, Long> totals, List<Map<String, Reading>> history) {}
     server.executeSql(
         """
@@ -349,13 +348,18 @@ class StoredValueTest extends TableTest {
     var durations =
         new Durations(Map.of("outage", 90L), List.of(Map.of("latest", new Reading("a", 1, 2))));
 
+    assertThatThrownBy(() -> openWriter(sink))
+        .hasMessageContainingAll("column=totals.outage", "column=history.latest.time", "no unit");
+    server.executeSql(
+        """
+        DROP TABLE target; ALTER TYPE totals ALTER ATTRIBUTE outage TYPE interval second;
+        ALTER TYPE reading ALTER ATTRIBUTE time TYPE interval second; CREATE TABLE target (totals totals, history entry[])""");
+
     publishRecords(sink, durations);
     publishRecords(sink, durations);
 
     assertThat(server.executeSql("SELECT (totals).outage + (history[1]).latest.time FROM target"))
         .containsExactly("00:01:31", "00:01:31");
-    assertThatThrownBy(sink::fetchPartitionCount)
-        .hasMessageContainingAll("column=totals.outage", "column=history.latest.time", "no unit");
   }
 
   @Test
@@ -395,7 +399,6 @@ class StoredValueTest extends TableTest {
   }
 
   @Test
-  @ExpectedFailure("interval-altered-before-first-claim")
   void refusesAColumnThatLostItsUnitDuringTheReleaseUpgrade() throws Exception {
     server.executeSql("CREATE TABLE target (meter text, time bigint, energy float8)");
     Sink<Reading> sink = createAppendSink(Reading.class);
@@ -407,12 +410,15 @@ class StoredValueTest extends TableTest {
   }
 
   @Test
-  void continuesAJobOfAnEarlierReleaseThatWritesSeconds() throws Exception {
+  void continuesAJobOfAnEarlierReleaseOnceItsColumnNamesTheUnit() throws Exception {
     server.executeSql("CREATE TABLE target (meter text, time interval second, energy float8)");
     Sink<Reading> sink = createAppendSink(Reading.class);
     openWriter(sink);
     server.executeSql("ALTER TABLE target ALTER time TYPE interval");
     server.executeSql("UPDATE weir_progress SET writer_id = gen_random_uuid()");
+    assertThatThrownBy(() -> openWriter(sink))
+        .hasMessageContainingAll("column=time", "interval second");
+    server.executeSql("ALTER TABLE target ALTER time TYPE interval second");
 
     publishRecords(sink, new Reading("a", 90, 1));
     publishRecords(sink, new Reading("b", 1, 1));

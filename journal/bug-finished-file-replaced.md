@@ -7,3 +7,4 @@
 - **Open.** No fix is possible for a file that was replaced before that restore. The checkpoint has only its name and end offset, which fit any file of at least that size. The expected failure is `ChangedInputTest.failsAtAFinishedFileThatWasReplacedBeforeTheUpgrade`.
 - **Test.** `FinishedFileTest.failsAtEachRewriteUntilItIsAccepted` and `failsAtALongerFileOfAnotherPath`.
 - **Cost.** The check reads the last 4 KiB of each finished file. It reads the whole file to adopt it, or if its path, size or modification time has changed.
+- **Closed** by [the rule for missing evidence](update-evidence.md): only `accept-log` adopts a finished file without a fingerprint. The test is `ChangedInputTest.needsARepairForAFinishedFileWithoutAFingerprint`.

@@ -13,7 +13,6 @@ import io.weir.connector.file.FileFormat;
 import io.weir.connector.file.FileSource;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -210,8 +209,7 @@ final class ChangedInputTest {
   }
 
   @Test
-  @ExpectedFailure("finished-file-replaced")
-  void failsAtAFinishedFileThatWasReplacedBeforeTheUpgrade() throws IOException {
+  void needsARepairForAFinishedFileWithoutAFingerprint() throws IOException {
     storesFinishedIdentity = false;
     Path file = Files.writeString(inputDirectory.resolve("a.csv"), "id\n0\n");
     startJob(1, FileSource.readOnce(inputDirectory, FORMAT));
@@ -219,6 +217,11 @@ final class ChangedInputTest {
     Files.writeString(file, "id\n1\n");
 
     assertThat(updateJob()).isFalse();
+    assertThat(findFailure()).contains("no fingerprint of partition=0", "accept-log");
+    var repair = new Repair(0, Repair.Action.ACCEPT_LOG, "files", null, null, null);
+    var repaired = cluster.callLeader(leader -> leader.repairJob("job", repair));
+    waitUntil(repaired::isDone);
+    assertThat(updateJob()).isTrue();
   }
 
   /** Returns once the job is planned, before its tasks start. */

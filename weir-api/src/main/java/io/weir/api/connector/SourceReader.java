@@ -45,10 +45,10 @@ public interface SourceReader<T> extends AutoCloseable {
 
   /**
    * Checks the log of a partition that had finished before the restore, and returns the identity to
-   * store for it. Called before the first poll, and in a recovery only if no identity is stored.
+   * store for it. Called before the first poll, except in a recovery.
    *
-   * @param identity a result of this method or of {@link #getFinishedIdentity}; "" adopts the
-   *     present log
+   * @param identity a result of this method or of {@link #getFinishedIdentity}; "" requests that of
+   *     the present log, which Weir adopts only after {@code accept-log}
    * @throws InvalidPositionException if the log is not the one that {@code identity} describes
    */
   default String checkFinishedLog(int partition, String identity) throws IOException {

@@ -3,7 +3,6 @@ package io.weir.runtime.upgrade;
 import io.weir.api.connector.Source;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.RuntimeParameters;
-import java.util.List;
 
 /** Detects from its finished partitions that a source may have become unbounded in an update. */
 public final class UnknownBoundedness {
@@ -13,14 +12,10 @@ public final class UnknownBoundedness {
    * Checks a {@code source} that has restored a finished partition. A bounded one that does not
    * override {@code isBounded} needs the flag too.
    *
-   * @param storedCodeDigests those of the jobs that stored the partitions; format version 1 has
-   *     none
+   * @param sameCode true if the job that stored the partitions is known to have had this code
    */
   public static void checkFinishedSource(
-      Deployment deployment, Source<?> source, List<String> storedCodeDigests) {
-    boolean sameCode =
-        !InferredDescriptions.needsInference(deployment)
-            && storedCodeDigests.stream().allMatch(deployment.job()::matchesCodeDigest);
+      Deployment deployment, Source<?> source, boolean sameCode) {
     if (!sameCode
         && !source.isBounded()
         && !StateRules.isAllowed(

@@ -1,10 +1,13 @@
 package io.weir.runtime.operator.source;
 
+import io.weir.api.connector.InvalidPositionException;
 import io.weir.api.connector.Source;
+import io.weir.api.connector.SourceReader;
 import io.weir.protocol.job.Deployment;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.runtime.upgrade.UnknownBoundedness;
+import java.io.IOException;
 import java.util.List;
 
 /**
@@ -26,7 +29,7 @@ record FinishedPartitions(String codeDigest) {
   static void checkRestore(
       OperatorContext context, List<SourcePartition> partitions, Source<?> source) {
     if (hasFinishedPartition(partitions)) {
-      UnknownBoundedness.checkFinishedSource(context.deployment(), source, readDigests(context));
+      UnknownBoundedness.checkFinishedSource(context.deployment(), source, hasSameCode(context));
     }
   }
 
@@ -36,16 +39,33 @@ record FinishedPartitions(String codeDigest) {
    */
   static boolean isRecovery(OperatorContext context) {
     Deployment.Base base = context.deployment().base();
-    return base != null
-        && base.unaligned()
-        && !base.savepoint()
-        && readDigests(context).stream().allMatch(context.deployment().job()::matchesCodeDigest);
+    return base != null && base.unaligned() && !base.savepoint() && hasSameCode(context);
   }
 
-  private static List<String> readDigests(OperatorContext context) {
-    return context.restored().readSections(SECTION, FinishedPartitions.class).stream()
-        .map(section -> section.value().codeDigest())
-        .toList();
+  /** Returns the identity to store for a finished partition, whose log must have the stored one. */
+  static String checkLog(SourceReader<?> reader, int partition, String storedIdentity)
+      throws IOException {
+    String identity = reader.checkFinishedLog(partition, storedIdentity);
+    if (storedIdentity.isEmpty() && !identity.isEmpty()) {
+      throw new InvalidPositionException(
+          partition,
+          InvalidPositionException.Reason.LOG_CHANGED,
+          "the checkpoint has no fingerprint of partition=%d, so its log may have been replaced"
+              .formatted(partition));
+    }
+    return identity;
+  }
+
+  /** Format version 1 has no digest. Its plan stays undescribed until a request replaces it. */
+  private static boolean hasSameCode(OperatorContext context) {
+    Deployment deployment = context.deployment();
+    List<String> digests =
+        context.restored().readSections(SECTION, FinishedPartitions.class).stream()
+            .map(section -> section.value().codeDigest())
+            .toList();
+    return digests.isEmpty()
+        ? !deployment.plan().isDescribed()
+        : digests.stream().allMatch(deployment.job()::matchesCodeDigest);
   }
 
   private static boolean hasFinishedPartition(List<SourcePartition> partitions) {

@@ -114,13 +114,13 @@ final class SourcePositions {
       for (SourcePartition partition : partitions) {
         if (partition.finished) {
           int index = partition.index;
-          String identity =
-              repairs.acceptsOtherLog(index) ? "" : logIdentities.getOrDefault(index, "");
-          finishedIdentities.put(
-              index,
-              recovery && !identity.isEmpty()
-                  ? identity
-                  : reader.checkFinishedLog(index, identity));
+          String identity = logIdentities.getOrDefault(index, "");
+          if (repairs.acceptsOtherLog(index)) {
+            identity = reader.checkFinishedLog(index, "");
+          } else if (!recovery) {
+            identity = FinishedPartitions.checkLog(reader, index, identity);
+          }
+          finishedIdentities.put(index, identity);
         }
       }
     } catch (IOException exception) {

@@ -3,6 +3,7 @@ package io.weir.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.Aggregation;
+import io.weir.api.EventTime;
 import io.weir.api.Job;
 import io.weir.api.Windows;
 import io.weir.operator.TimeJobs.Event;
@@ -33,14 +34,14 @@ final class HotKeyJoinTest {
             TimeJobs.writeLines(
                 "results",
                 graph
-                    .readFrom("left", TimeJobs.SOURCE)
+                    .readFrom("left", TimeJobs.SOURCE, EventTime.ofLogTime())
                     .map(Item.class, event -> new Item(event.time(), event.name()))
                     .keyBy(String.class, _ -> "key")
                     .window(Windows.sliding(Duration.ofMinutes(2), Duration.ofMinutes(1)))
                     .<Item, Long>join(
                         "join",
                         graph
-                            .readFrom("right", TimeJobs.SOURCE)
+                            .readFrom("right", TimeJobs.SOURCE, EventTime.ofLogTime())
                             .map(Item.class, event -> new Item(event.time(), event.name()))
                             .keyBy(String.class, _ -> "key"),
                         Long.class,

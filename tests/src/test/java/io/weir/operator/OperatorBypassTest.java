@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.weir.api.DataStream;
+import io.weir.api.EventTime;
 import io.weir.api.Job;
 import io.weir.api.KeyedStream;
 import io.weir.api.OutputTag;
@@ -143,8 +144,11 @@ final class OperatorBypassTest {
         FileSource.followFiles(Files.writeString(directory.resolve("a.csv"), "key\n"), FORMAT);
     Job job =
         (graph, _) -> {
-          DataStream<Row> rows = graph.readFrom("rows", source);
-          DataStream<Row> others = graph.readFrom("others", source);
+          DataStream<Row> rows =
+              graph.readFrom("rows", source, EventTime.withBoundedDisorder(_ -> 0, Duration.ZERO));
+          DataStream<Row> others =
+              graph.readFrom(
+                  "others", source, EventTime.withBoundedDisorder(_ -> 0, Duration.ZERO));
           DataStream<Row> input = kind.equals("reorder") ? joinRows("join", rows, others) : rows;
           DataStream<Row> output = addOperator(kind, input, others);
           (kind.equals("sorter") ? joinRows("join", others, output) : output)

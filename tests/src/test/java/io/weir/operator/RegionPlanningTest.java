@@ -41,12 +41,13 @@ final class RegionPlanningTest {
     List<PhysicalGraph> regions =
         splitJob(
             (graph, _) -> {
-              SourceStream<Item> items = graph.readFrom("items", TOPIC);
+              SourceStream<Item> items = graph.readFrom("items", TOPIC, EventTime.ofLogTime());
               items
                   .getRejects()
                   .map(Item.class, _ -> new Item("", 0))
                   .writeTo("rejects", createSink());
-              joinItems(items, graph.readFrom("versions", TOPIC)).writeTo("joined", createSink());
+              joinItems(items, graph.readFrom("versions", TOPIC, EventTime.ofLogTime()))
+                  .writeTo("joined", createSink());
               graph.setCheckpointInterval(Duration.ofSeconds(1));
               graph.addRegion("fast", "rejects").setCheckpointInterval(Duration.ofMillis(5));
             });
@@ -71,12 +72,14 @@ final class RegionPlanningTest {
                 (graph, _) -> {
                   SourceStream<Item> versions =
                       graph.readFrom(
-                          "versions", TOPIC.withKeyDecoder(String.class, (_, _, _) -> ""));
+                          "versions",
+                          TOPIC.withKeyDecoder(String.class, (_, _, _) -> ""),
+                          EventTime.ofLogTime());
                   versions
                       .getRejects()
                       .map(Item.class, _ -> new Item("", 0))
                       .writeTo("rejects", createSink());
-                  joinItems(graph.readFrom("items", TOPIC), versions)
+                  joinItems(graph.readFrom("items", TOPIC, EventTime.ofLogTime()), versions)
                       .writeTo("joined", createSink());
                   graph.addRegion("fast", "rejects");
                 })
@@ -93,7 +96,7 @@ final class RegionPlanningTest {
   @Test
   void refusesCopiesThatCouldDiffer() {
     assertRefusal(
-        graph -> graph.readFrom("items", TOPIC.toBounded()),
+        graph -> graph.readFrom("items", TOPIC.toBounded(), EventTime.ofLogTime()),
         "another end of the input",
         "fast",
         "first");
@@ -107,7 +110,7 @@ final class RegionPlanningTest {
     assertRefusal(
         graph ->
             graph
-                .readFrom("items", TOPIC)
+                .readFrom("items", TOPIC, EventTime.ofLogTime())
                 .keyBy(String.class, Item::key)
                 .process("echo", Item.class, (item, context) -> context.emit(item)),
         "cannot copy operator echo into the regions [main, fast]",
@@ -117,7 +120,8 @@ final class RegionPlanningTest {
 
   @Test
   void refusesInvalidDeclarations() {
-    Function<Graph, DataStream<Item>> source = graph -> graph.readFrom("items", TOPIC);
+    Function<Graph, DataStream<Item>> source =
+        graph -> graph.readFrom("items", TOPIC, EventTime.ofLogTime());
     assertRefusal(source, "the main region has no sink", "fast", "first", "second");
     assertRefusal(source, "is in use", "main", "first");
     assertRefusal(source, "does not match", "a.b", "first");

@@ -3,6 +3,7 @@ package io.weir.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.Aggregation;
+import io.weir.api.EventTime;
 import io.weir.api.Job;
 import io.weir.api.Windows;
 import io.weir.api.connector.ChunkBuilder;
@@ -105,7 +106,10 @@ final class ShardCountTest {
     Job job =
         (graph, _) ->
             graph
-                .readFrom("input", FileSource.readOnce(directory, FORMAT))
+                .readFrom(
+                    "input",
+                    FileSource.readOnce(directory, FORMAT),
+                    EventTime.withBoundedDisorder(_ -> 0, Duration.ZERO))
                 .keyBy(Long.class, Item::key)
                 .window(Windows.tumbling(Duration.ofMinutes(1)))
                 .aggregate(Aggregation.sum(Item::key))
@@ -129,7 +133,10 @@ final class ShardCountTest {
     Job job =
         (graph, _) ->
             graph
-                .readFrom("input", FileSource.readOnce(directory, FORMAT))
+                .readFrom(
+                    "input",
+                    FileSource.readOnce(directory, FORMAT),
+                    EventTime.withBoundedDisorder(_ -> 0, Duration.ZERO))
                 .keyBy(Long.class, Item::key)
                 .<Item>process("shuffle", Item.class, (item, context) -> context.emit(item))
                 .writeTo("output", sink);

@@ -3,6 +3,7 @@ package io.weir.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.api.EventTime;
 import io.weir.api.Job;
 import io.weir.api.KeyedStream;
 import io.weir.api.connector.ChunkBuilder;
@@ -22,6 +23,7 @@ import io.weir.runtime.plan.Planner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -83,11 +85,18 @@ final class SinkKeyUpdateTest {
     Job job =
         (graph, _) -> {
           KeyedStream<Long, Item> items =
-              graph.readFrom("items", source).keyBy(Long.class, Item::key);
+              graph
+                  .readFrom("items", source, EventTime.withBoundedDisorder(_ -> 0, Duration.ZERO))
+                  .keyBy(Long.class, Item::key);
           (joining
                   ? items.joinTemporal(
                       "join",
-                      graph.readFrom("versions", source).keyBy(Long.class, Item::key),
+                      graph
+                          .readFrom(
+                              "versions",
+                              source,
+                              EventTime.withBoundedDisorder(_ -> 0, Duration.ZERO))
+                          .keyBy(Long.class, Item::key),
                       Item.class,
                       (item, _, context) -> context.emit(item))
                   : items.reduce("latest", (_, next) -> next))

@@ -44,6 +44,9 @@ final class TimeJobs {
             return new String(array, offset, length, UTF_8);
           });
 
+  static final KafkaSink<String> SINK =
+      KafkaSink.ofStringKey(KAFKA, "lines", _ -> "key", (_, _) -> {});
+
   private TimeJobs() {}
 
   /** Writes "MINUTE:COUNT" for each minute of "events" to "results". */

@@ -110,7 +110,7 @@ final class AlertRuleSimulationTest {
       var keyed = input.keyBy(Long.class, offset -> offset % 2);
       var versions =
           graph
-              .readFrom("versions", new ClockSource(versionLagMillis))
+              .readFrom("versions", new ClockSource(versionLagMillis), EventTime.ofLogTime())
               .keyBy(Long.class, offset -> offset % 2);
       TemporalJoinFunction<Long, Long, Long> function =
           (offset, version, output) -> {
@@ -137,7 +137,10 @@ final class AlertRuleSimulationTest {
   private final class WindowJob extends CheckedJob {
     @Override
     public void buildGraph(Graph graph, Parameters parameters) {
-      var keyed = graph.readFrom("input", new ClockSource()).keyBy(Long.class, time -> time % 2);
+      var keyed =
+          graph
+              .readFrom("input", new ClockSource(), EventTime.ofLogTime())
+              .keyBy(Long.class, time -> time % 2);
       if (!usesWindows) {
         keyed
             .<Long>process("copy", Long.class, (time, context) -> context.emit(time))

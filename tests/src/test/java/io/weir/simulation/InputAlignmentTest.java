@@ -2,6 +2,7 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.KeyedStream;
 import io.weir.api.Parameters;
@@ -90,15 +91,19 @@ final class InputAlignmentTest {
       @Override
       public void buildGraph(Graph graph, Parameters parameters) {
         KeyedStream<Long, Long> left =
-            graph.readFrom("left", createSource(slow, fast)).keyBy(Long.class, value -> value % 8);
+            graph
+                .readFrom("left", createSource(slow, fast), EventTime.ofLogTime())
+                .keyBy(Long.class, value -> value % 8);
         KeyedStream<Long, Long> right =
-            graph.readFrom("right", createSource(versions)).keyBy(Long.class, value -> value % 8);
+            graph
+                .readFrom("right", createSource(versions), EventTime.ofLogTime())
+                .keyBy(Long.class, value -> value % 8);
         (broadcast
                 ? left.<Long, String>joinBroadcast("join", right, String.class, (_, _, _) -> {})
                 : left.<Long, String>joinTemporal("join", right, String.class, (_, _, _) -> {}))
             .union(
                 graph
-                    .readFrom("unrelated", createSource(unrelated))
+                    .readFrom("unrelated", createSource(unrelated), EventTime.ofLogTime())
                     .filter(_ -> false)
                     .map(String.class, _ -> ""))
             .writeTo("sink", sink);

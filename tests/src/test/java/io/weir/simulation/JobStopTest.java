@@ -3,6 +3,7 @@ package io.weir.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.DataStream;
+import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.KeyedStream;
 import io.weir.api.Parameters;
@@ -110,7 +111,9 @@ final class JobStopTest {
 
     private static KeyedStream<Long, Item> readItems(
         Graph graph, String id, SimulatedSource<Item> source) {
-      return graph.readFrom(id, source).keyBy(Long.class, item -> item.id() % 16);
+      return graph
+          .readFrom(id, source, EventTime.ofLogTime())
+          .keyBy(Long.class, item -> item.id() % 16);
     }
 
     private static long getSinkKey(Item item) {

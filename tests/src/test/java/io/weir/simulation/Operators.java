@@ -1,6 +1,7 @@
 package io.weir.simulation;
 
 import io.weir.api.DataStream;
+import io.weir.api.EventTime;
 import io.weir.api.KeyedStream;
 import io.weir.api.OutputTag;
 import io.weir.api.Windows;
@@ -103,7 +104,7 @@ final class Operators {
         id,
         input,
         versionsByGroup,
-        builder -> builder.graph().readFrom("versions" + id, versions),
+        builder -> builder.graph().readFrom("versions" + id, versions, EventTime.ofLogTime()),
         "",
         broadcast);
   }

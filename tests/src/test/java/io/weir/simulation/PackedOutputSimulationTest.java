@@ -1,6 +1,7 @@
 package io.weir.simulation;
 
 import io.weir.api.Aggregation;
+import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
 import io.weir.api.SourceStream;
@@ -55,7 +56,7 @@ final class PackedOutputSimulationTest {
     @Override
     public void buildGraph(Graph graph, Parameters parameters) {
       graph.setCheckpointInterval(Duration.ofMillis(200));
-      SourceStream<Item> items = graph.readFrom("source0", source);
+      SourceStream<Item> items = graph.readFrom("source0", source, EventTime.ofLogTime());
       items.getRejects().discard();
       items
           .keyBy(Integer.class, Item::key)

@@ -206,7 +206,8 @@ final class RandomJob extends CheckedJob {
             stream.getRejects().discard();
           }
           if (builder.change() == JobChange.NEW_SOURCE && feedsEventTimeOperator("source" + id)) {
-            return stream.union(builder.graph().readFrom("copy" + id, source));
+            return stream.union(
+                builder.graph().readFrom("copy" + id, source, EventTime.ofLogTime()));
           }
           return raisesLateness ? removeRecords(stream, latePositions) : stream;
         },

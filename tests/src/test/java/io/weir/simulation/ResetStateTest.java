@@ -64,7 +64,9 @@ final class ResetStateTest {
                 .keyBy(String.class, _ -> "key")
                 .<Item, Long>joinTemporal(
                     "join",
-                    graph.readFrom("versions", versions).keyBy(String.class, _ -> "key"),
+                    graph
+                        .readFrom("versions", versions, EventTime.ofLogTime())
+                        .keyBy(String.class, _ -> "key"),
                     Long.class,
                     (start, _, output) -> output.emit(start))
                 .filter(start -> start == 20_000)
@@ -98,7 +100,9 @@ final class ResetStateTest {
                 .keyBy(String.class, _ -> "key")
                 .<Item, String>joinTemporal(
                     "join",
-                    graph.readFrom("versions", versions).keyBy(String.class, _ -> "key"),
+                    graph
+                        .readFrom("versions", versions, EventTime.ofLogTime())
+                        .keyBy(String.class, _ -> "key"),
                     String.class,
                     (_, version, output) ->
                         output.emit("key/" + (version.timestamp() > 20_000 ? "last" : "old"))));

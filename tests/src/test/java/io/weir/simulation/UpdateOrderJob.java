@@ -2,6 +2,7 @@ package io.weir.simulation;
 
 import io.weir.api.Aggregation;
 import io.weir.api.DataStream;
+import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.KeyedStream;
 import io.weir.api.Parameters;
@@ -185,7 +186,7 @@ final class UpdateOrderJob extends CheckedJob {
         id,
         (graph, _) ->
             graph
-                .readFrom(id, source)
+                .readFrom(id, source, EventTime.ofLogTime())
                 .<Item>flatMap(
                     Item.class,
                     (item, output) ->
@@ -217,7 +218,9 @@ final class UpdateOrderJob extends CheckedJob {
         id,
         (graph, streams) -> {
           KeyedStream<Long, Item> table =
-              graph.readFrom(id + "-versions", versions).keyBy(Long.class, keys::computeKey);
+              graph
+                  .readFrom(id + "-versions", versions, EventTime.ofLogTime())
+                  .keyBy(Long.class, keys::computeKey);
           return broadcast
               ? keys.partitionLast(streams).joinBroadcast(id, table, Item.class, function)
               : keys.partitionLast(streams).joinTemporal(id, table, Item.class, function);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.Aggregation;
 import io.weir.api.DataStream;
+import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.KeyedStream;
 import io.weir.api.Parameters;
@@ -82,7 +83,7 @@ final class VersionOrderSimulationTest {
       public void buildGraph(Graph graph, Parameters parameters) {
         KeyedStream<Long, Count> counts =
             graph
-                .readFrom("events", events)
+                .readFrom("events", events, EventTime.ofLogTime())
                 .keyBy(Long.class, Item::getKey)
                 .aggregate(
                     "count",
@@ -91,7 +92,9 @@ final class VersionOrderSimulationTest {
                     (key, count) -> new Count(key, count))
                 .keyBy(Long.class, Count::key);
         KeyedStream<Long, Item> items =
-            graph.readFrom("lookups", lookups).keyBy(Long.class, Item::getKey);
+            graph
+                .readFrom("lookups", lookups, EventTime.ofLogTime())
+                .keyBy(Long.class, Item::getKey);
         TemporalJoinFunction<Item, Count, String> function =
             (item, count, output) ->
                 output.emit(item.id() + "/" + (count == null ? 0 : count.value()));

@@ -2,6 +2,7 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.EventTime;
 import io.weir.api.Job;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.Source;
@@ -88,13 +89,15 @@ final class WorkerStartTest implements CoordinatorClient {
     var source = new RecordingSource(FileSource.readOnce(inputDirectory, FORMAT), openedIds);
     Job job =
         (graph, _) -> {
-          var shared = graph.readFrom("shared", source);
+          var shared = graph.readFrom("shared", source, EventTime.ofLogTime());
           shared.writeTo("copies", FileSink.of(outputDirectory.resolve("copies"), FORMAT));
           shared
               .keyBy(Long.class, Item::key)
               .<Item, Item>joinTemporal(
                   "join",
-                  graph.readFrom("versions", source).keyBy(Long.class, Item::key),
+                  graph
+                      .readFrom("versions", source, EventTime.ofLogTime())
+                      .keyBy(Long.class, Item::key),
                   Item.class,
                   (item, _, output) -> output.emit(item))
               .writeTo("joined", FileSink.of(outputDirectory.resolve("joined"), FORMAT));

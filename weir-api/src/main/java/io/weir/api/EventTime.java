@@ -5,30 +5,26 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Defines a source's timestamps and watermark, from the contents of its log alone.
+ * Defines a source's timestamps and watermark. Without an idle timeout, they depend on the contents
+ * of its log alone. A source before a window, a join, a timer or a time to live needs one.
  *
  * <p>Each partition has a <em>log time</em> that never decreases. A record whose timestamp is more
  * than the lateness behind it is rejected. The watermark is the lowest log time of all partitions
  * minus the lateness, so an accepted record is never behind the watermark.
  *
- * <p>A time that is more than {@link #DEFAULT_MAX_JUMP} ahead of the log time advances it only once
- * the following records of the partition confirm the jump. So does a smaller advance that exceeds
- * the lateness, 1 s and four times the partition's recent gaps. A short one by a heartbeat or in a
- * young partition also takes effect when it is the last in the log and not ahead of the wall clock.
- * See {@link #withMaxJump}.
+ * <p>A time that is unusually far ahead of the log time is a <em>jump</em>, and advances it only
+ * once the following records of the partition confirm it. See {@link #withMaxJump}.
  *
- * @param timestampFunction null to use the log time
- * @param logTimeFromValues true if the log time is the largest result of {@code timestampFunction},
- *     false if it is the largest of the log's own timestamps
+ * @param timestampFunction null if the timestamps come from the log
  * @param idleTimeoutMillis 0 for none
  * @param fixedPartitions true if the job declares that the source gains no partitions
- * @param maxJumpMillis 0 for the job's default
+ * @param maxJumpMillis 0 for a limit that follows the partition's recent gaps
  * @param tombstonesAsHeartbeats true if a null or empty value is a heartbeat even in a record with
  *     a key
  */
 public record EventTime<T>(
+    Kind kind,
     @Nullable ToLongFunction<? super T> timestampFunction,
-    boolean logTimeFromValues,
     long latenessMillis,
     long maxSkewMillis,
     long idleTimeoutMillis,
@@ -40,6 +36,16 @@ public record EventTime<T>(
    */
   public static final Duration DEFAULT_MAX_JUMP = Duration.ofMinutes(5);
 
+  /** The factory method that created an {@link EventTime}. */
+  public enum Kind {
+    /** That of a source which declares none. No record is rejected for its time. */
+    UNDECLARED,
+    LOG_TIME,
+    RECORD_TIMESTAMP,
+    WITHIN_LOG_TIME,
+    BOUNDED_DISORDER
+  }
+
   public EventTime {
     if (latenessMillis < 0 || maxSkewMillis < 0 || idleTimeoutMillis < 0 || maxJumpMillis < 0) {
       throw new IllegalArgumentException(
@@ -49,31 +55,66 @@ public record EventTime<T>(
   }
 
   /**
-   * Uses the largest of the log's own timestamps so far as each record's timestamp. No record is
-   * late.
-   */
-  public static <T> EventTime<T> ofLogTime() {
-    return new EventTime<>(null, false, 0, 0, 0, false, 0, false);
-  }
-
-  /**
-   * Takes timestamps from the records, and accepts those within bounds of the log's own timestamps.
-   * Heartbeats advance the watermark.
-   */
-  public static <T> EventTime<T> withinLogTime(
-      ToLongFunction<? super T> timestampFunction, Duration lateness, Duration maxSkew) {
-    return new EventTime<>(
-        timestampFunction, false, lateness.toMillis(), maxSkew.toMillis(), 0, false, 0, false);
-  }
-
-  /**
-   * Takes timestamps from the records, and accepts those at most {@code lateness} behind the
-   * largest in their partition.
+   * Takes timestamps from the records' values, and accepts those at most {@code lateness} behind
+   * the largest in their partition.
    */
   public static <T> EventTime<T> withBoundedDisorder(
       ToLongFunction<? super T> timestampFunction, Duration lateness) {
     return new EventTime<>(
-        timestampFunction, true, lateness.toMillis(), Long.MAX_VALUE, 0, false, 0, false);
+        Kind.BOUNDED_DISORDER,
+        timestampFunction,
+        lateness.toMillis(),
+        Long.MAX_VALUE,
+        0,
+        false,
+        0,
+        false);
+  }
+
+  /**
+   * Uses the timestamp that the log stores with each record, as Kafka does, and accepts those at
+   * most {@code lateness} behind the largest in their partition. Heartbeats advance the watermark.
+   */
+  public static <T> EventTime<T> ofRecordTimestamp(Duration lateness) {
+    return new EventTime<>(Kind.RECORD_TIMESTAMP, null, lateness.toMillis(), 0, 0, false, 0, false);
+  }
+
+  /**
+   * Takes timestamps from the records' values, and accepts those within bounds of the log's own
+   * timestamps. Heartbeats advance the watermark.
+   */
+  public static <T> EventTime<T> withinLogTime(
+      ToLongFunction<? super T> timestampFunction, Duration lateness, Duration maxSkew) {
+    return new EventTime<>(
+        Kind.WITHIN_LOG_TIME,
+        timestampFunction,
+        lateness.toMillis(),
+        maxSkew.toMillis(),
+        0,
+        false,
+        0,
+        false);
+  }
+
+  /**
+   * Suits a log whose order defines its time: each record gets the largest of the log's own
+   * timestamps so far in its partition. A record is late if its own is more than the {@link
+   * #withMaxJump maximum jump} behind that, or if an idle timeout has passed that.
+   */
+  public static <T> EventTime<T> ofLogTime() {
+    return new EventTime<>(Kind.LOG_TIME, null, 0, 0, 0, false, 0, false);
+  }
+
+  static <T> EventTime<T> createUndeclared() {
+    return new EventTime<>(Kind.UNDECLARED, null, 0, 0, 0, false, 0, false);
+  }
+
+  /**
+   * Returns true if the log time is the largest result of the {@code timestampFunction}, and false
+   * if it is the largest of the log's own timestamps.
+   */
+  public boolean logTimeFromValues() {
+    return kind == Kind.BOUNDED_DISORDER;
   }
 
   /**
@@ -83,8 +124,8 @@ public record EventTime<T>(
    */
   public EventTime<T> withIdleTimeout(Duration timeout) {
     return new EventTime<>(
+        kind,
         timestampFunction,
-        logTimeFromValues,
         latenessMillis,
         maxSkewMillis,
         timeout.toMillis(),
@@ -100,8 +141,8 @@ public record EventTime<T>(
    */
   public EventTime<T> withFixedPartitions() {
     return new EventTime<>(
+        kind,
         timestampFunction,
-        logTimeFromValues,
         latenessMillis,
         maxSkewMillis,
         idleTimeoutMillis,
@@ -120,8 +161,8 @@ public record EventTime<T>(
       throw new IllegalArgumentException("maxJump=" + maxJump + " is below 1 ms");
     }
     return new EventTime<>(
+        kind,
         timestampFunction,
-        logTimeFromValues,
         latenessMillis,
         maxSkewMillis,
         idleTimeoutMillis,
@@ -143,8 +184,8 @@ public record EventTime<T>(
    */
   public EventTime<T> withTombstonesAsHeartbeats() {
     return new EventTime<>(
+        kind,
         timestampFunction,
-        logTimeFromValues,
         latenessMillis,
         maxSkewMillis,
         idleTimeoutMillis,

@@ -38,9 +38,9 @@ public final class Graph {
   private @Nullable String subgraphTransport;
   private @Nullable Duration checkpointInterval;
 
-  /** Reads {@code source}, with each record's log time as its timestamp. */
+  /** Reads a {@code source} that feeds no window, join, timer or state with a time to live. */
   public <T> SourceStream<T> readFrom(String id, Source<T> source) {
-    return readFrom(id, source, EventTime.ofLogTime());
+    return readFrom(id, source, EventTime.createUndeclared());
   }
 
   /** Reads {@code source}, with timestamps and lateness as {@code eventTime} defines them. */

@@ -125,7 +125,10 @@ public final class AuditJob implements Job {
         kafka,
         inputs.keyBy(Long.class, Input::route),
         graph
-            .readFrom("versions", createSource(kafka, VERSION_TOPIC, Version.class))
+            .readFrom(
+                "versions",
+                createSource(kafka, VERSION_TOPIC, Version.class),
+                EventTime.ofLogTime())
             .keyBy(Long.class, Version::route));
     sumUpdates(routed)
         .writeTo(

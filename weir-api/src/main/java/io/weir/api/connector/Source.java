@@ -19,6 +19,11 @@ public interface Source<T> {
     return false;
   }
 
+  /** Returns false if the log stores no {@link SourceRecord#timestamp}, as a file does not. */
+  default boolean hasTimestamps() {
+    return true;
+  }
+
   /** Returns true if each reader chooses its own end. Such a source can feed only one region. */
   default boolean hasVariableEnd() {
     return false;

@@ -60,6 +60,11 @@ public final class FileSource<T extends Record> implements Source<T> {
   }
 
   @Override
+  public boolean hasTimestamps() {
+    return false;
+  }
+
+  @Override
   public boolean hasSequentialPartitions() {
     return following && Files.isDirectory(path);
   }

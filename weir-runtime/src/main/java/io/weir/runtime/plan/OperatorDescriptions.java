@@ -105,7 +105,7 @@ public final class OperatorDescriptions {
     }
   }
 
-  private static boolean dependsOnWatermark(Operation operation) {
+  static boolean dependsOnWatermark(Operation operation) {
     if (operation instanceof Operation.ProcessKeys<?, ?, ?> process) {
       return PhysicalGraph.handlesTimers(process.function())
           || process.states().stream().anyMatch(spec -> spec.timeToLive() != null);

@@ -74,6 +74,7 @@ public final class Planner {
       throws IOException {
     var _ = StoreReadLimit.parseLimit(job);
     List<PhysicalGraph> regions = graph.listRegionGraphs();
+    regions.forEach(EventTimeCheck::checkSources);
     regions.forEach(VersionOrder::checkEdges);
     List<OperatorDescription> jobOperators =
         regions.stream()

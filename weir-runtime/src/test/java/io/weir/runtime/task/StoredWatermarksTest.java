@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.weir.api.Aggregation;
+import io.weir.api.EventTime;
 import io.weir.api.Job;
 import io.weir.api.Windows;
 import io.weir.api.io.ByteWriter;
@@ -77,7 +78,7 @@ final class StoredWatermarksTest {
   private static Job createWindowJob() {
     return (graph, _) ->
         graph
-            .readFrom("source", TestTasks.createSource())
+            .readFrom("source", TestTasks.createSource(), EventTime.ofLogTime())
             .keyBy(String.class, text -> text)
             .window(Windows.tumbling(Duration.ofMillis(100)))
             .aggregate(Aggregation.count())

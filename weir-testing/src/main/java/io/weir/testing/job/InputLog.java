@@ -54,11 +54,25 @@ final class InputLog {
   }
 
   <T> Source<T> createSource(Class<T> type, @Nullable KeyDecoder<?> keyDecoder, boolean bounded) {
-    return createSource(type, keyDecoder, bounded, false);
+    return createSource(type, keyDecoder, bounded, false, true);
+  }
+
+  /** Returns a source with the properties of {@code original} that reads this log. */
+  <T> Source<T> replaceSource(Source<T> original) {
+    return createSource(
+        original.getRecordType(),
+        original.getKeyDecoder(),
+        original.isBounded(),
+        original.hasSequentialPartitions(),
+        original.hasTimestamps());
   }
 
   <T> Source<T> createSource(
-      Class<T> type, @Nullable KeyDecoder<?> keyDecoder, boolean bounded, boolean sequential) {
+      Class<T> type,
+      @Nullable KeyDecoder<?> keyDecoder,
+      boolean bounded,
+      boolean sequential,
+      boolean timestamped) {
     recordType = type;
     return new Source<>() {
       @Override
@@ -74,6 +88,11 @@ final class InputLog {
       @Override
       public boolean isBounded() {
         return bounded;
+      }
+
+      @Override
+      public boolean hasTimestamps() {
+        return timestamped;
       }
 
       @Override

@@ -206,13 +206,7 @@ public final class JobTestDriver implements AutoCloseable {
   private <T> Operation replaceSource(String id, Operation.Read<T> read) {
     InputLog input =
         inputs.computeIfAbsent(id, _ -> new InputLog(partitionCounts.getOrDefault(id, 1)));
-    return new Operation.Read<>(
-        input.createSource(
-            read.source().getRecordType(),
-            read.source().getKeyDecoder(),
-            read.source().isBounded(),
-            read.source().hasSequentialPartitions()),
-        read.eventTime());
+    return new Operation.Read<>(input.replaceSource(read.source()), read.eventTime());
   }
 
   /** Runs until three consecutive rounds end with the same counters. */

@@ -3,6 +3,7 @@ package io.weir.testing.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.api.EventTime;
 import io.weir.api.Job;
 import io.weir.api.Parameters;
 import io.weir.api.state.Bootstrap;
@@ -151,7 +152,7 @@ final class BootstrapTest {
     Job successor =
         (graph, _) ->
             graph
-                .readFrom("left", new InputLog(1).createSource(Event.class))
+                .readFrom("left", new InputLog(1).createSource(Event.class), EventTime.ofLogTime())
                 .keyBy(String.class, Event::key)
                 .<String>process(
                     "profile",

@@ -23,7 +23,7 @@ record HeaderOnlyJob(boolean hasIdleTimeout) implements Job {
     graph
         .readFrom(
             "input",
-            new InputLog(1).createSource(Long.class, null, false, true),
+            new InputLog(1).createSource(Long.class, null, false, true, true),
             hasIdleTimeout ? eventTime.withIdleTimeout(Duration.ofSeconds(2)) : eventTime)
         .windowAll(Windows.tumbling(Duration.ofSeconds(1)))
         .<String>process(

@@ -1,6 +1,7 @@
 package io.weir.testing.job;
 
 import io.weir.api.DataStream;
+import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.Job;
 import io.weir.api.Parameters;
@@ -10,9 +11,11 @@ record HeldOutputJob(boolean keyed) implements Job {
   @Override
   public void buildGraph(Graph graph, Parameters parameters) {
     DataStream<String> records =
-        graph.readFrom("records", new InputLog(1).createSource(String.class));
+        graph.readFrom(
+            "records", new InputLog(1).createSource(String.class), EventTime.ofLogTime());
     DataStream<String> versions =
-        graph.readFrom("versions", new InputLog(1).createSource(String.class));
+        graph.readFrom(
+            "versions", new InputLog(1).createSource(String.class), EventTime.ofLogTime());
     records
         .keyBy(String.class, value -> value)
         .<String, String>joinTemporal(

@@ -4,6 +4,7 @@ import static io.weir.testing.job.OperatorUpdateTest.keyByValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.Aggregation;
+import io.weir.api.EventTime;
 import io.weir.api.Job;
 import io.weir.api.Windows;
 import io.weir.api.function.ProcessContext;
@@ -40,7 +41,11 @@ final class HighestTimestampTest {
     Job job =
         (graph, _) ->
             keyByValue(
-                    keyByValue(graph.readFrom("input", new InputLog(1).createSource(String.class)))
+                    keyByValue(
+                            graph.readFrom(
+                                "input",
+                                new InputLog(1).createSource(String.class),
+                                EventTime.ofLogTime()))
                         .process("timer", String.class, new FinalTimerFunction(leadMillis)))
                 .window(Windows.session(Duration.ofMillis(gapMillis)))
                 .aggregate(Aggregation.count())

@@ -198,7 +198,11 @@ final class OperatorUpdateTest {
     try (var driver = startJob(graph -> readSources(graph, "a"))) {
       driver.updateJob(
           createJob(
-              graph -> graph.readFrom("a", new InputLog(1).createSource(String.class, null, true))),
+              graph ->
+                  graph.readFrom(
+                      "a",
+                      new InputLog(1).createSource(String.class, null, true),
+                      EventTime.ofLogTime())),
           Map.of());
       assertRefusal(driver, createJob(graph -> readSources(graph, "a")), "it was bounded");
     }
@@ -249,7 +253,9 @@ final class OperatorUpdateTest {
   static DataStream<String> readSources(Graph graph, String... ids) {
     return Arrays.stream(ids)
         .<DataStream<String>>map(
-            id -> graph.readFrom(id, new InputLog(1).createSource(String.class)))
+            id ->
+                graph.readFrom(
+                    id, new InputLog(1).createSource(String.class), EventTime.ofLogTime()))
         .reduce(DataStream::union)
         .orElseThrow();
   }

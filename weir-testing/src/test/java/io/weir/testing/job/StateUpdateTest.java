@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.DataStream;
+import io.weir.api.EventTime;
 import io.weir.api.Job;
 import io.weir.api.Windows;
 import io.weir.api.state.ValueSpec;
@@ -378,7 +379,8 @@ final class StateUpdateTest {
         graph ->
             keyByValue(
                     graph
-                        .readFrom("input", new InputLog(1).createSource(type))
+                        .readFrom(
+                            "input", new InputLog(1).createSource(type), EventTime.ofLogTime())
                         .map(String.class, Object::toString))
                 .joinTemporal(
                     "join",

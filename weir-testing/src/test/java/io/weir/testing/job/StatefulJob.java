@@ -2,6 +2,7 @@ package io.weir.testing.job;
 
 import io.weir.api.Aggregation;
 import io.weir.api.DataStream;
+import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.Job;
 import io.weir.api.KeyedStream;
@@ -97,7 +98,7 @@ class StatefulJob implements Job, Bootstrap {
 
   private static KeyedStream<String, Event> readEvents(Graph graph, String id) {
     return graph
-        .readFrom(id, new InputLog(1).createSource(Event.class))
+        .readFrom(id, new InputLog(1).createSource(Event.class), EventTime.ofLogTime())
         .keyBy(String.class, Event::key);
   }
 

@@ -1,6 +1,7 @@
 package io.weir.flowcheck.job;
 
 import io.weir.api.DataStream;
+import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.OutputTag;
 import io.weir.api.Parameters;
@@ -107,11 +108,13 @@ final class JoinWorkload implements Workload {
   public void buildGraph(Graph graph) {
     DataStream<JoinedReading> joined =
         graph
-            .readFrom(readings.name(), readings)
+            .readFrom(readings.name(), readings, EventTime.ofLogTime())
             .keyBy(Integer.class, Reading::feeder)
             .joinTemporal(
                 "join",
-                graph.readFrom(events.name(), events).keyBy(Integer.class, FeederEvent::feeder),
+                graph
+                    .readFrom(events.name(), events, EventTime.ofLogTime())
+                    .keyBy(Integer.class, FeederEvent::feeder),
                 JoinedReading.class,
                 this::joinReading);
     graph.setParallelism("join", JOIN_PARALLELISM);

@@ -1,6 +1,7 @@
 package io.weir.flowcheck.job;
 
 import io.weir.api.DataStream;
+import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
 import io.weir.api.function.ProcessContext;
@@ -60,7 +61,7 @@ final class SumWorkload implements Workload {
   @Override
   public void buildGraph(Graph graph) {
     logs.stream()
-        .<DataStream<Item>>map(log -> graph.readFrom(log.name(), log))
+        .<DataStream<Item>>map(log -> graph.readFrom(log.name(), log, EventTime.ofLogTime()))
         .reduce(DataStream::union)
         .orElseThrow()
         .keyBy(Long.class, Item::key)

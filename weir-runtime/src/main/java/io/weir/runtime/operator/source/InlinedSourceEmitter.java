@@ -23,6 +23,7 @@ final class InlinedSourceEmitter extends SourceEmitter {
   private final Consumer<Object> next;
   private final @Nullable ToLongFunction<Object> timestampFunction;
   private final boolean logTimeFromValues;
+  private final boolean raisesTimestamps;
   private final long latenessMillis;
   private final long maxSkewMillis;
 
@@ -35,6 +36,7 @@ final class InlinedSourceEmitter extends SourceEmitter {
     next = setup.targets().main();
     timestampFunction = eventTime.timestampFunction();
     logTimeFromValues = eventTime.logTimeFromValues();
+    raisesTimestamps = eventTime.kind() != EventTime.Kind.RECORD_TIMESTAMP;
     latenessMillis = eventTime.latenessMillis();
     maxSkewMillis = eventTime.maxSkewMillis();
   }
@@ -111,7 +113,8 @@ final class InlinedSourceEmitter extends SourceEmitter {
             ? time
             : timestampFunction != null
                 ? timestampFunction.applyAsLong(value)
-                : Math.max(logTime, Math.min(time, SourcePartition.MAX_LOG_TIME));
+                : Math.max(
+                    raisesTimestamps ? logTime : 0, Math.min(time, SourcePartition.MAX_LOG_TIME));
     if (timestamp < logTime
         ? timestamp < Math.max(minTimestamp, Times.subtractMillis(logTime, latenessMillis))
         : timestampFunction != null

@@ -50,6 +50,8 @@ split_cores() {
   core_count=$(nproc)
   first_core=$(awk -F '[\t,-]' '/^Cpus_allowed_list/ { print $2 }' /proc/self/status)
   local first_load_core=$((first_core + ${1:-core_count / 2}))
+  ((first_load_core > first_core && first_load_core < first_core + core_count)) ||
+    { echo "core_count=$core_count cannot be split into $((first_load_core - first_core)) cores for the engine and at least one for the load" >&2 && return 2; }
   engine_affinity=(taskset -c "$first_core-$((first_load_core - 1))")
   load_affinity=(taskset -c "$first_load_core-$((first_core + core_count - 1))")
 }
@@ -57,7 +59,11 @@ split_cores() {
 start_broker() {
   "${load_affinity[@]}" "$gridcheck" broker --directory "$broker_directory" --port "$base_port" >"$work_directory/broker.log" 2>&1 &
   child_pids+=($!)
-  "$gridcheck" topics "${kafka[@]}" >"$work_directory/topics.log" 2>&1 || { cat "$work_directory/topics.log" >&2 && return 1; }
+  create_topics
+}
+
+create_topics() {
+  "$gridcheck" topics "${kafka[@]}" "$@" >"$work_directory/topics.log" 2>&1 || { cat "$work_directory/topics.log" >&2 && return 1; }
 }
 
 # Writes job.jar in the work directory from the source file $1, whose class has no package.

@@ -1,4 +1,4 @@
-# Faults by region, sourced by node and by benchmarks/grid. The caller defines weir, cluster and restart_node.
+# Faults by region, sourced by node. The caller defines weir, cluster and restart_node.
 
 # Prints the id of a worker of region $2 of job $1, if possible one that no other region uses.
 find_region_worker() {

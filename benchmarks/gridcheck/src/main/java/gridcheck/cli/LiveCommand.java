@@ -40,7 +40,8 @@ final class LiveCommand implements Callable<Integer> {
 
   @Option(
       names = "--start-delay",
-      description = "Seconds for initialization before the first record.")
+      description =
+          "Seconds for initialization before the first record. A negative value starts in the past, with a backlog.")
   private long startDelaySeconds = 3;
 
   @Option(
@@ -86,7 +87,7 @@ final class LiveCommand implements Callable<Integer> {
       monitor.waitForEndOffsets();
       long startMs = (Math.ceilDiv(WallClock.getEpochMs(), 1000) + startDelaySeconds) * 1000;
       WorkloadContext context = loadOptions.createContext(job, startMs, rate * durationSeconds);
-      DelayRecorder recorder = liveOptions.createRecorder(context);
+      DelayRecorder recorder = liveOptions.createRecorder(workload, context);
       monitor.setRecorder(recorder);
       // Detects an unwritable --timeline before the load starts.
       liveOptions.writeTimeline(recorder);
@@ -96,6 +97,8 @@ final class LiveCommand implements Callable<Integer> {
           waitForOutput(cluster, monitor, job)
               .addFields(written)
               .addField("meters", context.meterCount())
+              .addField("seed", context.seed())
+              .addField("warmup_seconds", liveOptions.warmupSeconds)
               .addField("start_ms", startMs)
               .addField("end_ms", context.getEndMs());
       liveOptions.writeTimeline(recorder);

@@ -2,6 +2,7 @@ package gridcheck.cli;
 
 import gridcheck.delay.DelayRecorder;
 import gridcheck.load.WallClock;
+import gridcheck.workload.Workload;
 import gridcheck.workload.WorkloadContext;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,8 +21,9 @@ final class LiveOptions {
   @Option(names = "--linger-ms", description = "Producer linger.ms for readings.")
   int lingerMs = 5;
 
-  DelayRecorder createRecorder(WorkloadContext context) {
-    return new DelayRecorder(context, warmupSeconds * 1000, WallClock::getEpochMicros);
+  DelayRecorder createRecorder(Workload workload, WorkloadContext context) {
+    return new DelayRecorder(
+        context, workload::isPartitionDelayed, warmupSeconds * 1000, WallClock::getEpochMicros);
   }
 
   void writeTimeline(DelayRecorder recorder) throws IOException {

@@ -40,7 +40,8 @@ final class LivePartCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     Part part = partOptions.createPart();
     WorkloadContext context = partOptions.createContext(loadOptions, jobOptions.createParameters());
-    var recorder = liveOptions.createRecorder(context);
+    var workload = loadOptions.loadWorkload();
+    var recorder = liveOptions.createRecorder(workload, context);
     try (Cluster cluster = clusterOptions.connectCluster()) {
       cluster.selectPart(part, Topic.READINGS, Topic.FEEDER_EVENTS, Topic.WINDOWS);
       try (TopicReader reader =
@@ -52,11 +53,7 @@ final class LivePartCommand implements Callable<Integer> {
               Math.ceilDiv(context.rate(), READINGS_PER_SECOND_PER_THREAD * part.count());
           var settings = loadOptions.createSettings(true, threadCount, liveOptions.lingerMs);
           LoadWriter.writeWorkload(
-              cluster,
-              new PrefetchingWorkload(loadOptions.loadWorkload()),
-              context,
-              settings,
-              recorder);
+              cluster, new PrefetchingWorkload(workload), context, settings, recorder);
         }
         WallClock.sleepUntil(partOptions.getExitMs());
         reader.rethrowFailure();

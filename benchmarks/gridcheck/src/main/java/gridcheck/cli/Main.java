@@ -26,7 +26,8 @@ import picocli.CommandLine.ScopeType;
       WatchCommand.class,
       OffsetsCommand.class,
       TrimCommand.class,
-      VerifyCommand.class
+      VerifyCommand.class,
+      VerifyCopyCommand.class
     })
 public final class Main {
   private static final int EXIT_ERROR = 2;

@@ -3,11 +3,14 @@ package gridcheck.delay;
 import gridcheck.job.JobParameters;
 import gridcheck.load.SendListener;
 import gridcheck.workload.WorkloadContext;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Measures the delays of a paced run. Every delay starts at a scheduled time, never at an actual
@@ -15,9 +18,11 @@ import java.util.function.LongSupplier;
  */
 public final class DelayRecorder implements SendListener {
   private static final IntegerField TS = new IntegerField("ts");
+  private static final IntegerField PARTITION = new IntegerField("partition");
   private static final IntegerField START = new IntegerField("start");
 
   private final WorkloadContext context;
+  private final BitSet delayedPartitions = new BitSet();
   private final long warmupEndMs;
   private final long endMs;
   private final LongSupplier epochMicrosClock;
@@ -32,8 +37,15 @@ public final class DelayRecorder implements SendListener {
 
   private final Set<Long> measuredWindowStarts = ConcurrentHashMap.newKeySet();
 
-  public DelayRecorder(WorkloadContext context, long warmupMs, LongSupplier epochMicrosClock) {
+  public DelayRecorder(
+      WorkloadContext context,
+      IntPredicate isPartitionDelayed,
+      long warmupMs,
+      LongSupplier epochMicrosClock) {
     this.context = context;
+    IntStream.range(0, context.readingPartitionCount())
+        .filter(isPartitionDelayed)
+        .forEach(delayedPartitions::set);
     this.warmupEndMs = context.startMs() + warmupMs;
     this.endMs = context.getEndMs();
     this.epochMicrosClock = epochMicrosClock;
@@ -76,6 +88,9 @@ public final class DelayRecorder implements SendListener {
   public void recordAlerts(List<byte[]> values) {
     long arrivalMicros = epochMicrosClock.getAsLong();
     for (byte[] value : values) {
+      if (isFromDelayedPartition(value)) {
+        continue;
+      }
       long ts = TS.extractValue(value);
       timeline.recordAlert(ts, arrivalMicros - ts * 1000);
       if (isMeasured(ts)) {
@@ -116,10 +131,22 @@ public final class DelayRecorder implements SendListener {
 
   private void recordWindowRun(long start, long count, long arrivalMicros) {
     Long closeMs = closeSendTimes.get(start);
-    if (closeMs != null && isMeasured(closeMs)) {
+    if (closeMs == null) {
+      return;
+    }
+    timeline.recordWindow(closeMs, arrivalMicros - closeMs * 1000);
+    if (isMeasured(closeMs)) {
       windowDelay.recordDelay(arrivalMicros - closeMs * 1000, count);
       measuredWindowStarts.add(start);
     }
+  }
+
+  private boolean isFromDelayedPartition(byte[] alert) {
+    if (delayedPartitions.isEmpty()) {
+      return false;
+    }
+    int partition = (int) PARTITION.extractValue(alert);
+    return partition >= 0 && delayedPartitions.get(partition);
   }
 
   private boolean isMeasured(long timeMs) {

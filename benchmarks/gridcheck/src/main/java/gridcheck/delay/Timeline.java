@@ -14,6 +14,7 @@ public final class Timeline {
   private final AtomicLongArray alertCounts;
   private final AtomicLongArray maxAlertMicros;
   private final AtomicLongArray maxAcknowledgmentMicros;
+  private final AtomicLongArray maxWindowMicros;
 
   Timeline(long startMs, long endMs) {
     this.startMs = startMs;
@@ -22,6 +23,7 @@ public final class Timeline {
     this.alertCounts = new AtomicLongArray(secondCount);
     this.maxAlertMicros = new AtomicLongArray(secondCount);
     this.maxAcknowledgmentMicros = new AtomicLongArray(secondCount);
+    this.maxWindowMicros = new AtomicLongArray(secondCount);
   }
 
   void recordAlert(long sendTimeMs, long delayMicros) {
@@ -37,19 +39,27 @@ public final class Timeline {
     }
   }
 
+  void recordWindow(long closeMs, long delayMicros) {
+    if (closeMs >= startMs && closeMs < endMs) {
+      maxWindowMicros.accumulateAndGet(getSecond(closeMs), delayMicros, Math::max);
+    }
+  }
+
   public void writeCsv(Path file) throws IOException {
     try (Writer writer = Files.newBufferedWriter(file)) {
-      writer.write("second,epoch_ms,alert_count,max_alert_delay_ms,max_ack_delay_ms\n");
+      writer.write(
+          "second,epoch_ms,alert_count,max_alert_delay_ms,max_ack_delay_ms,max_window_delay_ms\n");
       for (int second = 0; second < alertCounts.length(); second++) {
         writer.write(
             String.format(
                 Locale.ROOT,
-                "%d,%d,%d,%.1f,%.1f\n",
+                "%d,%d,%d,%.1f,%.1f,%.1f\n",
                 second,
                 startMs + second * 1000L,
                 alertCounts.get(second),
                 maxAlertMicros.get(second) / 1000.0,
-                maxAcknowledgmentMicros.get(second) / 1000.0));
+                maxAcknowledgmentMicros.get(second) / 1000.0,
+                maxWindowMicros.get(second) / 1000.0));
       }
     }
   }

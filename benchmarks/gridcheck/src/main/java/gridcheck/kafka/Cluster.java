@@ -29,19 +29,27 @@ public final class Cluster implements AutoCloseable {
 
   private final String bootstrapServers;
   private final String topicPrefix;
+  private final Map<String, String> clientSettings;
   private final Admin admin;
   private final Map<Topic, Part> partsByTopic = new EnumMap<>(Topic.class);
   private Part keyPart = Part.ALL;
 
   public Cluster(String bootstrapServers, String topicPrefix) {
+    this(bootstrapServers, topicPrefix, Map.of());
+  }
+
+  public Cluster(String bootstrapServers, String topicPrefix, Map<String, String> clientSettings) {
+    this.clientSettings = clientSettings;
     this.bootstrapServers = bootstrapServers;
     this.topicPrefix = topicPrefix;
     this.admin = Admin.create(createClientConfig());
   }
 
   public Map<String, Object> createClientConfig() {
-    return new HashMap<>(
-        Map.of("bootstrap.servers", bootstrapServers, "enable.metrics.push", false));
+    Map<String, Object> config = new HashMap<>(clientSettings);
+    config.put("bootstrap.servers", bootstrapServers);
+    config.put("enable.metrics.push", false);
+    return config;
   }
 
   public String getTopicName(Topic topic) {

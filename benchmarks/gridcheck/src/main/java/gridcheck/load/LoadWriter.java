@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -30,21 +31,19 @@ public final class LoadWriter {
 
   private static final long UNPACED_READINGS_PER_STEP = 500_000;
 
-  private record WriterGroup(Topic topic, ProducerPool producers, List<PartitionWriter> writers) {}
+  private record WriterGroup(
+      Topic topic, ProducerPool producers, SendListener listener, List<PartitionWriter> writers) {}
 
   private final Cluster cluster;
   private final WorkloadContext context;
   private final WriterSettings settings;
-  private final SendListener listener;
   private final List<WriterGroup> groups = new ArrayList<>();
   private volatile boolean failed;
 
-  private LoadWriter(
-      Cluster cluster, WorkloadContext context, WriterSettings settings, SendListener listener) {
+  private LoadWriter(Cluster cluster, WorkloadContext context, WriterSettings settings) {
     this.cluster = cluster;
     this.context = context;
     this.settings = settings;
-    this.listener = listener;
   }
 
   /** Returns when the broker has acknowledged every record. */
@@ -54,11 +53,15 @@ public final class LoadWriter {
       WorkloadContext context,
       WriterSettings settings,
       SendListener listener) {
-    LoadWriter writer = new LoadWriter(cluster, context, settings, listener);
+    LoadWriter writer = new LoadWriter(cluster, context, settings);
     try {
-      writer.addGroups(Topic.FEEDER_EVENTS, workload.createFeederEventSources(context), 1);
       writer.addGroups(
-          Topic.READINGS, workload.createReadingSources(context), settings.threadCount());
+          Topic.FEEDER_EVENTS, workload.createFeederEventSources(context), _ -> true, 1, listener);
+      List<PartitionSource> readings = workload.createReadingSources(context);
+      IntPredicate delayed = workload::isPartitionDelayed;
+      writer.addGroups(
+          Topic.READINGS, readings, delayed.negate(), settings.threadCount(), listener);
+      writer.addGroups(Topic.READINGS, readings, delayed, 1, listener.withoutDelays());
       writer.runGroups();
       if (settings.closeWindows()) {
         writer.sendClosingHeartbeats();
@@ -70,7 +73,12 @@ public final class LoadWriter {
         writer.countValues(Topic.READINGS), writer.countValues(Topic.FEEDER_EVENTS));
   }
 
-  private void addGroups(Topic topic, List<PartitionSource> sources, int threadCount) {
+  private void addGroups(
+      Topic topic,
+      List<PartitionSource> sources,
+      IntPredicate partitionFilter,
+      int threadCount,
+      SendListener listener) {
     String topicName = cluster.getTopicName(topic);
     int partitionCount = cluster.getPartitionCount(topic);
     if (sources.size() != partitionCount) {
@@ -86,13 +94,15 @@ public final class LoadWriter {
         topic == Topic.READINGS ? settings.readingsHeartbeatMs() : settings.feederHeartbeatMs();
     int[] partitions =
         IntStream.range(0, partitionCount)
+            .filter(partitionFilter)
             .filter(partition -> cluster.includesPartition(topic, partition))
             .toArray();
     for (int threadIndex = 0;
         threadIndex < Math.min(threadCount, partitions.length);
         threadIndex++) {
       var group =
-          new WriterGroup(topic, new ProducerPool(createProducerConfig(topic)), new ArrayList<>());
+          new WriterGroup(
+              topic, new ProducerPool(createProducerConfig(topic)), listener, new ArrayList<>());
       groups.add(group);
       group.producers().getProducer(Delivery.DEFAULT).partitionsFor(topicName);
       for (int index = threadIndex; index < partitions.length; index += threadCount) {
@@ -161,7 +171,7 @@ public final class LoadWriter {
       for (PartitionWriter writer : group.writers()) {
         writer.sendRecordsUntil(timeMs);
       }
-      listener.onSend(timeMs);
+      group.listener().onSend(timeMs);
       group.producers().rethrowFailure();
     }
   }

@@ -30,6 +30,11 @@ public record PrefetchingWorkload(Workload workload) implements Workload {
     return workload.createFeederEventSources(context);
   }
 
+  @Override
+  public boolean isPartitionDelayed(int partition) {
+    return workload.isPartitionDelayed(partition);
+  }
+
   private static final class PrefetchingSource implements PartitionSource {
     private final PartitionSource source;
     private Iterator<InputRecord> records = Collections.emptyIterator();

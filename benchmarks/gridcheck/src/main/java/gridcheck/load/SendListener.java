@@ -15,4 +15,14 @@ public interface SendListener {
 
   /** Called on the broker's acknowledgment of a partition's first record for {@code sendTimeMs}. */
   default void onAcknowledgment(long sendTimeMs) {}
+
+  /** Returns a listener that passes on only {@link #onLogTimeAdvance}. */
+  default SendListener withoutDelays() {
+    return new SendListener() {
+      @Override
+      public void onLogTimeAdvance(long previous, long current, long sendTimeMs) {
+        SendListener.this.onLogTimeAdvance(previous, current, sendTimeMs);
+      }
+    };
+  }
 }

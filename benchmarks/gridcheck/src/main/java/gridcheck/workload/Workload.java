@@ -12,4 +12,12 @@ public interface Workload {
 
   /** Returns one source for each of the 8 {@code feeder-events} partitions. */
   List<PartitionSource> createFeederEventSources(WorkloadContext context);
+
+  /**
+   * Returns whether the workload delays this {@code readings} partition on purpose. It then has its
+   * own writer thread, and its alerts and acknowledgments count for no delay.
+   */
+  default boolean isPartitionDelayed(int partition) {
+    return false;
+  }
 }

@@ -18,7 +18,8 @@ class DelayRecorderTest {
       new WorkloadContext(new JobParameters(1000, 100, 100, 1, 1), 1, 10_000, 3, 1, 1, 1, 1);
 
   private long nowMs;
-  private final DelayRecorder recorder = new DelayRecorder(CONTEXT, 1000, () -> nowMs * 1000);
+  private final DelayRecorder recorder =
+      new DelayRecorder(CONTEXT, _ -> false, 1000, () -> nowMs * 1000);
 
   @Test
   void measuresAlertsFromScheduledTime(@TempDir Path directory) throws Exception {
@@ -33,12 +34,12 @@ class DelayRecorderTest {
     Path file = directory.resolve("timeline.csv");
     recorder.getTimeline().writeCsv(file);
     assertEquals(
-        List.of("0,10000,1,1001.0,0.0", "1,11000,2,1000.0,0.0", "2,12000,0,0.0,0.0"),
+        List.of("0,10000,1,1001.0,0.0,0.0", "1,11000,2,1000.0,0.0,0.0", "2,12000,0,0.0,0.0,0.0"),
         Files.readAllLines(file).subList(1, 4));
   }
 
   @Test
-  void measuresWindowsFromLastPartitionAndOnlyDuringLoad() {
+  void measuresWindowsFromLastPartitionAndOnlyDuringLoad(@TempDir Path directory) throws Exception {
     for (long timeMs : new long[] {11_120, 11_100}) {
       recorder.onLogTimeAdvance(11_099, timeMs, timeMs);
       recorder.onLogTimeAdvance(timeMs, 99_000, 15_000);
@@ -51,6 +52,18 @@ class DelayRecorderTest {
     assertEquals(1, report.windowCloses());
     assertEquals(2, report.windowDelayMs().count());
     assertEquals(380, report.windowDelayMs().max(), 0.5);
+    Path file = directory.resolve("timeline.csv");
+    recorder.getTimeline().writeCsv(file);
+    assertEquals("1,11000,0,0.0,0.0,380.0", Files.readAllLines(file).get(2));
+  }
+
+  @Test
+  void omitsAlertsOfDelayedPartition() {
+    var filtering = new DelayRecorder(CONTEXT, partition -> partition == 0, 0, () -> 12_000_000);
+    filtering.recordAlerts(
+        encodeValues("{\"ts\":10000,\"partition\":0}", "{\"ts\":11900,\"partition\":1}"));
+    assertEquals(1, filtering.createReport().alertDelayMs().count());
+    assertEquals(100, filtering.createReport().alertDelayMs().max(), 0.1);
   }
 
   private static List<byte[]> encodeValues(String... values) {

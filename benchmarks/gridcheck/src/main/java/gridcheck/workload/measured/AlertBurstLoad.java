@@ -1,9 +1,9 @@
 package gridcheck.workload.measured;
 
-/** The measured load, with 5% of the readings raising an alert from second 60 to second 120. */
+/** The storm: the measured load, with 30% of the readings alerting from second 60 to second 100. */
 public final class AlertBurstLoad extends MeasuredLoad {
   @Override
   double getAlertProbability(long elapsedMs) {
-    return elapsedMs >= 60_000 && elapsedMs < 120_000 ? 0.05 : super.getAlertProbability(elapsedMs);
+    return elapsedMs >= 60_000 && elapsedMs < 100_000 ? 0.3 : super.getAlertProbability(elapsedMs);
   }
 }

@@ -1,6 +1,6 @@
 package gridcheck.workload.measured;
 
-import gridcheck.workload.InputRecord;
+import gridcheck.workload.Delivery;
 import gridcheck.workload.PartitionSource;
 import gridcheck.workload.Workload;
 import gridcheck.workload.WorkloadContext;
@@ -14,27 +14,6 @@ public final class LaggingFeederLoad implements Workload {
   private static final long SILENCE_START_MS = 30_000;
   private static final long SILENCE_END_MS = 90_000;
 
-  private record DelayedSource(PartitionSource source, long startMs) implements PartitionSource {
-    @Override
-    public InputRecord nextRecord() {
-      InputRecord record = source.nextRecord();
-      if (record == null || isHeartbeatEnabled(record.sendTimeMs())) {
-        return record;
-      }
-      return new InputRecord(
-          startMs + SILENCE_END_MS,
-          record.timestampMs(),
-          record.key(),
-          record.value(),
-          record.delivery());
-    }
-
-    @Override
-    public boolean isHeartbeatEnabled(long timeMs) {
-      return timeMs < startMs + SILENCE_START_MS || timeMs >= startMs + SILENCE_END_MS;
-    }
-  }
-
   private final MeasuredLoad load = new MeasuredLoad();
 
   @Override
@@ -45,7 +24,13 @@ public final class LaggingFeederLoad implements Workload {
   @Override
   public List<PartitionSource> createFeederEventSources(WorkloadContext context) {
     return load.createFeederEventSources(context).stream()
-        .<PartitionSource>map(source -> new DelayedSource(source, context.startMs()))
+        .<PartitionSource>map(
+            source ->
+                new DelayedSource(
+                    source,
+                    context.startMs() + SILENCE_START_MS,
+                    context.startMs() + SILENCE_END_MS,
+                    Delivery.DEFAULT))
         .toList();
   }
 }

@@ -26,9 +26,9 @@
     <module>examples/grid</module>
     <module>examples/transport</module>
     <module>benchmarks/gridcheck</module>
-    <module>benchmarks/nexmark</module>
-    <module>benchmarks/flowcheck</module>
-    <module>benchmarks/audit</module>
+    <module>benchmarks/workloads/nexmark</module>
+    <module>benchmarks/workloads/flow</module>
+    <module>benchmarks/tools/audit</module>
     <module>tests</module>
   </modules>
 
@@ -243,11 +243,11 @@
   </build>
 
   <profiles>
-    <!-- Built by benchmarks/nexmark/compare. -->
+    <!-- Built by benchmarks/workloads/nexmark/compare. -->
     <profile>
       <id>nexmark-flink</id>
       <modules>
-        <module>benchmarks/nexmark/flink</module>
+        <module>benchmarks/peers/flink-nexmark</module>
       </modules>
     </profile>
     <!-- Formatting and Error Prone on all code, NullAway on main sources. -->

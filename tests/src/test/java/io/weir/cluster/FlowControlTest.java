@@ -17,7 +17,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Short runs of the scenarios of {@code benchmarks/flow}, without their speed targets. */
+/**
+ * Short runs of the scenarios of {@code benchmarks/workloads/flow/run}, without their speed
+ * targets.
+ */
 final class FlowControlTest {
   private static final Load LOAD = new Load(10_000, 2, 3, 1);
   private static Cluster cluster;

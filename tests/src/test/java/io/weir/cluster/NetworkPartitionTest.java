@@ -38,7 +38,7 @@ final class NetworkPartitionTest {
             "--enable-native-access=ALL-UNNAMED",
             "-Dweir.root=" + TestCluster.ROOT,
             "-cp",
-            "%1$s/benchmarks/audit/target/audit.jar:%1$s/weir-cli/target/lib/*"
+            "%1$s/benchmarks/tools/audit/target/audit.jar:%1$s/weir-cli/target/lib/*"
                 .formatted(TestCluster.ROOT),
             "io.weir.audit.Main",
             "partitions",

@@ -27,7 +27,8 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
  * Measures the source, the sink and the transport, alternately with Kafka's own clients. CPU time
- * is that of this process, with garbage collection and without the broker. See benchmarks/kafka.
+ * is that of this process, with garbage collection and without the broker. See
+ * benchmarks/workloads/kafka.
  */
 record KafkaBenchmark(String servers, Admin admin) {
   private static final int ROUND_COUNT = 3;

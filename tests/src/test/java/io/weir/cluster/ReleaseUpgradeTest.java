@@ -32,7 +32,14 @@ final class ReleaseUpgradeTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"0.1.0, false", "0.1.0, true", "0.2.0, false", "0.2.0-regions, true"})
+  @CsvSource({
+    "0.1.0, false",
+    "0.1.0, true",
+    "0.2.0, false",
+    "0.2.0-regions, true",
+    "0.3.0, false",
+    "0.3.0-regions, true"
+  })
   void continuesExactly(String release, boolean usesRegions) throws Exception {
     extractArchive(ReleaseWorkload.FIXTURE_DIRECTORY.resolve(release + ".zip"));
     try (var cluster = new TestCluster(directory);

@@ -27,6 +27,10 @@ final class StoredSinkStateTest {
   private static final String VERSION_1_METADATA =
       "0101010973696e6b011907000000000000000103010000000001010000000102000000";
 
+  /** The same shard as release 0.3.0 stores it. */
+  private static final String VERSION_3_METADATA =
+      "0101010f73686172642d33015d0400000000000000010301050000000000000001000000000000000106000000000000000100000001000000010700000000000000010000000200000001076a6f620100010001000100000000ffffffffffffff7f0000000000000000";
+
   private static final class RecordingWriter implements SinkWriter {
     private final List<byte[]> publishedChunks = new ArrayList<>();
     private long publishedSequence = 5;
@@ -47,7 +51,7 @@ final class StoredSinkStateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = VERSION_1_METADATA)
+  @ValueSource(strings = {VERSION_1_METADATA, VERSION_3_METADATA})
   void publishesTheChunksThatTheDestinationLacks(String metadata) {
     List<Blob> blobs =
         IntStream.rangeClosed(5, 7)

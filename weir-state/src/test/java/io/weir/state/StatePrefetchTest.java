@@ -55,6 +55,20 @@ final class StatePrefetchTest extends TieredStateFixture {
     assertThat(requestCount).isZero();
   }
 
+  /** An operator waits until all of its tables are ready in the same call. */
+  @Test
+  void staysReadyUntilALookupIfTheCacheEvictsItsDownloads() throws IOException {
+    startColdWorker(LIVE_BYTES / 8);
+    long[] hashes = IntStream.range(0, 64).mapToLong(key -> createKey(key).hash).toArray();
+    while (!table.prefetchEntries(0, hashes, hashes.length)) {
+      scheduler.runActions(Integer.MAX_VALUE);
+    }
+
+    assertThat(table.prefetchEntries(0, hashes, hashes.length)).isTrue();
+    checkKey(0, 0);
+    assertThat(table.prefetchEntries(0, hashes, hashes.length)).isFalse();
+  }
+
   @Test
   void prefetchesANamespaceForALaterScan() throws IOException {
     startColdWorker(1 << 30);

@@ -13,7 +13,10 @@ final class RunLookup {
   private final RunReader[] readers;
   private boolean opened;
 
-  /** The calls of {@link #requestEntries} in a row that have started downloads. */
+  /**
+   * The calls of {@link #requestEntries} since the last lookup that have started downloads. Only a
+   * lookup resets it, or tables that evict each other's extents would never be ready together.
+   */
   private int roundCount;
 
   RunLookup(StateFiles files, List<Run> runs, PendingReads readAheads, long bufferBytes) {
@@ -28,6 +31,7 @@ final class RunLookup {
    * merger}. Blocks.
    */
   void mergeEntries(StateKey key, int start, int end, ValueMerger merger) {
+    roundCount = 0;
     if (!opened) {
       opened = true;
       for (RunReader reader : readers) {
@@ -59,7 +63,7 @@ final class RunLookup {
         }
       }
     }
-    roundCount = requested ? roundCount + 1 : 0;
+    roundCount += requested ? 1 : 0;
     return requested;
   }
 }

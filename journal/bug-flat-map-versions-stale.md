@@ -8,3 +8,4 @@
 - **Still open.** A sorter behind a function with timers, or behind [one that ignored paths](bug-window-paths-reorder-function.md), ignores the paths of records without an origin. The results of a stateless function then tie on their stamp. Comparing those paths orders them, but puts a timer's result before the earlier result of a window's record with the same log time, which is worse. Left to try: break the ties of stamps by path in `MergeBuffer` and `ReorderBuffer`.
 - **Test.** `ResultPathTest`.
 - **Cost.** On those routes, 8 bytes and 16 more per task for each record and stored version, and an allocation per result. The time was not measured.
+- **Closed** by [a refusal](order-refusals.md) of the open case, which names the `reduce` that keeps the order.

@@ -7,3 +7,4 @@
 - **Still open.** Such a sink has the bug. Without the bypass it reorders pairs in plain use, which is worse. Left to try: give a bypassing record the highest sort key of the restored ones, and keep it across restores and time resets.
 - **Test.** `SortedSinkTest`.
 - **Cost.** In a sorted sink, window results wait for the log time of the other inputs. The delay was not measured.
+- **Closed** by [a refusal](order-refusals.md) of such a sink. No update can produce that graph.

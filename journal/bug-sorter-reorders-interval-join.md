@@ -7,3 +7,4 @@
 - **Still open.** A sorted stateful function takes the pairs in log time order, even if it sends no versions itself. Letting them bypass its sorter does not help: the sink sorts the function's results by log time, which then also breaks the function's emission order.
 - **Test.** `SortedSinkTest`.
 - **Cost.** 8 bytes for each such child stamp. The time was not measured.
+- **Closed** by [a refusal](order-refusals.md) of every sorted operator behind an interval join whose results do not become only versions.

@@ -46,12 +46,13 @@ final class DerivedVersions {
     }
   }
 
-  private static class Digester implements ProcessFunction<Integer, Event, Version> {
+  private class Digester implements ProcessFunction<Integer, Event, Version> {
     @Override
     public void processRecord(Event event, ProcessContext<Integer, Version> context) {
       Digest digest = context.getState(DIGEST).getOrDefault(Digest.EMPTY);
       emitDigest(digest.addEvent(event, context.getPartition(), context.getOffset()), context);
-      context.emit(EVENTS, event);
+      marks.checkSiblingOrder(event, context);
+      context.emit(EVENTS, OrderMarks.removeSiblingMark(event, context.getPartition()));
     }
 
     static void emitDigest(Digest digest, ProcessContext<Integer, Version> context) {
@@ -60,7 +61,7 @@ final class DerivedVersions {
     }
   }
 
-  private static final class TimedDigester extends Digester {
+  private final class TimedDigester extends Digester {
     @Override
     public void processRecord(Event event, ProcessContext<Integer, Version> context) {
       super.processRecord(event, context);
@@ -73,6 +74,7 @@ final class DerivedVersions {
     }
   }
 
+  private final OrderMarks marks;
   private final int id;
   private final Flow input;
   private final long latenessMillis;
@@ -83,7 +85,8 @@ final class DerivedVersions {
 
   private final Map<Flow.Builder, DataStream<Version>> streams = new IdentityHashMap<>();
 
-  DerivedVersions(int id, Flow input, long latenessMillis, boolean hasTimers) {
+  DerivedVersions(int id, Flow input, long latenessMillis, boolean hasTimers, OrderMarks marks) {
+    this.marks = marks;
     this.id = id;
     this.input = input;
     this.latenessMillis = latenessMillis;
@@ -160,7 +163,8 @@ final class DerivedVersions {
                 "digest" + id,
                 Version.class,
                 hasTimers ? new TimedDigester() : new Digester(),
-                DIGEST);
+                DIGEST,
+                OrderMarks.LAST_SIBLING);
     streams.put(builder, versions);
     return versions.getSideOutput(EVENTS);
   }

@@ -73,6 +73,10 @@ record Flow(
       return new Event(key, group, origin, timestamp, newAmount, padding);
     }
 
+    Event withPadding(String newPadding) {
+      return new Event(key, group, origin, timestamp, amount, newPadding);
+    }
+
     Event withKey(String newKey) {
       return new Event(newKey, group, origin, timestamp, amount, padding);
     }

@@ -299,7 +299,9 @@ final class Operators {
           int partitionCode = 100 * event.origin() + context.getPartition();
           Offsets offsets = Offsets.addOffset(state.get(partitionCode), context.getOffset());
           state.put(partitionCode, offsets);
-          context.emit(event.withAmount(event.amount() + offsets.previous()));
+          context.emit(
+              OrderMarks.removeSiblingMark(event, context.getPartition())
+                  .withAmount(event.amount() + offsets.previous()));
         };
     var states = new HashMap<List<Object>, Offsets>();
     var rows = new ArrayList<Row>();

@@ -5,6 +5,8 @@ import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
 import io.weir.api.SourceStream;
+import io.weir.runtime.plan.OrderCheck;
+import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.simulation.Flow.Event;
 import io.weir.simulation.Flow.Row;
 import io.weir.store.MemoryStore;
@@ -18,6 +20,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A job with a seeded graph and input, whose sources and sinks check the promises. */
 final class RandomJob extends CheckedJob {
@@ -29,6 +33,14 @@ final class RandomJob extends CheckedJob {
 
   static final int DURATION_MILLIS = 6000;
   private static final int LATENESS_MILLIS = 300;
+  private static final int MAX_DRAW_COUNT = 50;
+
+  /** The operators that a graph can have. Each set includes the previous ones. */
+  private enum OperatorSet {
+    BASIC,
+    DERIVED_VERSIONS,
+    ORDER_MARKS
+  }
 
   private final EventQueue queue;
   private final Random random;
@@ -41,18 +53,20 @@ final class RandomJob extends CheckedJob {
   private final int intervalMillis;
   private final boolean derivesVersions;
   private final Map<Flow, Long> latenessByFlow = new IdentityHashMap<>();
+  private final OrderMarks marks;
   private boolean hasBroadcastJoin;
 
   RandomJob(EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector sinkFaults) {
-    this(queue, commits, sinkFaults, false);
+    this(queue, commits, sinkFaults, OperatorSet.BASIC);
   }
 
   private RandomJob(
       EventQueue queue,
       CommitHistory commits,
       MemoryStore.FaultInjector sinkFaults,
-      boolean derivesVersions) {
-    this.derivesVersions = derivesVersions;
+      OperatorSet operatorSet) {
+    derivesVersions = operatorSet != OperatorSet.BASIC;
+    marks = new OrderMarks(queue);
     this.queue = queue;
     this.random = queue.random;
     this.commits = commits;
@@ -61,8 +75,24 @@ final class RandomJob extends CheckedJob {
     for (int count = 1 + random.nextInt(3) / 2; count > 0; count--) {
       addFlow(createSource(flows.size()), LATENESS_MILLIS);
     }
-    for (int count = random.nextInt(7); count > 0; count--) {
-      addOperator(flows.size());
+    if (operatorSet == OperatorSet.ORDER_MARKS) {
+      addOperators(random.nextInt(3));
+      if (random.nextBoolean()) {
+        addFlow(marks.addIntervalJoin(flows.size(), consumeFlow(), consumeFlow()), 0);
+      }
+      addOperators(random.nextInt(3));
+      if (random.nextInt(3) == 0) {
+        addTimers(flows.size(), consumeFlow());
+      }
+      if (random.nextInt(4) > 0) {
+        Flow input = consumeFlow();
+        addFlow(
+            marks.addShuffledFlatMap(flows.size(), input, random.nextInt(4) == 0),
+            latenessByFlow.get(input));
+      }
+      addOperators(random.nextInt(3));
+    } else {
+      addOperators(random.nextInt(7));
     }
     if (derivesVersions) {
       addDerivedJoin(flows.size(), consumeFlow());
@@ -75,7 +105,34 @@ final class RandomJob extends CheckedJob {
   /** Returns a job whose joins take their versions from stateful functions of any flow. */
   static RandomJob createWithDerivedVersions(
       EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector sinkFaults) {
-    return new RandomJob(queue, commits, sinkFaults, true);
+    return drawAcceptedJob(
+        () -> new RandomJob(queue, commits, sinkFaults, OperatorSet.DERIVED_VERSIONS));
+  }
+
+  /** Returns a job that can also have an interval join and a shuffled {@code flatMap}. */
+  static RandomJob createWithOrderMarks(
+      EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector sinkFaults) {
+    return drawAcceptedJob(
+        () -> new RandomJob(queue, commits, sinkFaults, OperatorSet.ORDER_MARKS));
+  }
+
+  /** Each graph is refused for its order, or must match the batch computation. */
+  private static RandomJob drawAcceptedJob(Supplier<RandomJob> jobs) {
+    return Stream.generate(jobs)
+        .limit(MAX_DRAW_COUNT)
+        .filter(RandomJob::passesOrderCheck)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private boolean passesOrderCheck() {
+    var graph = new PhysicalGraph(this, Map.of());
+    try {
+      OrderCheck.checkGraph(graph);
+      return true;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
   }
 
   boolean derivesVersions() {
@@ -106,6 +163,12 @@ final class RandomJob extends CheckedJob {
     latenessByFlow.put(flow, latenessMillis);
   }
 
+  private void addOperators(int count) {
+    for (int index = 0; index < count; index++) {
+      addOperator(flows.size());
+    }
+  }
+
   private void addOperator(int id) {
     Flow input = consumeFlow();
     long latenessMillis = latenessByFlow.get(input);
@@ -124,16 +187,20 @@ final class RandomJob extends CheckedJob {
         }
       }
       case 4, 5 -> addFlow(Operators.addWindow(id, input, 200 + random.nextInt(1500)), 0);
-      case 6 ->
-          addFlow(Operators.addTimers(id, input).addToLogTimes(latenessMillis), latenessMillis);
+      case 6 -> addTimers(id, input);
       default -> addFlow(Operators.addOrderedProcess(id, input), latenessMillis);
     }
+  }
+
+  private void addTimers(int id, Flow input) {
+    long latenessMillis = latenessByFlow.get(input);
+    addFlow(Operators.addTimers(id, input).addToLogTimes(latenessMillis), latenessMillis);
   }
 
   private void addDerivedJoin(int id, Flow input) {
     Flow changes = consumeFlow();
     var versions =
-        new DerivedVersions(id, changes, latenessByFlow.get(changes), random.nextBoolean());
+        new DerivedVersions(id, changes, latenessByFlow.get(changes), random.nextBoolean(), marks);
     addFlow(versions.getPassedEvents(), latenessByFlow.get(changes));
     consumedFlows.add(versions.getPassedEvents());
     addFlow(Operators.addJoin(id, input, versions), latenessByFlow.get(input));
@@ -251,7 +318,9 @@ final class RandomJob extends CheckedJob {
                 .<String>flatMap(
                     String.class,
                     (event, output) ->
-                        output.emit(formatLine(event, output.getPartition(), output.getOffset())))
+                        output.emit(
+                            formatLine(event, output.getPartition(), output.getOffset())
+                                + OrderMarks.formatPairPosition(event)))
                 .writeTo(sinkId, sink));
   }
 

@@ -1,25 +1,28 @@
 package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.DataStream;
+import io.weir.api.OutputTag;
 import io.weir.api.Windows;
+import io.weir.api.function.Collector;
 import io.weir.api.function.ProcessContext;
 import io.weir.api.function.ProcessFunction;
+import io.weir.api.state.ValueSpec;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
-import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Sends several results of one record through shuffles to one key of a join's versions. */
 final class ResultPathTest {
   private static final int RESULT_COUNT = 20;
+  private static final OutputTag<Integer> ODD_INDEXES = new OutputTag<>("odd", Integer.class);
 
   @SeededTest(seedCount = 8)
   void joinsTheLastResultOfAFlatMap(long seed, @TempDir Path directory) {
@@ -109,17 +112,6 @@ final class ResultPathTest {
         seed, directory, items -> keepLatest(shuffleResults(emitFromTimers(items, RESULT_COUNT))));
   }
 
-  @Test
-  @ExpectedFailure("flat-map-versions-stale")
-  void reducesTheResultsOfAFlatMapBehindATimerInOrder(@TempDir Path directory) {
-    for (int seed = 0; seed < 8; seed++) {
-      checkLastResult(
-          seed,
-          directory.resolve("seed-" + seed),
-          items -> keepLatest(shuffleResults(expandItems(emitFromTimers(items, 1)))));
-    }
-  }
-
   @SeededTest(seedCount = 8)
   void keepsTheEmissionOrderOfAFunctionBehindSeveralWindowTasks(
       long seed, @TempDir Path directory) {
@@ -140,15 +132,155 @@ final class ResultPathTest {
                     (previous, next) -> next == (previous + 1) % RESULT_COUNT ? next : -2));
   }
 
-  @Test
-  @ExpectedFailure("flat-map-versions-stale")
-  void reducesTheResultsOfAFlatMapBehindAWindowAndAFunctionInOrder(@TempDir Path directory) {
-    for (int seed = 0; seed < 8; seed++) {
-      checkLastResult(
-          seed,
-          directory.resolve("seed-" + seed),
-          items -> keepLatest(shuffleResults(expandItems(reduceByIndex(closeWindows(items))))));
+  @SeededTest(seedCount = 8)
+  void refusesAShuffledFlatMapBehindATimerUntilItIsReduced(long seed, @TempDir Path directory) {
+    checkReduceAfter(seed, directory, "flat-map", items -> expandItems(emitFromTimers(items, 1)));
+  }
+
+  @SeededTest(seedCount = 8)
+  void refusesAShuffledFlatMapBehindAWindowAndAFunctionUntilItIsReduced(
+      long seed, @TempDir Path directory) {
+    checkReduceAfter(
+        seed, directory, "flat-map", items -> expandItems(reduceByIndex(closeWindows(items))));
+  }
+
+  @SeededTest(seedCount = 4)
+  void refusesAShuffledKeyedFunctionBehindATimerUntilItIsReduced(
+      long seed, @TempDir Path directory) {
+    checkReduceAfter(seed, directory, "expand", items -> expandByKey(emitFromTimers(items, 1)));
+  }
+
+  @SeededTest(seedCount = 4)
+  void refusesAShuffledTemporalJoinBehindATimerUntilItIsReduced(
+      long seed, @TempDir Path directory) {
+    checkReduceAfter(
+        seed,
+        directory,
+        "expand",
+        items ->
+            emitFromTimers(items, 1)
+                .keyBy(Integer.class, _ -> 0)
+                .<Item, Integer>joinTemporal(
+                    "expand",
+                    items.keyBy(Integer.class, _ -> 0),
+                    Integer.class,
+                    (_, _, output) -> IntStream.range(0, RESULT_COUNT).forEach(output::emit)));
+  }
+
+  @SeededTest(seedCount = 4)
+  void refusesUnitedBranchesOfAWindowUntilTheyAreOneFlatMap(long seed, @TempDir Path directory) {
+    checkRefusal(
+        directory,
+        items -> {
+          DataStream<Integer> results = closeWindows(items);
+          return keepLatest(results.union(results.map(Integer.class, _ -> RESULT_COUNT - 1)));
+        },
+        "function latest .* branch at operator window .* one flatMap.*");
+
+    checkLastResult(seed, directory, items -> keepLatest(expandItems(closeWindows(items))));
+  }
+
+  @SeededTest(seedCount = 4)
+  void refusesUnitedSideOutputsOfAFlatMapUntilAStatefulFunctionEmitsThem(
+      long seed, @TempDir Path directory) {
+    Function<DataStream<Integer>, DataStream<Integer>> uniteBranches =
+        results -> keepLatest(shuffleResults(results).union(results.getSideOutput(ODD_INDEXES)));
+    checkRefusal(
+        directory,
+        items ->
+            uniteBranches.apply(
+                emitFromTimers(items, 1)
+                    .<Integer>flatMap(Integer.class, (_, output) -> splitIndexes(output))),
+        "function latest .* branch at operator .*flat-map.* its own side output");
+
+    checkLastResult(
+        seed,
+        directory,
+        items ->
+            uniteBranches.apply(
+                emitFromTimers(items, 1)
+                    .keyBy(Integer.class, _ -> 0)
+                    .<Integer>process(
+                        "split",
+                        Integer.class,
+                        (_, context) -> splitIndexes(context),
+                        new ValueSpec<>("unused", Long.class))));
+  }
+
+  @SeededTest(seedCount = 2)
+  void refusesAStatelessSortedFunctionUntilItNeedsNoOrder(long seed, @TempDir Path directory) {
+    checkRefusal(
+        directory,
+        items ->
+            keepLatest(
+                reduceByIndex(expandItems(items))
+                    .keyBy(Integer.class, index -> index)
+                    .inSourceOrder()
+                    .<Integer>process(
+                        "shuffle", Integer.class, (index, context) -> context.emit(index))),
+        "function shuffle .* remove its inSourceOrder.*");
+
+    checkLastResult(
+        seed, directory, items -> keepLatest(shuffleResults(reduceByIndex(expandItems(items)))));
+  }
+
+  /** Shuffles {@code results} before a version function, without and with the named change. */
+  private static void checkReduceAfter(
+      long seed,
+      Path directory,
+      String operatorName,
+      Function<DataStream<Item>, DataStream<Integer>> results) {
+    checkRefusal(
+        directory,
+        items -> keepLatest(shuffleResults(results.apply(items))),
+        "function latest .* directly behind [^ ]*" + operatorName + "[^ ]*, key .* reduce.*");
+
+    checkLastResult(
+        seed,
+        directory,
+        items ->
+            keepLatest(
+                shuffleResults(
+                    results
+                        .apply(items)
+                        .keyBy(Integer.class, _ -> 0)
+                        .reduce("added", (_, next) -> next))));
+  }
+
+  private static void checkRefusal(
+      Path directory,
+      Function<DataStream<Item>, DataStream<Integer>> operators,
+      String messagePattern) {
+    UpdateScenario scenario = createScenario(0, directory.resolve("refused"), operators);
+    var spec = RescueScenario.createSpec(2);
+
+    assertThatThrownBy(scenario.callLeader(leader -> leader.submitJob(spec))::join)
+        .hasMessageMatching(".*" + messagePattern);
+  }
+
+  private static void splitIndexes(Collector<Integer> output) {
+    for (int index = 0; index < RESULT_COUNT; index += 2) {
+      output.emit(index);
+      output.emit(ODD_INDEXES, index + 1);
     }
+  }
+
+  private static <T> DataStream<Integer> expandByKey(DataStream<T> items) {
+    return items
+        .keyBy(Integer.class, _ -> 0)
+        .<Integer>process(
+            "expand",
+            Integer.class,
+            (_, context) -> IntStream.range(0, RESULT_COUNT).forEach(context::emit));
+  }
+
+  private static UpdateScenario createScenario(
+      long seed, Path directory, Function<DataStream<Item>, DataStream<Integer>> operators) {
+    return new UpdateScenario(
+        seed,
+        directory,
+        (logs, graph) ->
+            joinResults(graph, operators.apply(graph.readLog("versions", logs.versions))));
   }
 
   private static DataStream<Integer> emitFromTimers(DataStream<Item> items, int resultCount) {
@@ -172,12 +304,7 @@ final class ResultPathTest {
 
   private static void checkLastResult(
       long seed, Path directory, Function<DataStream<Item>, DataStream<Integer>> operators) {
-    var scenario =
-        new UpdateScenario(
-            seed,
-            directory,
-            (logs, graph) ->
-                joinResults(graph, operators.apply(graph.readLog("versions", logs.versions))));
+    UpdateScenario scenario = createScenario(seed, directory, operators);
     scenario.submitJob(Map.of());
     for (int round = 0; round < 8; round++) {
       scenario.appendVersion();

@@ -22,11 +22,13 @@ final class SeedRunner {
           case "checkpoint-log" -> List.of();
           case "random" -> List.of(RandomJob::new, RandomJob::createWithDerivedVersions);
           case "versions" -> List.of(RandomJob::createWithDerivedVersions);
+          case "order" -> List.of(RandomJob::createWithOrderMarks);
           case "regions" -> List.of(RegionJob::new, RegionJob::createWithDelayedCounts);
           default ->
               List.of(
                   RandomJob::new,
                   RandomJob::createWithDerivedVersions,
+                  RandomJob::createWithOrderMarks,
                   RegionJob::new,
                   RegionJob::createWithDelayedCounts);
         };

@@ -21,6 +21,11 @@ final class SimulationTest {
     new Simulation(seed, directory, RandomJob::createWithDerivedVersions).runSimulation();
   }
 
+  @SeededTest(seedCount = 40)
+  void keepsTheOrderOfEachAcceptedGraphUnderFaults(long seed) {
+    new Simulation(seed, directory, RandomJob::createWithOrderMarks).runSimulation();
+  }
+
   @SeededTest(seedCount = 20)
   void keepsPromisesWithStripedCheckpoints(long seed) {
     new Simulation(seed, directory).runWithStripes();

@@ -1,53 +1,78 @@
 package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.DataStream;
 import io.weir.api.EventTime;
 import io.weir.api.Windows;
+import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
-import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Unites the results of an interval join with those of a function that sends versions. */
 final class SortedSinkTest {
-  @SeededTest(seedCount = 6)
-  void keepsTheEmissionOrderInASink(long seed, @TempDir Path directory) {
-    checkEmissionOrder(seed, directory, Map.of());
+  @ParameterizedTest
+  @CsvSource({
+    "shared-sink, operator audit would reorder the results of interval join pair, a sink and functions of their own",
+    "shared-function, operator latest would reorder the results of interval join pair, a sink and functions of their own",
+    "versions-and-sink, operator count would reorder the results of interval join pair, Windows.tumbling"
+  })
+  void refusesToSortPairs(String shape, String cause, String change, @TempDir Path directory) {
+    var scenario = new UpdateScenario(1, directory, SortedSinkTest::addOperators);
+    JobSpec spec = RescueScenario.createSpec(2).withParameters(Map.of("shape", shape));
+
+    assertThatThrownBy(scenario.callLeader(leader -> leader.submitJob(spec))::join)
+        .hasMessageContainingAll(cause, change);
   }
 
-  @Test
-  @ExpectedFailure("sorter-reorders-interval-join")
-  void keepsTheEmissionOrderInAStatefulFunction(@TempDir Path directory) {
-    checkEmissionOrder(1, directory, Map.of("function", "true"));
+  @SeededTest(seedCount = 6)
+  void keepsTheEmissionOrderOfPairsWithTheirOwnSink(long seed, @TempDir Path directory) {
+    UpdateScenario scenario =
+        joinDisorderedReadings(
+            seed,
+            directory,
+            Map.of("shape", "own-sink", "branch-function", Boolean.toString(seed % 2 == 0)));
+
+    assertThat(readPairIds(scenario)).containsExactly(0, 1, 2, 3);
+  }
+
+  @SeededTest(seedCount = 6)
+  void acceptsPairsThatAWindowHasPutInTimestampOrder(long seed, @TempDir Path directory) {
+    String shape =
+        List.of("shared-sink", "shared-function", "versions-and-sink").get((int) seed % 3);
+    UpdateScenario scenario =
+        joinDisorderedReadings(seed, directory, Map.of("shape", shape, "sort-pairs", "true"));
+
+    assertThat(readPairIds(scenario)).containsExactly(0, 3, 2, 1);
+  }
+
+  @SeededTest(seedCount = 3)
+  void takesPairsInLogTimeOrderIfTheyBecomeOnlyVersions(long seed, @TempDir Path directory) {
+    UpdateScenario scenario =
+        joinDisorderedReadings(seed, directory, Map.of("shape", "only-versions"));
+
+    scenario.waitUntil(() -> scenario.readRows("joined").size() >= 4);
+    assertThat(scenario.readColumn("joined", "count")).containsExactly(1, 4, 3, 2);
   }
 
   @SeededTest(seedCount = 6)
   void keepsTheOrderOfWindowsAfterAFunctionIsRemoved(long seed, @TempDir Path directory) {
-    checkOrderAfterRemoval(seed, directory, "true");
-  }
-
-  @Test
-  @ExpectedFailure("results-overtake-held-records")
-  void keepsTheOrderOfPairsAfterAFunctionIsRemoved(@TempDir Path directory) {
-    checkOrderAfterRemoval(1, directory, "false");
-  }
-
-  private static void checkOrderAfterRemoval(long seed, Path directory, String usesWindow) {
     var scenario = new UpdateScenario(seed, directory, SortedSinkTest::addOperators);
-    scenario.submitJob(Map.of("window", usesWindow, "branch-function", "true"));
+    scenario.submitJob(Map.of("window", "true", "branch-function", "true"));
     for (int index = 0; index < 6; index++) {
       if (index == 3) {
         assertThat(
                 scenario.updateJob(
-                    Map.of("window", usesWindow, RuntimeParameters.ALLOW_DROPPED_STATE, "true")))
+                    Map.of("window", "true", RuntimeParameters.ALLOW_DROPPED_STATE, "true")))
             .isCompleted();
       }
       scenario.appendReading(0);
@@ -60,7 +85,8 @@ final class SortedSinkTest {
     assertThat(scenario.readColumn("audit", "id")).startsWith(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
   }
 
-  private static void checkEmissionOrder(
+  /** The pairs 0 to 3 are emitted in that order, and have the timestamp order 0, 3, 2, 1. */
+  private static UpdateScenario joinDisorderedReadings(
       long seed, Path directory, Map<String, String> parameters) {
     var scenario = new UpdateScenario(seed, directory, SortedSinkTest::addOperators);
     scenario.submitJob(parameters);
@@ -72,9 +98,12 @@ final class SortedSinkTest {
     scenario.appendReading(0);
     scenario.appendReading(1);
     scenario.appendVersion();
+    return scenario;
+  }
 
+  private static List<Integer> readPairIds(UpdateScenario scenario) {
     scenario.waitUntil(() -> scenario.readRows("audit").size() >= 4);
-    assertThat(scenario.readColumn("audit", "id")).containsExactly(0, 1, 2, 3);
+    return scenario.readColumn("audit", "id");
   }
 
   private static DataStream<Counted> closeWindows(DataStream<Item> items) {
@@ -109,22 +138,48 @@ final class SortedSinkTest {
     if (graph.isEnabled("branch-function")) {
       results = results.keyBy(Integer.class, _ -> 0).reduce("branch", (_, next) -> next);
     }
+    if (graph.isEnabled("sort-pairs")) {
+      results =
+          results
+              .keyBy(Integer.class, _ -> 0)
+              .window(Windows.tumbling(Duration.ofMillis(1)))
+              .<Counted>process(
+                  "sort", Counted.class, (_, pairs, context) -> pairs.forEach(context::emit));
+    }
+    String shape = graph.parameters.getString("shape", "shared-sink");
     DataStream<Counted> counts =
-        graph.countItems(graph.readLog("versions", scenario.versions), "count");
-    DataStream<Counted> union = results.union(counts);
+        graph.countItems(
+            shape.contains("versions")
+                ? results.map(Item.class, pair -> new Item(pair.id(), 0, 0))
+                : graph.readLog("versions", scenario.versions),
+            "count");
+    switch (shape) {
+      case "shared-sink" -> graph.writeRows(results.union(counts), "audit", Counted.class);
+      case "shared-function" ->
+          graph.writeRows(
+              results
+                  .union(counts)
+                  .keyBy(Integer.class, _ -> 0)
+                  .reduce("latest", (_, next) -> next),
+              "audit",
+              Counted.class);
+      case "own-sink" -> {
+        graph.writeRows(results, "audit", Counted.class);
+        graph.writeRows(counts, "counts", Counted.class);
+      }
+      case "versions-and-sink" -> graph.writeRows(counts, "audit", Counted.class);
+      default -> {}
+    }
     graph.writeRows(
-        graph.isEnabled("function")
-            ? union.keyBy(Integer.class, _ -> 0).reduce("latest", (_, next) -> next)
-            : union,
-        "audit",
-        Counted.class);
-    graph.writeRows(
-        first.<Counted, Item>joinTemporal(
-            "join",
-            counts.keyBy(Integer.class, _ -> 0),
-            Item.class,
-            (item, _, output) -> output.emit(item)),
+        readings
+            .keyBy(Integer.class, _ -> 0)
+            .<Counted, Counted>joinTemporal(
+                "join",
+                counts.keyBy(Integer.class, _ -> 0),
+                Counted.class,
+                (item, count, output) ->
+                    output.emit(new Counted(item.id(), count == null ? 0 : count.count()))),
         "joined",
-        Item.class);
+        Counted.class);
   }
 }

@@ -5,12 +5,13 @@ import io.weir.api.graph.Operation;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Checks that a temporal join can order its versions. It compares their input positions, which
- * follow the order of a stateful function's results only on that function's own edges.
+ * Finds the operators that must sort or number their records, so that a temporal join can order its
+ * versions by their input positions. {@link OrderCheck} refuses the graphs in which that fails.
  */
 public final class VersionOrder {
   private VersionOrder() {}
@@ -69,7 +70,7 @@ public final class VersionOrder {
     return listOperatorsBefore(node, 0);
   }
 
-  private static List<Node> listOperatorsBefore(Node node, int port) {
+  static List<Node> listOperatorsBefore(Node node, int port) {
     return UpstreamSources.listOperators(
         node,
         port,
@@ -125,22 +126,14 @@ public final class VersionOrder {
             || input.updates() == StreamProperties.Updates.NONE);
   }
 
-  /** Returns true if an interval join's results reach {@code node} without an aggregation. */
-  public static boolean followsIntervalJoin(Node node) {
+  /** Returns an interval join whose results reach {@code node} without an aggregation. */
+  public static Optional<Node> findIntervalJoinBefore(Node node) {
     return listOperatorsBefore(node).stream()
-        .anyMatch(upstream -> upstream.operation() instanceof Operation.IntervalJoin);
+        .filter(upstream -> upstream.operation() instanceof Operation.IntervalJoin)
+        .findFirst();
   }
 
   static void checkEdges(PhysicalGraph graph) {
-    for (PhysicalGraph.Edge edge : graph.getEdges()) {
-      Node producer = graph.getVertices().get(edge.sourceVertex()).head();
-      if (carriesVersions(edge)
-          && edge.properties().statefulDepth() > 0
-          && !PhysicalGraph.isStatefulProcess(producer)) {
-        throw new IllegalArgumentException(
-            "join %s could keep a stale version, because the results of a stateful function reach it through operator %s: key that operator's results by the join's key, and pass them through reduce(id, (previous, next) -> next)"
-                .formatted(edge.consumer().name(), producer.name()));
-      }
-    }
+    OrderCheck.checkGraph(graph);
   }
 }

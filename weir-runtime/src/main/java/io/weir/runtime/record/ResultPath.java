@@ -16,6 +16,9 @@ import java.util.Arrays;
 public final class ResultPath implements Comparable<ResultPath> {
   public static final ResultPath EMPTY = new ResultPath(new long[0]);
 
+  /** The operator index of every window and interval join. */
+  public static final int AGGREGATION_INDEX = 0;
+
   private final long[] elements;
 
   private ResultPath(long[] elements) {
@@ -44,6 +47,14 @@ public final class ResultPath implements Comparable<ResultPath> {
 
   public boolean isEmpty() {
     return elements.length == 0;
+  }
+
+  /**
+   * Returns false for the path of a record without an origin that was emitted before its job had
+   * paths. Its first number is that of a later task, and does not compare with those of others.
+   */
+  public boolean startsAtAggregation() {
+    return !isEmpty() && elements[0] == AGGREGATION_INDEX;
   }
 
   public ResultPath createChild(int operatorIndex, long sequenceNumber) {

@@ -179,7 +179,7 @@ final class OperatorChain {
                   !setup.graph().getInputProperties(head, 0).needsReordering(),
                   PhysicalGraph.hasTimers(head),
                   sink != null && !needsOffsetOrder,
-                  sink != null && VersionOrder.followsIntervalJoin(head),
+                  sink != null && VersionOrder.findIntervalJoinBefore(head).isPresent(),
                   VersionOrder.canCompareAllPaths(setup.graph(), head)));
     }
     var rules =

@@ -46,7 +46,7 @@ public final class LogTimeSorter implements Operator {
    * @param hasTimers true if the consumer's time must advance between two log times
    * @param forwardsBareRecords true if a record without a stamp has no header
    * @param bypassesAggregations true if the results of windows and interval joins keep their order
-   *     of arrival
+   *     of arrival. The planner refuses such a sink, but a stored job drains its channels into it.
    * @param comparesAllPaths true if result paths also order the records without an origin. Those of
    *     timers do not compare with the others.
    */
@@ -297,6 +297,7 @@ public final class LogTimeSorter implements Operator {
 
   private void addRecord(byte[] array, int position, boolean unsorted, ByteWriter buffer) {
     int origin = Records.getOrigin(array, position);
+    ResultPath path = Records.getResultPath(array, position);
     Stamp sortKey =
         unsorted
             ? UNSORTED
@@ -304,9 +305,9 @@ public final class LogTimeSorter implements Operator {
                 Records.getLogTime(array, position),
                 origin == Origins.NONE ? Long.MAX_VALUE : origin,
                 Records.getInputOffset(array, position),
-                origin == Origins.NONE && !options.comparesAllPaths()
-                    ? ResultPath.EMPTY
-                    : Records.getResultPath(array, position));
+                origin != Origins.NONE || (options.comparesAllPaths() && path.startsAtAggregation())
+                    ? path
+                    : ResultPath.EMPTY);
     buffer.setPosition(0);
     Records.copyWithStamp(array, position, sortKey, buffer);
     held.addRecord(buffer.getArray(), 0, sortKey);

@@ -71,7 +71,7 @@ public final class ResultSequencer {
    */
   private static int getPathIndex(Node node) {
     if (node.operation() instanceof Operation.Combining) {
-      return 0;
+      return ResultPath.AGGREGATION_INDEX;
     }
     return PhysicalGraph.isStatefulProcess(node) ? -node.index() : node.index();
   }

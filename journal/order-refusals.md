@@ -1,0 +1,37 @@
+# Graphs whose order a sorter cannot keep
+
+## Problem
+
+A function that emits versions sorts its input by log time, and so do the operators around it. Three rounds of patches each fixed one graph and left another that answered wrongly
+without an error ([stale versions](bug-flat-map-versions-stale.md), [reordered pairs](bug-sorter-reorders-interval-join.md), [overtaken results](bug-results-overtake-held-records.md)).
+There are two causes. The log times of an interval join's results do not ascend. And the results of one stateless call share a stamp, which is all that orders records without an origin wherever result paths do not compare.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| let pairs bypass the sorter | 0.3.0 did so in sinks. It does not work in a function, and new pairs overtake held ones. |
+| make all result paths comparable: a timer's path sorts last, and a function directly behind a window compares paths | Not built. It would keep the order of the `flatMap` graphs, but the records in existing checkpoints have paths that contradict their emission order, and would need a migration in joins, sorters and channels. It does nothing for pairs. |
+| **refuse in the planner, and name the change** | Chosen: `OrderCheck`. It runs in no task, and each named change has a test. |
+
+Only planning calls the check. Building and describing a graph do not, since an old JAR must still describe its savepoint, and a stored job must drain its channels before its graph can change.
+For that drain the sink's bypass stays: without it, the pairs in flight at the upgrade would be sorted, which 0.3.0 did not do.
+
+## The named changes
+
+- A `reduce` behind the multiplying operator gives each result its own stamp. It must have the key of the preceding stateful operator. With another key, the results pass different tasks, whose clocks order them.
+  The planner cannot compare keys, so the manual promises the order of such results only for each key of the last stateful operator.
+- The first guess for united branches was the same `reduce`. It does not work: the `reduce` has the two channels itself, and one in each branch loses even the order between different results.
+  Side outputs of a stateful operator do work, since each result has its own stamp.
+- A sink of their own does not help the pairs if the version function itself has a second consumer, and a second copy of the function would start empty. A window of 1 ms keeps all state: it emits the pairs
+  with their own timestamps, in the order that the sorter would give them.
+
+The check cannot see that a `flatMap` emits at most one result, or that two filters exclude each other, so it also refuses some graphs that were correct.
+
+## What the property test found
+
+`RandomJob.createWithOrderMarks` adds interval joins and shuffled `flatMap` results, whose marks a sink or the version function checks. Against 0.3.0, 17 of the seeds 0 to 199 fail: 13 with reordered
+results of a `flatMap`, and 4 with reordered pairs. A first version shuffled by the result's index, and found none of the 13 in its 200 seeds.
+
+It also found two hangs of 0.3.0. A sorted function without state passed its sort keys on as stamps, which its consumers waited for forever; that graph is now refused.
+And a function with two states never ran if their prefetches evicted each other from the cache.

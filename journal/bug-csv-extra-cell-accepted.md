@@ -11,3 +11,4 @@
 - **Rejected.** Taking the first row's count fails if that row is the malformed one.
 - **Test.** `AmbiguousCsvTest.rejectsARowWithMoreCellsThanTheOthers`, `rejectsAnOnlyRowWithMoreCellsThanTheHeader`, `rejectsRowsThatAnUnquotedDelimiterExplains`, `rejectsRowsWithAnUnquotedDelimiterBeforeASpace` and `followsAFileWhoseRowsAllEndInADelimiter`.
 - **Cost.** In such a file, single rows with a further delimiter at their end are now rejects, and so are all of them if each has a second reading. A delimiter at the header's end resolves that. The first 128 KiB of a followed file are parsed again when they grow.
+- **Closed** by [the CSV rules](csv-rules.md), which replace the fix and its tests: a row has the header's cell count, unless `withTrailingDelimiter()` is declared.

@@ -9,3 +9,4 @@
 - **Open.** A valid first row of that shape is a reject. No copy can tell the two apart when it reads that row alone, and all must agree. `readsAFirstRowOfTextThatEndsInADelimiter` is the expected failure.
 - **Test.** `SharedCsvTest`, whose four seeds all fail without the fix.
 - **Cost.** Up to 200 more parsers for each shared file. In such a file, `1.234` before the first decimal comma is read as a fraction, as in 0.2.0.
+- **Closed** by [the CSV rules](csv-rules.md), which replace the fix and its tests: no decision samples later rows, so all copies agree. `withTrailingDelimiter()` reads such a first row.

@@ -7,3 +7,4 @@
 - **No fix is possible** for a row of only text, such as `label,field,value` under `field,value,note`. The same bytes are two concatenated exports, whose later rows would be read with swapped values. The job stops at that line and names both repairs. The expected failure is `readsARowOfTextThatNamesTheColumns`.
 - **Test.** `AmbiguousCsvTest.readsARowThatNamesTheColumnsAndHasANumber` and `failsAtAFurtherHeaderOfAFileWithNumericColumnNames`.
 - **Cost.** A further header with a bare number as a column name is missed if the first has none and all its other names are valid values.
+- **Closed** by [the CSV rules](csv-rules.md), which replace the fix and its tests: the message names `withSingleHeader()`, under which the row is a record.

@@ -9,3 +9,4 @@
 - **Cost.** A title that is such a record is a reject too.
 - **Open.** Rows of only text are still dropped: `CsvTitleTest` is an expected failure. An attempt also counted each valid record that fills the header's width.
   It reported those rows, but `Oslo,open` has the same form as the title `Customer,ACME`, whose reject would fail a correct job. It was withdrawn.
+- **Closed** by [the CSV rules](csv-rules.md), which replace the fix and its tests: a row above the header that decodes as a record refuses the file, and the message names `withTitleRowCount`.

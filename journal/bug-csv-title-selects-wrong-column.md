@@ -7,3 +7,4 @@
 - **No fix is possible** for `Time, UTC;meter;note`, whose first name contains the first delimiter. It has the shape of the valid record `M1,a;meter;note`, which `readsAValueThatListsTheColumnNames` requires. The expected failure is `failsAtAFurtherHeaderWhoseFirstNameContainsTheFirstDelimiter`.
 - **Cost.** In a file of one column, an unquoted first value such as `meter;x` [is refused](bug-csv-first-row-taken-for-header.md).
 - **Test.** `AmbiguousCsvTest.skipsATitleThatNamesTheOnlyMatchedColumn`, `findsTheDelimiterOfAHeaderWithOneRequiredColumn` and `failsAtAFurtherHeaderWithAnotherDelimiter`
+- **Closed** by [the CSV rules](csv-rules.md), which replace the fix and its tests: a later row with a column name as a cell, under any delimiter, stops the job.

@@ -8,3 +8,4 @@
 - **Test.** `AmbiguousCsvTest.rejectsAMalformedRowWithOneOfTwoColumnNames`.
 - **Cost.** `Total,unknown` cannot be told from a header, and still stops the job. `Shop,EUR/kg` cannot be told from `Shop,n/a`, so it is one reject, and the rows after it are read as before it.
 - **Open.** `rejectsAMalformedRowOfAColumnNameAndAWord` and `failsAtAFurtherHeaderWithARespelledNameAndAUnit` are the expected failures of these two cases. Likewise, the header `,shop` looks like the row `Total,`: `failsAtAFurtherHeaderWithAnUnnamedColumn`.
+- **Closed** by [the CSV rules](csv-rules.md), which replace the fix and its tests: each such row stops the job, and the message names `withSingleHeader()`, under which it is a reject.

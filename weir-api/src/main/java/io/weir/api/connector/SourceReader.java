@@ -142,12 +142,6 @@ public interface SourceReader<T> extends AutoCloseable {
     return false;
   }
 
-  /**
-   * Called before any partition is added if another region reads a copy of the source. Whether a
-   * record is malformed must then not depend on the records after it that exist at its reading.
-   */
-  default void requireRepeatableDecoding() {}
-
   /** Returns the error, without secrets, that the reader is retrying, or "" if there is none. */
   default String getStallCause() {
     return "";

@@ -9,6 +9,8 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.RecordComponent;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,6 +81,7 @@ record FieldDecoder(
           type.equals(Integer.class)
               ? reader -> (int) bounds.readInteger(reader)
               : bounds::readInteger;
+      case INSTANT -> FieldDecoder::readInstant;
       case DOUBLE -> JsonReader::readDouble;
       case BOOLEAN -> JsonReader::readBoolean;
       case RECORD -> new SpecializingDecoder((Class<?>) type, naming)::readNested;
@@ -109,6 +112,15 @@ record FieldDecoder(
       }
       return constant;
     };
+  }
+
+  /** A number is malformed, since it has no unit. */
+  private static Instant readInstant(JsonReader reader) throws MalformedRecordException {
+    try {
+      return Instant.parse(reader.peekToken() == '"' ? reader.readString() : "");
+    } catch (DateTimeParseException _) {
+      throw reader.createError("expected a time with an offset, such as \"2027-01-04T09:00:00Z\",");
+    }
   }
 
   private static List<@Nullable Object> readList(JsonReader reader, ValueReader elementReader)

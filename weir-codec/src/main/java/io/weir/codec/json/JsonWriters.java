@@ -11,6 +11,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -55,6 +56,7 @@ final class JsonWriters {
           case DOUBLE -> findMethod("writeDouble");
           case BOOLEAN -> findMethod("writeToken");
           case STRING -> findMethod("writeString");
+          case INSTANT -> findMethod("writeInstant");
           case ENUM ->
               findMethod("writeEnum")
                   .bindTo(naming.mapConstants(raw).keySet().toArray(String[]::new));
@@ -99,6 +101,10 @@ final class JsonWriters {
       throw new IllegalArgumentException("value=" + value + " has no JSON form");
     }
     writeToken(value, output);
+  }
+
+  private static void writeInstant(Instant value, ByteWriter output) {
+    writeString(value.toString(), output);
   }
 
   private static void writeNull(ByteWriter output) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 
@@ -13,6 +14,7 @@ enum ValueKind {
   DOUBLE,
   BOOLEAN,
   STRING,
+  INSTANT,
   ENUM,
   RECORD,
   LIST,
@@ -37,7 +39,9 @@ enum ValueKind {
           Boolean.class,
           BOOLEAN,
           String.class,
-          STRING);
+          STRING,
+          Instant.class,
+          INSTANT);
 
   static ValueKind classifyType(Type type) {
     return switch (type) {

@@ -1,5 +1,7 @@
 package io.weir.connector.file;
 
+import java.nio.charset.StandardCharsets;
+
 /**
  * A range of a file, from the start of a line to the end of a line or of the input.
  *
@@ -16,5 +18,25 @@ record Block(byte[] array, int length, boolean last) {
       }
     }
     return this;
+  }
+
+  /**
+   * Returns the index after {@code lineCount} lines from {@code start}, or the length if there are
+   * fewer.
+   */
+  int findLineStart(int start, long lineCount) {
+    int end = start;
+    for (long remaining = lineCount; remaining > 0 && end < length; end++) {
+      if (array[end] == '\n'
+          || (array[end] == '\r' && (end + 1 == length || array[end + 1] != '\n'))) {
+        remaining--;
+      }
+    }
+    return end;
+  }
+
+  /** Returns one character per byte. */
+  String getText(int start, int end) {
+    return new String(array, start, end - start, StandardCharsets.ISO_8859_1);
   }
 }

@@ -4,25 +4,25 @@ import io.weir.api.io.Decoder;
 import java.io.IOException;
 import java.util.Collection;
 
-/** Splits the text of one file into records. */
+/** Splits the text of one file into records. Its state depends only on the preceding text. */
 interface BlockParser<T> {
-  /** The range of one record in a block, without its line break. */
-  record Row<T>(int start, int end, Decoder<T> decoder) {}
+  /**
+   * The range of one record in a block, without its line break.
+   *
+   * @param state the result of {@link #getState} after the record
+   */
+  record Row<T>(int start, int end, Decoder<T> decoder, String state) {}
 
   /** Returns the byte count before the first record, not counting a byte order mark. */
   int getHeaderLength();
 
-  /** Returns the length of the file's start from whose rows the parser has inferred conventions. */
-  default int getSampleLength() {
-    return 0;
+  /** Returns one word for what the parsed rows imply for later ones, or "" if there is no state. */
+  default String getState() {
+    return "";
   }
 
-  /**
-   * Returns true if the rows within {@link #getHeaderLength} are no title, and must be reported.
-   */
-  default boolean hasRecordsAboveHeader() {
-    return false;
-  }
+  /** Continues with a result of {@link #getState} other than "". */
+  default void restoreState(String state) {}
 
   /**
    * Adds the complete records of {@code block} to {@code rows}, and returns the consumed length.

@@ -72,15 +72,7 @@ final class BlockReader {
       BlockParser<T> parser, Block block, long offset, Collection<BlockParser.Row<T>> rows)
       throws IOException {
     searching = false;
-    int length;
-    try {
-      length = block.length() == 0 ? 0 : parser.parseBlock(block, rows);
-    } catch (IOException exception) {
-      throw new IOException(
-          "line=%d offset=%d: %s"
-              .formatted(file.findLineNumber(offset), offset, exception.getMessage()),
-          exception);
-    }
+    int length = block.length() == 0 ? 0 : parser.parseBlock(block, rows);
     if (length > 0 || block.length() == 0) {
       search = null;
       waitStartNanos = null;
@@ -108,7 +100,8 @@ final class BlockReader {
             line.length() - 1,
             (_, _, _) -> {
               throw new MalformedRecordException(CsvRows.INVALID_QUOTE);
-            }));
+            },
+            parser.getState()));
     return line;
   }
 
@@ -124,6 +117,23 @@ final class BlockReader {
       progressed = length > 0 || searching;
     }
     return offset;
+  }
+
+  /**
+   * Passes a bounded part of the rows before {@code endOffset} to {@code parser}, for its state,
+   * and returns the offset after them. A repair may have skipped them, so no row can block this.
+   */
+  <T> long scanRows(BlockParser<T> parser, long offset, long endOffset) throws IOException {
+    Block lines = file.readBlock(offset, (int) Math.min(BLOCK_BYTES, endOffset - offset));
+    int length = parser.parseBlock(lines, new ArrayList<>());
+    if (length > 0) {
+      return offset + length;
+    }
+    // The row is long, has an unclosed quote, or ends at endOffset before its line break.
+    int maxLength = (int) Math.min(FileSource.MAX_RECORD_BYTES, endOffset - offset);
+    lines = file.readBlock(offset, maxLength);
+    length = lines.length() > 0 && offset + maxLength < endOffset ? lines.length() : maxLength;
+    return offset + parser.parseBlock(new Block(lines.array(), length, true), new ArrayList<>());
   }
 
   /** Returns the search for the row at {@code offset} once its result is final. */

@@ -1,28 +1,22 @@
 package io.weir.connector.file;
 
+import static io.weir.connector.file.DecimalSeparator.ASSUMED_POINT;
+import static io.weir.connector.file.DecimalSeparator.COMMA;
+import static io.weir.connector.file.DecimalSeparator.POINT;
+import static io.weir.connector.file.DecimalSeparator.UNKNOWN;
+
 import io.weir.api.io.MalformedRecordException;
 import java.math.BigDecimal;
-import java.util.List;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Converts a CSV cell, as people and spreadsheets write it, to a JSON value.
- *
- * @param decimalSeparator 0 if it is inferred from each number
- * @param timeColumns by name, the columns whose times are not in ISO 8601
- * @param prefersPoint whether {@code 1.234} is taken as a fraction when the separator is inferred
- */
-record CellParser(
-    char decimalSeparator, Map<String, TimeColumn> timeColumns, boolean prefersPoint) {
-  /** The time format of a column, and whether values of another form are read as integers. */
-  record TimeColumn(TimeParser parser, boolean acceptsIntegers) {}
-
-  static final CellParser DEFAULT = new CellParser('\0', Map.of());
-
+/** Converts a CSV cell, as people and spreadsheets write it, to a JSON value. */
+record CellParser(Map<String, TimeParser> timeFormats, @Nullable Boolean escapesFormulas) {
+  private static final String FORMULA_STARTS = "=+-@\t\r";
   private static final int MAX_NUMBER_LENGTH = 400;
   private static final int MAX_QUOTED_LENGTH = 200;
   private static final Pattern POINT_NUMBER = createNumberPattern("\\.", ",");
@@ -34,38 +28,58 @@ record CellParser(
   private static final Pattern ROUNDED_INTEGER =
       Pattern.compile(".*[.,][0-9]+[eE]\\+[0-9]+|.*[eE]\\+0*1[1-9]");
 
-  CellParser(char decimalSeparator, Map<String, TimeColumn> timeColumns) {
-    this(decimalSeparator, timeColumns, true);
-  }
-
-  /** Spreadsheets use semicolons in the locales where a point separates thousands. */
-  CellParser adaptToFile(CsvHeader header, List<CsvRows.Row> sampleRows) {
-    return new CellParser(
-        decimalSeparator,
-        timeColumns,
-        header.delimiter() != ';' && !usesDecimalCommas(header, sampleRows));
-  }
-
-  /** Returns true if more {@code double} values fit only a decimal comma than only a point. */
-  private static boolean usesDecimalCommas(CsvHeader header, List<CsvRows.Row> rows) {
-    int commaCount = 0;
-    int pointCount = 0;
-    for (int index = 0; index < header.columns().size(); index++) {
-      int cellIndex = header.cellIndexes().get(index);
-      if (cellIndex >= 0 && header.columns().get(index).type() == Double.class) {
-        for (CsvRows.Row row : rows) {
-          String text =
-              cellIndex < row.cells().length
-                  ? decodeText(row.cells()[cellIndex]).replace('\u2212', '-')
-                  : "";
-          if (text.length() <= MAX_NUMBER_LENGTH) {
-            commaCount += COMMA_NUMBER.matcher(text).matches() ? 1 : 0;
-            pointCount += POINT_NUMBER.matcher(text).matches() ? 1 : 0;
-          }
-        }
-      }
+  /** Returns true if {@code text} is a formula after any apostrophes, so escaping is reversible. */
+  static boolean needsEscape(String text) {
+    int index = 0;
+    while (index < text.length() && text.charAt(index) == '\'') {
+      index++;
     }
-    return commaCount > pointCount;
+    return index < text.length() && FORMULA_STARTS.indexOf(text.charAt(index)) >= 0;
+  }
+
+  /**
+   * Returns {@code inferred}, which is not proven, with the evidence of {@code cell}.
+   *
+   * @param earlier the result of the preceding rows
+   * @throws AmbiguousRowException if the cell puts their assumption in doubt
+   */
+  static DecimalSeparator inferSeparator(
+      String cell, CsvColumn column, DecimalSeparator earlier, DecimalSeparator inferred) {
+    int index = Math.max(cell.lastIndexOf('.'), cell.lastIndexOf(','));
+    // Times and ordinals such as "1." are no evidence.
+    if (index < 0 || skipDigits(cell, index + 1) == index + 1 || cell.indexOf(':') >= 0) {
+      return inferred;
+    }
+    boolean fitsPoint = isPlainNumber(cell, true) || matchesNumber(POINT_NUMBER, decodeText(cell));
+    if (!matchesNumber(COMMA_NUMBER, decodeText(cell))) {
+      return fitsPoint ? POINT : inferred;
+    }
+    if (fitsPoint && cell.charAt(index) == '.' && column.type() == Double.class) {
+      return inferred == UNKNOWN ? inferred : ASSUMED_POINT;
+    }
+    if (earlier == ASSUMED_POINT) {
+      throw new AmbiguousRowException(
+          "value=%s of column=%s fits a decimal comma, but earlier numbers such as 1.234 were read as fractions: set withDecimalSeparator. If it is ',', those results are wrong, so run the job again from the start"
+              .formatted(quoteCell(cell), column.name()));
+    }
+    return fitsPoint ? inferred : COMMA;
+  }
+
+  boolean readsNumbers(CsvColumn column) {
+    return column.isNumber() && !timeFormats.containsKey(column.name());
+  }
+
+  /** Only the user knows whether the file's writer has escaped formulas. */
+  void checkEscaping(String cell, CsvColumn column) throws MalformedRecordException {
+    if (escapesFormulas == null && column.type() == String.class && mayBeEscaped(cell)) {
+      throw new MalformedRecordException(
+          "value=%s of column=%s starts with an apostrophe that may escape a formula: set withFormulaEscaping() to remove it, as for the output of a CSV sink, or withoutFormulaEscaping() to keep it"
+              .formatted(quoteCell(cell), column.name()));
+    }
+  }
+
+  private static boolean mayBeEscaped(String cell) {
+    return cell.startsWith("'") && needsEscape(cell);
   }
 
   private static String decodeText(String cell) {
@@ -73,26 +87,31 @@ record CellParser(
   }
 
   /** Both {@code cell} and the result hold one character per byte of UTF-8. */
-  String convertToJson(String cell, CsvColumn column) throws MalformedRecordException {
+  String convertToJson(String cell, CsvColumn column, DecimalSeparator separator)
+      throws MalformedRecordException {
     if (column.type() == String.class) {
-      return cell.isEmpty() && column.nullable() ? "null" : quoteJson(cell);
+      boolean escaped = mayBeEscaped(cell) && Boolean.TRUE.equals(escapesFormulas);
+      return cell.isEmpty() && column.nullable()
+          ? "null"
+          : quoteJson(escaped ? cell.substring(1) : cell);
     }
-    boolean hasTimeFormat = timeColumns.containsKey(column.name());
-    if (!hasTimeFormat && isPlainNumber(cell, column.type())) {
-      return cell;
-    }
-    Long plainTime =
-        column.type() == Long.class && !hasTimeFormat ? PlainTime.parseTime(cell) : null;
-    if (plainTime != null) {
-      return plainTime.toString();
+    if (!timeFormats.containsKey(column.name())) {
+      if (column.isNumber()
+          && isPlainNumber(cell, column.type() == Double.class && separator.isPoint())) {
+        return cell;
+      }
+      Long epochMillis = column.acceptsTimes() ? PlainTime.parseTime(cell) : null;
+      if (epochMillis != null) {
+        return formatTime(Instant.ofEpochMilli(epochMillis), column);
+      }
     }
     String text = decodeText(cell);
     try {
       if (text.isEmpty() && !column.nullable()) {
         throw new MalformedRecordException("is empty, and the component is not @Nullable");
       }
-      return text.isEmpty() ? "null" : convertText(text, column);
-    } catch (MalformedRecordException exception) {
+      return text.isEmpty() ? "null" : convertText(text, column, separator);
+    } catch (MalformedRecordException | ArithmeticException exception) {
       throw new MalformedRecordException(
           "value=%s of column=%s %s"
               .formatted(quoteCell(cell), column.name(), exception.getMessage()));
@@ -121,7 +140,8 @@ record CellParser(
         + '"';
   }
 
-  private String convertText(String text, CsvColumn column) throws MalformedRecordException {
+  private String convertText(String text, CsvColumn column, DecimalSeparator separator)
+      throws MalformedRecordException {
     if (column.type().isEnum()) {
       String constant = column.constants().get(CsvColumn.normalizeConstant(text));
       if (constant == null) {
@@ -137,18 +157,11 @@ record CellParser(
         default -> throw new MalformedRecordException("is not true or false");
       };
     }
-    Long epochMillis = column.type() == Long.class ? parseTime(text, column) : null;
-    if (epochMillis != null) {
-      return epochMillis.toString();
+    Instant time = column.acceptsTimes() ? parseTime(text, column) : null;
+    if (time != null) {
+      return formatTime(time, column);
     }
-    // As an integer, 1.000 is at least as likely to be a thousand as to be one.
-    BigDecimal number = parseNumber(text, prefersPoint && column.type() == Double.class);
-    if (number == null) {
-      throw new MalformedRecordException(
-          column.type() == Long.class
-              ? "is neither an integer nor a time: use year-month-day, or set withTimeFormat"
-              : "is not a number");
-    }
+    BigDecimal number = parseNumber(text, column, separator);
     return column.type() == Double.class ? number.toString() : formatInteger(text, number);
   }
 
@@ -164,55 +177,62 @@ record CellParser(
     }
   }
 
-  private @Nullable BigDecimal parseNumber(String text, boolean pointIsDecimal)
+  private static BigDecimal parseNumber(String text, CsvColumn column, DecimalSeparator separator)
       throws MalformedRecordException {
-    if (text.length() > MAX_NUMBER_LENGTH) {
-      return null;
-    }
-    String signed = text.replace('\u2212', '-');
-    boolean fitsPoint = decimalSeparator != ',' && POINT_NUMBER.matcher(signed).matches();
-    if (fitsPoint && signed.indexOf(',') < 0 && (pointIsDecimal || signed.indexOf('.') < 0)) {
-      return createDecimal(signed);
-    }
-    boolean fitsComma = decimalSeparator != '.' && COMMA_NUMBER.matcher(signed).matches();
-    if (fitsPoint && fitsComma) {
+    boolean fitsPoint = separator != COMMA && matchesNumber(POINT_NUMBER, text);
+    boolean fitsComma = separator != POINT && matchesNumber(COMMA_NUMBER, text);
+    // As an integer, 1.000 is at least as likely to be a thousand as to be one.
+    boolean assumesPoint = separator == ASSUMED_POINT && column.type() == Double.class;
+    if (fitsPoint && fitsComma && (text.contains(",") || (text.contains(".") && !assumesPoint))) {
       throw new MalformedRecordException("is ambiguous: set withDecimalSeparator");
     }
-    if (fitsPoint) {
-      return createDecimal(signed.replace(",", ""));
+    if (fitsPoint || fitsComma) {
+      String digits = fitsPoint ? text.replace(",", "") : text.replace(".", "").replace(',', '.');
+      return new BigDecimal(digits.replace('\u2212', '-').replace(" ", "").replace("'", ""));
     }
-    return fitsComma ? createDecimal(signed.replace(".", "").replace(',', '.')) : null;
+    if (matchesNumber(separator == COMMA ? POINT_NUMBER : COMMA_NUMBER, text)) {
+      throw new MalformedRecordException(
+          "contradicts decimalSeparator=%s, which withDecimalSeparator or else an earlier number has set"
+              .formatted(separator));
+    }
+    throw new MalformedRecordException(
+        column.type() == Long.class
+            ? "is neither an integer nor a time: use year-month-day, or set withTimeFormat"
+            : "is not a number");
+  }
+
+  private static boolean matchesNumber(Pattern pattern, String text) {
+    return text.length() <= MAX_NUMBER_LENGTH && pattern.matcher(text).matches();
   }
 
   /** Returns null for a value that may be an integer. */
-  private @Nullable Long parseTime(String text, CsvColumn column) throws MalformedRecordException {
-    TimeColumn timeColumn = timeColumns.get(column.name());
-    if (timeColumn == null) {
-      return TimeParser.ISO.parseTime(text);
+  private @Nullable Instant parseTime(String text, CsvColumn column)
+      throws MalformedRecordException {
+    Instant time = timeFormats.getOrDefault(column.name(), TimeParser.ISO).parseTime(text);
+    if (time == null && !readsNumbers(column)) {
+      throw new MalformedRecordException(
+          timeFormats.containsKey(column.name())
+              ? "is not a time in the format of withTimeFormat"
+              : "is not a time as year-month-day: set withTimeFormat, also for a number, which has no unit");
     }
-    Long epochMillis = timeColumn.parser().parseTime(text);
-    if (epochMillis == null && !timeColumn.acceptsIntegers()) {
-      throw new MalformedRecordException("is not a time in the format of withTimeFormat");
-    }
-    return epochMillis;
+    return time;
   }
 
-  private static BigDecimal createDecimal(String text) {
-    return new BigDecimal(text.replace(" ", "").replace("'", ""));
+  private static String formatTime(Instant time, CsvColumn column) {
+    return column.type() == Long.class ? Long.toString(time.toEpochMilli()) : "\"" + time + "\"";
   }
 
-  /** Returns true if {@code cell} is unambiguous and has JSON's syntax, as most numbers do. */
-  private boolean isPlainNumber(String cell, Class<?> type) {
+  /** Returns true if {@code cell} has JSON's syntax, as most numbers do. */
+  private static boolean isPlainNumber(String cell, boolean allowsFraction) {
     int start = cell.startsWith("-") ? 1 : 0;
     int end = skipDigits(cell, start);
     if (end == start || (end > start + 1 && cell.charAt(start) == '0')) {
       return false;
     }
     if (end == cell.length()) {
-      return type == Long.class || type == Integer.class || type == Double.class;
+      return true;
     }
-    return type == Double.class
-        && (decimalSeparator == '.' || (decimalSeparator != ',' && prefersPoint))
+    return allowsFraction
         && cell.charAt(end) == '.'
         && end + 1 < cell.length()
         && skipDigits(cell, end + 1) == cell.length();
@@ -226,9 +246,10 @@ record CellParser(
     return end;
   }
 
+  /** A number has either grouped digits or an exponent. */
   private static Pattern createNumberPattern(String decimal, String grouping) {
     return Pattern.compile(
-        "[+-]?(?:(?:[0-9]++|[1-9][0-9]{0,2}([%2$s '])[0-9]{3}(?:\\1[0-9]{3})*+)(?:%1$s[0-9]*+)?|%1$s[0-9]++)(?:[eE][+-]?[0-9]{1,3})?"
+        "[-+\u2212]?(?:(?:[0-9]++(?:%1$s[0-9]*+)?|%1$s[0-9]++)(?:[eE][-+\u2212]?[0-9]{1,3})?|[1-9][0-9]{0,2}([%2$s '])[0-9]{3}(?:\\1[0-9]{3})*+(?:%1$s[0-9]*+)?)"
             .formatted(decimal, grouping));
   }
 }

@@ -6,6 +6,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.text.Normalizer;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -22,9 +23,14 @@ import org.jspecify.annotations.Nullable;
  * @param constants the JSON names of an enum's constants, by their normalized names
  */
 record CsvColumn(
-    String name, Class<?> type, boolean nullable, Map<String, String> constants, Method accessor) {
+    String name,
+    String normalizedName,
+    Class<?> type,
+    boolean nullable,
+    Map<String, String> constants,
+    Method accessor) {
   private static final Set<Class<?>> SCALAR_TYPES =
-      Set.of(Boolean.class, Integer.class, Long.class, Double.class, String.class);
+      Set.of(Boolean.class, Integer.class, Long.class, Double.class, String.class, Instant.class);
   private static final Pattern IGNORED_CHARACTERS = Pattern.compile("[^\\p{L}\\p{N}]");
   private static final Pattern WORD_SEPARATOR =
       Pattern.compile("(?<=[\\p{L}\\p{N}])\\s*+-\\s*+(?=[\\p{L}\\p{N}])|[_\\s]+");
@@ -47,7 +53,7 @@ record CsvColumn(
   }
 
   /** Runs for each cell of a file, so it normalizes only those whose ASCII prefix fits. */
-  static boolean hasNormalizedName(String encodedCell, String normalizedName) {
+  boolean mayBeNamedBy(String encodedCell) {
     int matchedCount = 0;
     // A character before a non-ASCII one may combine with it.
     for (int index = 0; index < encodedCell.length(); index++) {
@@ -79,6 +85,14 @@ record CsvColumn(
     return WORD_SEPARATOR.matcher(composed).replaceAll("").toLowerCase(Locale.ROOT);
   }
 
+  boolean isNumber() {
+    return type == Long.class || type == Double.class || type == Integer.class;
+  }
+
+  boolean acceptsTimes() {
+    return type == Long.class || type == Instant.class;
+  }
+
   @Nullable Object getValue(Record row) {
     try {
       return accessor.invoke(row);
@@ -98,6 +112,7 @@ record CsvColumn(
     accessor.setAccessible(true);
     return new CsvColumn(
         naming.convertComponent(component),
+        normalizeName(naming.convertComponent(component)),
         type,
         RecordType.isNullable(component.getAnnotatedType()),
         type.isEnum()

@@ -3,87 +3,118 @@ package io.weir.connector.file;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Encoder;
 import io.weir.codec.Utf8;
+import io.weir.codec.json.Json;
 import io.weir.codec.json.JsonNaming;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
  * CSV with a header row. Reading finds the header and the delimiter (comma, semicolon, tab or bar),
- * and matches column names regardless of case, spaces and punctuation. Writing uses commas and
+ * and matches column names regardless of case, spaces and punctuation. Where a file has two
+ * readings, the error names the method of this class that selects one. Writing uses commas and
  * snake_case names.
  */
 public final class CsvFormat<T extends Record> extends FileFormat<T> {
-  private static final String FORMULA_STARTS = "=+-@\t\r";
-
   private final List<CsvColumn> columns;
-  private final CellParser cellParser;
-  private final boolean escapesFormulas;
+  private final Consumer<CsvOptions> declarations;
+  private final CsvOptions options = new CsvOptions();
 
-  CsvFormat(Class<T> type, CellParser cellParser, boolean escapesFormulas) {
+  CsvFormat(Class<T> type, Consumer<CsvOptions> declarations) {
     super(type, JsonNaming.SNAKE_CASE);
     this.columns = CsvColumn.describeRecord(type, naming);
-    this.cellParser = cellParser;
-    this.escapesFormulas = escapesFormulas;
+    this.declarations = declarations;
+    declarations.accept(options);
   }
 
   /**
    * Returns this format reading numbers with the decimal separator {@code '.'} or {@code ','}.
-   * Otherwise both are accepted, and an ambiguous number such as {@code 1,234} is malformed.
+   * Otherwise each file's first number with a separator determines it.
    */
   public CsvFormat<T> withDecimalSeparator(char separator) {
     if (separator != '.' && separator != ',') {
       throw new IllegalArgumentException("decimal separator=" + separator + " is not . or ,");
     }
-    return new CsvFormat<>(
-        type, new CellParser(separator, cellParser.timeColumns()), escapesFormulas);
+    var declared = separator == '.' ? DecimalSeparator.POINT : DecimalSeparator.COMMA;
+    return addDeclaration(copy -> copy.decimalSeparator = declared);
   }
 
   /**
-   * Returns this format reading times with {@code timeFormat} instead of ISO 8601. A time in a
-   * {@code long} column becomes epoch milliseconds, in UTC unless it or the formatter has a zone.
-   *
-   * @throws IllegalArgumentException if the times consist of digits and the record has several
-   *     {@code long} components, whose integers could be taken for times
+   * Returns this format reading only times in {@code timeFormat} from the {@code Instant} columns,
+   * or without any from the only {@code long} column. The default zone is UTC.
    */
   public CsvFormat<T> withTimeFormat(DateTimeFormatter timeFormat) {
-    var parser = new TimeParser(timeFormat);
-    List<String> names = listLongColumns();
-    if (parser.isNumeric() && names.size() > 1) {
-      throw new IllegalArgumentException(
-          "timeFormat has only digits, so it could apply to any of columns="
-              + names
-              + ": use withTimeFormat(columnName, timeFormat)");
-    }
-    return withTimeColumns(names, new CellParser.TimeColumn(parser, !parser.isNumeric()));
+    return addDeclaration(copy -> copy.timeFormat = new TimeParser(timeFormat));
   }
 
-  /** Returns this format reading only times in {@code timeFormat} from one {@code long} column. */
+  /** Returns this format reading only times in {@code timeFormat} from one column. */
   public CsvFormat<T> withTimeFormat(String columnName, DateTimeFormatter timeFormat) {
-    List<String> names =
-        listLongColumns().stream()
-            .filter(
-                name -> CsvColumn.normalizeName(name).equals(CsvColumn.normalizeName(columnName)))
-            .toList();
-    if (names.isEmpty()) {
-      throw new IllegalArgumentException(
-          "columnName=" + columnName + " is not one of the long columns " + listLongColumns());
-    }
-    return withTimeColumns(names, new CellParser.TimeColumn(new TimeParser(timeFormat), false));
+    String name = findName(columnName, CsvColumn::acceptsTimes, "Instant or long");
+    return addDeclaration(copy -> copy.timeFormatsByColumn.put(name, new TimeParser(timeFormat)));
   }
 
   /**
-   * Returns this format writing all strings unchanged. Otherwise one that a spreadsheet would run
-   * as a formula gets a leading apostrophe.
+   * Returns this format skipping the first {@code count} lines of each file, empty ones included.
    */
+  public CsvFormat<T> withTitleRowCount(int count) {
+    if (count < 0) {
+      throw new IllegalArgumentException("title row count=" + count + " is negative");
+    }
+    return addDeclaration(copy -> copy.titleRowCount = count);
+  }
+
+  /**
+   * Returns this format reading null for these {@code @Nullable} columns if a header lacks them,
+   * even if it has a column that no component reads.
+   */
+  public CsvFormat<T> withOptionalColumns(String... columnNames) {
+    List<String> names =
+        Stream.of(columnNames)
+            .map(name -> findName(name, CsvColumn::nullable, "@Nullable"))
+            .toList();
+    return addDeclaration(copy -> copy.optionalColumns.addAll(names));
+  }
+
+  /**
+   * Returns this format reading rows that each end in a delimiter, although the header does not.
+   */
+  public CsvFormat<T> withTrailingDelimiter() {
+    return addDeclaration(copy -> copy.trailingDelimiter = true);
+  }
+
+  /** Returns this format reading rows that omit their last cells, if those may be null. */
+  public CsvFormat<T> withShortRows() {
+    return addDeclaration(copy -> copy.shortRows = true);
+  }
+
+  /**
+   * Returns this format reading each row below a file's header as a record, whatever it contains.
+   */
+  public CsvFormat<T> withSingleHeader() {
+    return addDeclaration(copy -> copy.singleHeader = true);
+  }
+
+  /**
+   * Returns this format removing, when it reads, the apostrophe that it writes before a string that
+   * a spreadsheet would run as a formula. By default, such a cell is malformed.
+   */
+  public CsvFormat<T> withFormulaEscaping() {
+    return addDeclaration(copy -> copy.escapesFormulas = true);
+  }
+
+  /** Returns this format writing and reading all strings unchanged, also formulas. */
   public CsvFormat<T> withoutFormulaEscaping() {
-    return new CsvFormat<>(type, cellParser, false);
+    return addDeclaration(copy -> copy.escapesFormulas = false);
   }
 
   @Override
@@ -104,24 +135,51 @@ public final class CsvFormat<T extends Record> extends FileFormat<T> {
 
   @Override
   BlockParser<T> createParser(Block head) throws IOException {
-    CsvHeader header = CsvHeader.findHeader(head, columns);
-    return new CsvParser<>(type, naming, header, head, cellParser);
+    CsvHeader header = CsvHeader.findHeader(head, columns, options);
+    var cellParser = new CellParser(resolveTimeFormats(), options.escapesFormulas);
+    var parser = new CsvParser<>(Json.createDecoder(type, naming), header, cellParser, options);
+    header.checkTitle(head, options.titleRowCount, parser::mayBeRecord);
+    return parser;
   }
 
-  private List<String> listLongColumns() {
-    return columns.stream()
-        .filter(column -> column.type() == Long.class)
-        .map(CsvColumn::name)
-        .toList();
+  private CsvFormat<T> addDeclaration(Consumer<CsvOptions> declaration) {
+    return new CsvFormat<>(type, declarations.andThen(declaration));
   }
 
-  private CsvFormat<T> withTimeColumns(List<String> names, CellParser.TimeColumn timeColumn) {
-    var timeColumns = new HashMap<>(cellParser.timeColumns());
-    names.forEach(name -> timeColumns.put(name, timeColumn));
-    return new CsvFormat<>(
-        type,
-        new CellParser(cellParser.decimalSeparator(), Map.copyOf(timeColumns)),
-        escapesFormulas);
+  /** Among several {@code long} columns, a number in the time's column would pass as an integer. */
+  private Map<String, TimeParser> resolveTimeFormats() throws IOException {
+    var formats = new HashMap<>(options.timeFormatsByColumn);
+    if (options.timeFormat != null) {
+      List<String> names = listNames(column -> column.type() == Instant.class);
+      if (names.isEmpty()) {
+        names = listNames(column -> column.type() == Long.class);
+        if (names.size() > 1) {
+          throw new IOException(
+              "timeFormat could apply to any of columns=%s: use withTimeFormat(columnName, timeFormat), or Instant components"
+                  .formatted(names));
+        }
+      }
+      for (String name : names) {
+        formats.putIfAbsent(name, options.timeFormat);
+      }
+    }
+    return formats;
+  }
+
+  private List<String> listNames(Predicate<CsvColumn> filter) {
+    return columns.stream().filter(filter).map(CsvColumn::name).toList();
+  }
+
+  private String findName(String columnName, Predicate<CsvColumn> filter, String kind) {
+    String normalized = CsvColumn.normalizeName(columnName);
+    List<String> names =
+        listNames(filter.and(column -> column.normalizedName().equals(normalized)));
+    if (names.size() != 1 && !names.contains(columnName)) {
+      throw new IllegalArgumentException(
+          "columnName=%s is not one of the %s columns %s"
+              .formatted(columnName, kind, listNames(filter)));
+    }
+    return names.size() == 1 ? names.getFirst() : columnName;
   }
 
   private void encodeRow(T value, ByteWriter output) {
@@ -141,7 +199,7 @@ public final class CsvFormat<T extends Record> extends FileFormat<T> {
       case null -> "";
       case Enum<?> constant -> naming.convertConstant(constant);
       case String text
-          when escapesFormulas && !text.isEmpty() && FORMULA_STARTS.indexOf(text.charAt(0)) >= 0 ->
+          when CellParser.needsEscape(text) && !Boolean.FALSE.equals(options.escapesFormulas) ->
           "'" + text;
       default -> value.toString();
     };

@@ -2,99 +2,83 @@ package io.weir.connector.file;
 
 import io.weir.api.io.Decoder;
 import io.weir.api.io.MalformedRecordException;
-import io.weir.codec.json.Json;
-import io.weir.codec.json.JsonNaming;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the rows of one CSV file. Each is converted to JSON, whose decoder checks UTF-8, the
- * components' annotations and the record's constructor.
+ * components' annotations and the record's constructor. A row's result depends only on the header,
+ * the row and the {@link DecimalSeparator} before it. See journal/csv-rules.md.
  */
 final class CsvParser<T extends Record> implements BlockParser<T> {
-  private static final Pattern NUMBER = Pattern.compile("[-+]?\\d[-+\\d.,:/ TZ]*");
-
   private final Decoder<T> jsonDecoder;
   private final CsvHeader header;
-  private final int maxCellCount;
-  private final int sampleLength;
-  private final boolean recordsAboveHeader;
+  private final CsvOptions options;
   private final CellParser cellParser;
-  private final List<String> fieldPrefixes;
 
-  /** Normalized column names, at least one of which every header has. */
-  private final String[] headerProbes;
+  /** The columns that the header has. */
+  private final List<Field> fields;
 
-  CsvParser(Class<T> type, JsonNaming naming, CsvHeader header, Block head, CellParser cellParser)
-      throws IOException {
-    this.jsonDecoder = Json.createDecoder(type, naming);
+  private final List<Field> numberFields;
+  private final boolean infersSeparator;
+  private final int namedCellCount;
+  private final boolean requiresLastCell;
+  private final boolean lacksColumn;
+  private DecimalSeparator separator;
+
+  private record Field(CsvColumn column, int cellIndex, String jsonPrefix) {}
+
+  CsvParser(Decoder<T> jsonDecoder, CsvHeader header, CellParser cellParser, CsvOptions options) {
+    this.jsonDecoder = jsonDecoder;
     this.header = header;
-    List<CsvRows.Row> sampleRows = header.listSampleRows(head);
-    this.sampleLength = sampleRows.isEmpty() ? 0 : sampleRows.getLast().end();
-    this.cellParser = cellParser.adaptToFile(header, sampleRows);
-    this.headerProbes =
-        header.columns().stream()
-            .map(column -> CsvColumn.normalizeName(column.name()))
-            .toArray(String[]::new);
-    this.fieldPrefixes =
-        header.columns().stream()
-            .map(column -> CellParser.quoteJson(CsvRows.encodeCell(column.name())) + ":")
+    this.options = options;
+    this.cellParser = cellParser;
+    fields =
+        IntStream.range(0, header.columns().size())
+            .filter(index -> header.cellIndexes().get(index) >= 0)
+            .mapToObj(this::createField)
             .toList();
-    this.maxCellCount =
-        new TrailingCells(header, row -> isRecord(row, Integer.MAX_VALUE))
-            .findMaxCellCount(head, sampleRows);
-    List<CsvRows.Row> precedingRows = header.listPrecedingRows(head);
-    long recordCount =
-        precedingRows.stream()
-            .filter(row -> row.cells().length >= header.cells().size() && isRecordWithNumber(row))
-            .count();
-    this.recordsAboveHeader = 2 * recordCount > precedingRows.size();
-  }
-
-  @Override
-  public boolean hasRecordsAboveHeader() {
-    return recordsAboveHeader;
+    numberFields = fields.stream().filter(field -> cellParser.readsNumbers(field.column)).toList();
+    infersSeparator = options.decimalSeparator == null && !numberFields.isEmpty();
+    namedCellCount = header.row().countUsedCells();
+    requiresLastCell =
+        fields.stream()
+            .filter(field -> field.cellIndex == header.countCells() - 1)
+            .anyMatch(field -> !field.column.nullable() && field.column.type() != String.class);
+    lacksColumn = !header.listAbsentNames(options.optionalColumns).isEmpty();
+    separator = findInitialSeparator();
   }
 
   @Override
   public int getHeaderLength() {
-    return header.end();
+    return header.row().end();
   }
 
   @Override
-  public int getSampleLength() {
-    return sampleLength;
+  public String getState() {
+    return infersSeparator ? separator.name() : "";
+  }
+
+  @Override
+  public void restoreState(String state) {
+    separator = infersSeparator ? DecimalSeparator.valueOf(state) : separator;
   }
 
   @Override
   public int parseBlock(Block block, Collection<Row<T>> rows) throws IOException {
-    CsvRows split = CsvRows.splitBlock(block, header.delimiter(), Integer.MAX_VALUE);
+    CsvRows split = CsvRows.splitBlock(block, 0, header.delimiter(), Integer.MAX_VALUE);
     for (CsvRows.Row row : split.getRows()) {
-      CsvHeader further = findFurtherHeader(row);
-      if ((further != null && header.isContradictedBy(further))
-          || isIncompleteHeader(row)
-          || (header.isDelimiterChangedBy(row, block)
-              && (header.acceptsSingleCell() || !isRecord(row, maxCellCount)))) {
-        if (row.start() > 0) {
-          // The rows before it are emitted first.
-          return row.start();
-        }
-        throw new IOException(
-            "a further header has another delimiter or its columns in other positions than the first: give it and its rows the layout of the first, or in a followed directory move them to a file of their own. If this file gets shorter, then run `weir job repair accept-log` for its partition. If the row is a record, change a value that equals a column name");
-      }
-      Decoder<T> decoder = selectDecoder(row, block, further != null);
+      Decoder<T> decoder = createDecoder(row, block);
       if (decoder != null) {
         int end = row.end();
         while (TextFile.isLineBreak(block.array()[end - 1])) {
           end--;
         }
-        rows.add(new Row<>(row.start(), end, decoder));
+        rows.add(new Row<>(row.start(), end, decoder, getState()));
       }
     }
     return split.getLength();
@@ -106,97 +90,158 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   }
 
   /**
-   * Returns null for an empty row and for the repeated header of concatenated files, unless the row
-   * can be a record.
+   * Returns true if {@code row} decodes with some decimal separator. If it has a number or time, it
+   * may also lack cells.
    */
-  private @Nullable Decoder<T> selectDecoder(CsvRows.Row row, Block block, boolean namesColumns) {
-    if (row.error() == null && row.countUsedCells() == 0) {
-      boolean quoted =
-          IntStream.range(row.start(), row.end()).anyMatch(index -> block.array()[index] == '"');
-      if (!quoted || !isRecord(row, maxCellCount)) {
-        return null;
-      }
-    } else if (namesColumns || header.isRepeatedIn(row)) {
-      return isRecord(row, maxCellCount)
-          ? (_, _, _) -> {
-            throw new MalformedRecordException(
-                "the row equals the header, so it may be the header of a concatenated file: if it is a record, "
-                    + (namesColumns
-                        ? "take it from getRejects()"
-                        : "write the header in another letter case"));
-          }
-          : null;
+  boolean mayBeRecord(CsvRows.Row row) {
+    if (row.error() != null
+        || row.countUsedCells() > header.countCells()
+        || (row.cells().length < header.countCells() && !hasNumberCell(row))) {
+      return false;
     }
-    return (_, _, _) -> decodeRow(row, maxCellCount);
-  }
-
-  private @Nullable CsvHeader findFurtherHeader(CsvRows.Row row) {
-    CsvHeader further = mayBeHeader(row) ? header.matchFurtherHeader(row) : null;
-    return further == null || isRecordWithNumber(row) ? null : further;
-  }
-
-  /** Returns true for a header that lacks a required column, whose rows would pass as records. */
-  private boolean isIncompleteHeader(CsvRows.Row row) {
-    return mayBeHeader(row)
-        && !hasNumber(row)
-        && header.isPartlyRenamedBy(row)
-        && !isRecord(row, maxCellCount);
-  }
-
-  /** A quick test, since it runs for each row. */
-  private boolean mayBeHeader(CsvRows.Row row) {
-    for (String cell : row.cells()) {
-      for (String name : headerProbes) {
-        if (CsvColumn.hasNormalizedName(cell, name)) {
-          return true;
-        }
+    for (var candidate : List.of(DecimalSeparator.POINT, DecimalSeparator.COMMA)) {
+      try {
+        byte[] json = convertToJson(row, candidate);
+        var _ = jsonDecoder.decodeValue(json, 0, json.length);
+        return true;
+      } catch (MalformedRecordException _) {
+        // The other separator may fit.
       }
     }
     return false;
   }
 
-  private boolean isRecordWithNumber(CsvRows.Row row) {
-    return hasNumber(row) && isRecord(row, maxCellCount);
-  }
-
-  /** A number, date or time is no column name, unless the file's header has such a name too. */
-  private boolean hasNumber(CsvRows.Row row) {
-    return Arrays.stream(row.cells()).anyMatch(NUMBER.asMatchPredicate())
-        && header.cells().stream().noneMatch(NUMBER.asMatchPredicate());
-  }
-
-  private boolean isRecord(CsvRows.Row row, int cellLimit) {
+  /**
+   * Returns null for a row to skip. The decoder reports errors, so that skip-record can pass it.
+   */
+  private @Nullable Decoder<T> createDecoder(CsvRows.Row row, Block block) throws IOException {
     try {
-      var _ = decodeRow(row, cellLimit);
-      return true;
-    } catch (MalformedRecordException _) {
-      return false;
+      if (isEmptyRow(row, block) || skipRepeatedHeader(row, block)) {
+        return null;
+      }
+      DecimalSeparator inferred = separator;
+      for (int index = 0; index < numberFields.size() && !inferred.isProven(); index++) {
+        Field field = numberFields.get(index);
+        inferred =
+            CellParser.inferSeparator(
+                row.getCell(field.cellIndex), field.column, separator, inferred);
+      }
+      if (inferred == DecimalSeparator.COMMA && separator == DecimalSeparator.EXPECTED_POINT) {
+        // A malformed row proves no separator, but its decimal comma ends the expectation.
+        separator = DecimalSeparator.UNKNOWN;
+      }
+      checkCells(row);
+      byte[] json = convertToJson(row, inferred);
+      separator = inferred;
+      return (_, _, _) -> jsonDecoder.decodeValue(json, 0, json.length);
+    } catch (MalformedRecordException | AmbiguousRowException exception) {
+      return (_, _, _) -> {
+        throw exception;
+      };
     }
   }
 
-  private T decodeRow(CsvRows.Row row, int cellLimit) throws MalformedRecordException {
+  /** The sink quotes the first cell of a record without values. */
+  private boolean isEmptyRow(CsvRows.Row row, Block block) {
+    return row.isBlank()
+        && !(IntStream.range(row.start(), row.end()).anyMatch(index -> block.array()[index] == '"')
+            && mayBeRecord(row));
+  }
+
+  /** Returns true for the header of a concatenated file, and throws for what may be another. */
+  private boolean skipRepeatedHeader(CsvRows.Row row, Block block)
+      throws IOException, MalformedRecordException {
+    if (options.singleHeader
+        || !header.hasColumnNameIn(row, block)
+        || (hasNumberCell(row) && mayBeRecord(row) && !mayBeRecord(header.row()))) {
+      return false;
+    }
+    if (!header.isRepeatedIn(row)) {
+      throw new AmbiguousRowException(
+          "a cell is a column name, so the row may be a header with another layout. If it is the first header, below a title, set withTitleRowCount. If it is a further one, give it and its rows the layout of the first, or in a followed directory move them to a file of their own; if this file gets shorter, then run `weir job repair accept-log` for its partition. If it is no header, set withSingleHeader(), or drop the row with `weir job repair skip-record`");
+    }
+    // The next part may come from another locale. After decimal commas, a point is not assumed.
+    if (infersSeparator && separator.isProven()) {
+      separator = separator.isPoint() ? findInitialSeparator() : DecimalSeparator.UNKNOWN;
+    }
+    if (mayBeRecord(row)) {
+      throw new MalformedRecordException(
+          "the row equals the header, so it may be the header of a concatenated file: if it is a record, set withSingleHeader(), or if the first one is a title, withTitleRowCount");
+    }
+    return true;
+  }
+
+  /** An unquoted delimiter or an omitted cell would move the later values to other columns. */
+  private void checkCells(CsvRows.Row row) throws MalformedRecordException {
     if (row.error() != null) {
       throw new MalformedRecordException(row.error());
     }
-    String[] cells = row.cells();
-    if (row.countUsedCells() > header.cells().size() || cells.length > cellLimit) {
+    int usedCount = row.countUsedCells();
+    int cellCount = row.cells().length;
+    if (options.trailingDelimiter
+        && namedCellCount == header.countCells()
+        && usedCount < cellCount) {
+      cellCount--;
+    }
+    String advice = null;
+    if (usedCount > header.countCells()) {
+      advice = "quote values that contain the delimiter";
+    } else if (cellCount > header.countCells() && !requiresLastCell) {
+      advice =
+          "quote values that contain the delimiter, or set withTrailingDelimiter() if each row ends in one";
+    } else if (cellCount < header.countCells() && !options.shortRows) {
+      advice = "write each empty cell, or set withShortRows() if rows omit only their last cells";
+    } else if (usedCount > namedCellCount && lacksColumn) {
       throw new MalformedRecordException(
-          "the row has cellCount=%d and the header has %d: quote values that contain the delimiter, or end the header in a delimiter if all rows do"
-              .formatted(cells.length, header.cells().size()));
+          "the row has a value in an unnamed column, and the header lacks columns=%s: name that column, or set withOptionalColumns"
+              .formatted(header.listAbsentNames(options.optionalColumns)));
     }
+    if (advice != null) {
+      throw new MalformedRecordException(
+          "the row has cellCount=%d and the header has %d: %s"
+              .formatted(cellCount, header.countCells(), advice));
+    }
+    for (Field field : fields) {
+      cellParser.checkEscaping(row.getCell(field.cellIndex), field.column);
+    }
+  }
+
+  private byte[] convertToJson(CsvRows.Row row, DecimalSeparator rowSeparator)
+      throws MalformedRecordException {
     var json = new StringBuilder(256);
-    for (int index = 0; index < fieldPrefixes.size(); index++) {
-      CsvColumn column = header.columns().get(index);
-      int cellIndex = header.cellIndexes().get(index);
-      if (cellIndex >= cells.length && !column.nullable()) {
-        throw new MalformedRecordException("the row ends before column=" + column.name());
+    for (Field field : fields) {
+      if (field.cellIndex >= row.cells().length && !field.column.nullable()) {
+        throw new MalformedRecordException("the row ends before column=" + field.column.name());
       }
-      String cell = cellIndex >= 0 && cellIndex < cells.length ? cells[cellIndex] : "";
-      json.append(index == 0 ? '{' : ',')
-          .append(fieldPrefixes.get(index))
-          .append(cellParser.convertToJson(cell, column));
+      json.append(json.isEmpty() ? '{' : ',')
+          .append(field.jsonPrefix)
+          .append(
+              cellParser.convertToJson(row.getCell(field.cellIndex), field.column, rowSeparator));
     }
-    byte[] bytes = json.append('}').toString().getBytes(StandardCharsets.ISO_8859_1);
-    return jsonDecoder.decodeValue(bytes, 0, bytes.length);
+    return json.append('}').toString().getBytes(StandardCharsets.ISO_8859_1);
+  }
+
+  private boolean hasNumberCell(CsvRows.Row row) {
+    return fields.stream()
+        .filter(field -> field.column.isNumber() || field.column.acceptsTimes())
+        .anyMatch(field -> !row.getCell(field.cellIndex).isBlank());
+  }
+
+  /** A file of one column has no delimiter that suggests a locale. */
+  private DecimalSeparator findInitialSeparator() {
+    if (options.decimalSeparator != null) {
+      return options.decimalSeparator;
+    }
+    return header.delimiter() == ',' && header.countCells() > 1
+        ? DecimalSeparator.EXPECTED_POINT
+        : DecimalSeparator.UNKNOWN;
+  }
+
+  private Field createField(int columnIndex) {
+    CsvColumn column = header.columns().get(columnIndex);
+    return new Field(
+        column,
+        header.cellIndexes().get(columnIndex),
+        CellParser.quoteJson(CsvRows.encodeCell(column.name())) + ":");
   }
 }

@@ -44,6 +44,15 @@ final class CsvRows {
       }
       return count;
     }
+
+    boolean isBlank() {
+      return error == null && countUsedCells() == 0;
+    }
+
+    /** Returns "" beyond the last cell. */
+    String getCell(int index) {
+      return index < cells.length ? cells[index] : "";
+    }
   }
 
   /** Reports how far the parser has read. */
@@ -72,13 +81,15 @@ final class CsvRows {
   private int length;
   private long rescannedLength;
 
-  private CsvRows(Block block) {
+  private CsvRows(Block block, int start) {
     this.block = block;
-    text = new String(block.array(), 0, block.length(), StandardCharsets.ISO_8859_1).toCharArray();
+    length = start;
+    text = block.getText(0, block.length()).toCharArray();
   }
 
-  /** Splits the start of {@code block} into at most {@code maxRowCount} rows. */
-  static CsvRows splitBlock(Block block, char delimiter, int maxRowCount) throws IOException {
+  /** Splits {@code block} from {@code start} into at most {@code maxRowCount} rows. */
+  static CsvRows splitBlock(Block block, int start, char delimiter, int maxRowCount)
+      throws IOException {
     CSVFormat format =
         CSVFormat.DEFAULT
             .builder()
@@ -86,7 +97,7 @@ final class CsvRows {
             .setIgnoreEmptyLines(false)
             .setIgnoreSurroundingSpaces(true)
             .get();
-    var split = new CsvRows(block);
+    var split = new CsvRows(block, start);
     for (boolean resuming = true; resuming; ) {
       resuming = split.parseUntilError(format, maxRowCount);
     }
@@ -145,13 +156,7 @@ final class CsvRows {
 
   /** Adds the row that consists of the next {@code lineCount} lines. */
   private void addRow(long lineCount, String[] cells, @Nullable String error) {
-    int end = length;
-    for (long remaining = lineCount; remaining > 0 && end < text.length; end++) {
-      if (text[end] == '\n'
-          || (text[end] == '\r' && (end + 1 == text.length || text[end + 1] != '\n'))) {
-        remaining--;
-      }
-    }
+    int end = block.findLineStart(length, lineCount);
     rows.add(new Row(length, end, cells, error));
     length = end;
   }

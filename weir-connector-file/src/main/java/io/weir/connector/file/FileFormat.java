@@ -21,10 +21,10 @@ public abstract sealed class FileFormat<T extends Record> permits CsvFormat, Jso
 
   /**
    * Returns the CSV format with a header row and a column for each component of {@code type}.
-   * Components may be boolean, int, long, double, their boxes, String and enums.
+   * Components may be boolean, int, long, double, their boxes, String, Instant and enums.
    */
   public static <T extends Record> CsvFormat<T> ofCsv(Class<T> type) {
-    return new CsvFormat<>(type, CellParser.DEFAULT, true);
+    return new CsvFormat<>(type, _ -> {});
   }
 
   abstract String getExtension();

@@ -1,26 +1,21 @@
 package io.weir.connector.file;
 
 import static io.weir.connector.file.BlockReader.BLOCK_BYTES;
-import static java.util.Objects.requireNonNull;
 
 import io.weir.api.connector.InvalidPositionException;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceRecord;
 import io.weir.api.io.Decoder;
 import io.weir.api.io.MalformedRecordException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one file, a block at a time. Offsets are byte offsets. */
 final class FilePartition<T extends Record> implements Decoder<T> {
   final TextFile file;
-
-  /** If true, no later row affects how a row is decoded. */
-  boolean samplesOnlyPrefix;
-
   private final FileFormat<T> format;
   private final ContentValidator validator;
   private final BlockReader blockReader;
@@ -29,11 +24,16 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   private final ArrayDeque<BlockParser.Row<T>> rows = new ArrayDeque<>();
   private @Nullable BlockParser<T> parser;
 
-  /** True if rows can still be appended to the block from which the parser infers the layout. */
-  private boolean headIncomplete;
+  /** The parser's state after the emitted rows, or "" if it has none or that is not derived yet. */
+  private String parserState;
+
+  /** While it is below {@link #nextBlockOffset}, the state is being derived from the read rows. */
+  private long scanOffset = Long.MAX_VALUE;
+
+  /** Why a followed file has no header so far, or "". */
+  private String missingHeader = "";
 
   private long headerEndOffset;
-  private long sampleEndOffset;
   private long blockOffset;
   private long nextBlockOffset;
   private long sizeBytes = -1;
@@ -49,6 +49,9 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     this.format = format;
     this.startOffset = startOffset;
     validator = ContentValidator.restoreIdentity(partition, file, logIdentity);
+    // The validator's 4 fields come first. Releases up to 0.3.0 stored no state.
+    String[] fields = logIdentity.split(" ", -1);
+    parserState = fields.length > 4 ? fields[4] : "";
     blockReader = new BlockReader(file);
     record.partition = partition;
     nextBlockOffset = Math.max(0, startOffset);
@@ -81,7 +84,7 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   }
 
   String getStallCause() {
-    return blockReader.describeWait(getIndex());
+    return missingHeader.isEmpty() ? blockReader.describeWait(getIndex()) : missingHeader;
   }
 
   void checkHeader() throws IOException {
@@ -110,7 +113,7 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     if (hasRows()) {
       validator.extendTo(record.nextOffset + 1, record.array, blockOffset);
     }
-    return validator.formatIdentity();
+    return (validator.formatIdentity() + " " + parserState).strip();
   }
 
   String getFinishedIdentity() {
@@ -126,8 +129,15 @@ final class FilePartition<T extends Record> implements Decoder<T> {
         return true;
       }
       if (parser == null) {
-        openParser();
+        awaitHeader();
       }
+      if (parser != null && scanOffset < nextBlockOffset) {
+        scanOffset = blockReader.scanRows(parser, scanOffset, nextBlockOffset);
+        if (scanOffset < nextBlockOffset) {
+          return true;
+        }
+      }
+      scanOffset = Long.MAX_VALUE;
       long checkedSizeBytes = sizeBytes;
       boolean progressed = parser == null ? finished : readBlock(parser);
       incompleteSizeBytes = progressed ? -1 : checkedSizeBytes;
@@ -149,11 +159,15 @@ final class FilePartition<T extends Record> implements Decoder<T> {
       record.valueOffset = row.start();
       record.valueLength = row.end() - row.start();
       accepting = output.emitRecord(record, this);
+      parserState = row.state();
     }
     if (rows.isEmpty()) {
       if (record.array.length > 0) {
         validator.extendTo(nextBlockOffset, record.array, blockOffset);
         record.array = new byte[0];
+      }
+      if (parser != null && scanOffset >= nextBlockOffset) {
+        parserState = parser.getState();
       }
       output.advanceOffset(record.partition, nextBlockOffset);
       if (finished) {
@@ -165,16 +179,17 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   @Override
   public T decodeValue(byte[] array, int offset, int length) throws MalformedRecordException {
     try {
-      if (record.offset < headerEndOffset) {
-        throw new MalformedRecordException(
-            "the row is above the header, so its columns are unknown");
-      }
       return rows.getFirst().decoder().decodeValue(array, offset, length);
     } catch (MalformedRecordException exception) {
-      throw new MalformedRecordException(
-          "file=%s line=%d: %s"
-              .formatted(file.path, file.findLineNumber(record.offset), exception.getMessage()));
+      throw new MalformedRecordException(addLine(exception));
+    } catch (AmbiguousRowException exception) {
+      throw new AmbiguousRowException(addLine(exception));
     }
+  }
+
+  private String addLine(Exception exception) {
+    return "file=%s line=%d: %s"
+        .formatted(file.path, file.findLineNumber(record.offset), exception.getMessage());
   }
 
   private boolean readBlock(BlockParser<T> opened) throws IOException {
@@ -187,16 +202,7 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     if (!validateTo(blockOffset)) {
       return true;
     }
-    boolean headGrew = headIncomplete && block.length() > 0;
-    if (headGrew) {
-      openParser();
-    }
-    Block parsed =
-        blockReader.parseRows(headGrew ? requireNonNull(parser) : opened, block, blockOffset, rows);
-    if (samplesOnlyPrefix && !rows.isEmpty() && blockOffset < sampleEndOffset) {
-      replaceSampleDecoders(parsed);
-    }
-    // The new parser may have moved nextBlockOffset past an LF that completes the header's CR.
+    Block parsed = blockReader.parseRows(opened, block, blockOffset, rows);
     nextBlockOffset = blockOffset + parsed.length();
     finished = parsed.last();
     if (finished || parsed.length() > 0) {
@@ -206,25 +212,16 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     return blockReader.isSearching();
   }
 
-  /** Gives each sampled row the decoder that it would have if the file ended after it. */
-  private void replaceSampleDecoders(Block block) throws IOException {
-    int textStart = file.findTextStart();
-    byte[] head = file.readBytes(textStart, (int) (sampleEndOffset - textStart));
-    for (int count = rows.size(); count > 0; count--) {
-      BlockParser.Row<T> row = rows.removeFirst();
-      var reparsed = new ArrayDeque<BlockParser.Row<T>>(1);
-      long endOffset = blockOffset + row.end() + 1;
-      if (blockOffset + row.start() >= headerEndOffset && endOffset <= sampleEndOffset) {
-        int end = (int) (endOffset - textStart);
-        byte[] line = Arrays.copyOfRange(head, (int) (blockOffset + row.start() - textStart), end);
-        format
-            .createParser(new Block(head, end, true))
-            .parseBlock(new Block(line, line.length, false), reparsed);
+  /** A writer may have appended only the title so far. */
+  private void awaitHeader() throws IOException {
+    try {
+      missingHeader = "";
+      openParser();
+    } catch (EOFException exception) {
+      if (!file.following || sizeBytes >= BLOCK_BYTES || startOffset > file.findTextStart()) {
+        throw exception;
       }
-      rows.addLast(
-          reparsed.isEmpty()
-              ? row
-              : new BlockParser.Row<>(row.start(), row.end(), reparsed.getFirst().decoder()));
+      missingHeader = "file=" + file.path + " is not read yet: " + exception.getMessage();
     }
   }
 
@@ -246,11 +243,13 @@ final class FilePartition<T extends Record> implements Decoder<T> {
       return;
     }
     parser = format.createParser(head);
-    headIncomplete = file.following && head.array().length < BLOCK_BYTES;
     headerEndOffset = (long) textStart + parser.getHeaderLength();
-    sampleEndOffset = (long) textStart + parser.getSampleLength();
-    nextBlockOffset =
-        Math.max(nextBlockOffset, parser.hasRecordsAboveHeader() ? textStart : headerEndOffset);
+    nextBlockOffset = Math.max(nextBlockOffset, headerEndOffset);
+    if (!parserState.isEmpty()) {
+      parser.restoreState(parserState);
+    } else if (!parser.getState().isEmpty()) {
+      scanOffset = headerEndOffset;
+    }
   }
 
   private IOException addFileName(IOException exception) {

@@ -29,7 +29,6 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   private static final long REQUESTED_LISTING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final FileSource<T> source;
-  private boolean repeatable;
   private final Runnable wakeUp;
   private final ArrayDeque<FilePartition<T>> partitions = new ArrayDeque<>();
   private final Map<Integer, FilePartition<T>> partitionsByIndex = new HashMap<>();
@@ -174,15 +173,9 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   @Override
   public void close() {}
 
-  @Override
-  public void requireRepeatableDecoding() {
-    repeatable = true;
-  }
-
   private FilePartition<T> openPartition(int index, long startOffset, String logIdentity) {
     var file = new TextFile(getFile(index), source.following);
     var partition = new FilePartition<>(index, file, source.format, startOffset, logIdentity);
-    partition.samplesOnlyPrefix = repeatable && source.following;
     partitions.add(partition);
     partitionsByIndex.put(index, partition);
     return partition;

@@ -59,7 +59,7 @@ final class JsonLinesFormat<T extends Record> extends FileFormat<T> implements B
         while (end < block.length() && !TextFile.isLineBreak(array[end])) {
           end++;
         }
-        rows.add(new Row<>(start, end, decoder));
+        rows.add(new Row<>(start, end, decoder, ""));
         start = end;
       }
     }

@@ -16,7 +16,7 @@ final class ReadPrefix {
     static final Fingerprint EMPTY = new Fingerprint(0, 0, 0);
 
     static Fingerprint parseText(String text) {
-      long[] fields = Arrays.stream(text.split(" ", -1)).mapToLong(Long::parseLong).toArray();
+      long[] fields = Arrays.stream(text.split(" ", -1), 0, 3).mapToLong(Long::parseLong).toArray();
       return new Fingerprint(fields[0], fields[1], fields[2]);
     }
 

@@ -22,9 +22,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Converts text to epoch milliseconds. It refuses the times that {@code java.time} would adjust.
- */
+/** Converts text to an instant. It refuses the times that {@code java.time} would adjust. */
 record TimeParser(DateTimeFormatter formatter) {
   static final TimeParser ISO =
       new TimeParser(
@@ -44,28 +42,17 @@ record TimeParser(DateTimeFormatter formatter) {
   private static final List<DateTimeFormatter> ZONE_NAME_FORMATS =
       List.of(DateTimeFormatter.ofPattern("z"), DateTimeFormatter.ofPattern("zzzz"));
 
-  /** Returns true if a time can consist of digits, as with {@code yyyyMMdd}. */
-  boolean isNumeric() {
-    try {
-      // What follows the leading digits may be optional.
-      String sample = formatter.format(LocalDate.EPOCH.atStartOfDay(ZoneOffset.UTC));
-      return formatter.parse(sample.split("[^0-9]", 2)[0]).isSupported(ChronoField.EPOCH_DAY);
-    } catch (DateTimeException _) {
-      return false;
-    }
-  }
-
   /** Returns null if {@code text} does not have the format. */
-  @Nullable Long parseTime(String text) throws MalformedRecordException {
+  @Nullable Instant parseTime(String text) throws MalformedRecordException {
     try {
       TemporalAccessor fields = formatter.parse(text);
       if (!fields.isSupported(ChronoField.EPOCH_DAY)) {
         // ISO_INSTANT yields no date and no time of day.
-        return Instant.from(fields).toEpochMilli();
+        return Instant.from(fields);
       }
       LocalDateTime time = resolveDate(text, fields).atTime(resolveTimeOfDay(fields));
-      return time.toInstant(resolveOffset(text, fields, time)).toEpochMilli();
-    } catch (DateTimeException | ArithmeticException _) {
+      return time.toInstant(resolveOffset(text, fields, time));
+    } catch (DateTimeException _) {
       return null;
     }
   }

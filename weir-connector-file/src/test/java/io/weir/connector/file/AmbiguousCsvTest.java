@@ -1,12 +1,10 @@
 package io.weir.connector.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.connector.SourceReader;
 import io.weir.codec.json.JsonName;
-import io.weir.testing.ExpectedFailure;
 import io.weir.testing.connector.RecordingOutput;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -49,28 +47,23 @@ class AmbiguousCsvTest {
 
   record Device(String meter, @Nullable String note) {}
 
+  private static final String FURTHER_HEADER = "may be a header with another layout";
+  private static final CsvFormat<Order> ORDERS = FileFormat.ofCsv(Order.class);
+  private static final CsvFormat<Word> WORDS = FileFormat.ofCsv(Word.class);
+  private static final CsvFormat<Device> DEVICES =
+      FileFormat.ofCsv(Device.class).withOptionalColumns("note");
+
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "Oslo,1.5,\nOslo,2.5,paid\nTurku,1,234.50,\n",
-        "Turku,1,234.50,\nOslo,1.5,\nOslo,2.5,paid\n",
-        "Oslo,1.5,,\nTurku,1,234.50,,\nOslo,2.5,paid,\n",
-        "Oslo,1.5\nTurku,1,234.50,\nOslo,2.5,paid"
-      })
-  void rejectsARowWithMoreCellsThanTheOthers(String rows) throws IOException {
-    RecordingOutput<Order> output = readText("shop,amount,note\n" + rows, Order.class);
+  @ValueSource(strings = {"Turku,1,234.50,", "Turku,1,234.50,,", "Turku,1,234.50,paid", "Turku,1"})
+  void rejectsARowWithAnotherCellCount(String row) throws IOException {
+    RecordingOutput<Order> output =
+        readText("shop,amount,note\n" + row + "\nOslo,1.5,\nOslo,2.5,paid", Order.class);
 
     assertThat(output.listValues())
         .containsExactly(new Order("Oslo", 1.5, null), new Order("Oslo", 2.5, "paid"));
-    assertThat(output.errors).singleElement().asString().contains("the header has 3");
-  }
-
-  /** The reader of a followed file may see this row before the later ones that would expose it. */
-  @Test
-  void rejectsAnOnlyRowWithMoreCellsThanTheHeader() throws IOException {
-    assertThat(readText("shop,amount,note\nTurku,1,234.50,\n", Order.class).listValues()).isEmpty();
+    assertThat(output.errors).singleElement().asString().contains("line=2", "the header has 3");
   }
 
   @ParameterizedTest
@@ -87,96 +80,92 @@ class AmbiguousCsvTest {
     assertThat(output.errors).isNotEmpty().allMatch(error -> error.contains("the header has 3"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"name,Smith,John,", "name,Smith, John,", "a,b,c,", "a, b, c, "})
+  void namesTheDeclarationForRowsThatEndInADelimiter(String row) throws IOException {
+    String text = "field,value,note\n" + (row + "\n").repeat(3);
+    assertThat(readText(text, Change.class).errors)
+        .hasSize(3)
+        .allMatch(error -> error.contains("withTrailingDelimiter()"));
+
+    assertThat(readText(text, FileFormat.ofCsv(Change.class).withTrailingDelimiter()).entries)
+        .hasSize(3);
+    assertThat(readText(text.replace("note", "note,"), Change.class).entries).hasSize(3);
+  }
+
   @Test
-  void readsRowsThatEndInADelimiter() throws IOException {
-    assertThat(readText("shop,amount,note\nOslo,1.5,paid,\n", Order.class).listValues())
-        .containsExactly(new Order("Oslo", 1.5, "paid"));
-    assertThat(readText("shop,amount,note\nOslo,1,,\n", Order.class).listValues())
-        .containsExactly(new Order("Oslo", 1, null));
-    assertThat(readText("shop,amount,note,\nOslo,1,2,\n", Order.class).listValues())
-        .containsExactly(new Order("Oslo", 1, "2"));
-    assertThat(readText("field,value,note\na,b,c,\nd,e,f,\n", Change.class).listValues())
-        .containsExactly(new Change("a", "b", "c"), new Change("d", "e", "f"));
+  void ignoresEmptyCellsAfterALastColumnThatCannotBeEmpty() throws IOException {
+    assertThat(readText("shop,total\nOslo,1,,\nTurku,1,234.5,\n", ShopTotal.class).listValues())
+        .containsExactly(new ShopTotal("Oslo", 1));
+  }
+
+  @Test
+  void readsShortRowsIfTheyAreDeclared() throws IOException {
+    String text = "shop,amount,note\nOslo,1\nTurku\n";
+    assertThat(readText(text, Order.class).errors)
+        .hasSize(2)
+        .allMatch(error -> error.contains("withShortRows()"));
+
+    RecordingOutput<Order> output = readText(text, ORDERS.withShortRows());
+    assertThat(output.listValues()).containsExactly(new Order("Oslo", 1, null));
+    assertThat(output.errors).singleElement().asString().contains("ends before column=amount");
+  }
+
+  @Test
+  void readsARowThatNamesTheColumnsAndHasANumber() throws IOException {
+    assertThat(
+            readText("shop,amount,note\nnote,7,shop\nTurku,1,a;shop\n", Order.class).listValues())
+        .containsExactly(new Order("note", 7, "shop"), new Order("Turku", 1, "a;shop"));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"7", "-1.5", "2027-01-04T09:00:05Z"})
-  void readsARowThatNamesTheColumnsAndHasANumber(String number) throws IOException {
-    String text = "id,field,value\n%1$s,value,field\n%1$s,field,value\n".formatted(number);
+  @ValueSource(strings = {"label,field,value", "7,value,x", "a,b,c;field", "Note,,"})
+  void stopsAtARowOfTextThatNamesAColumnUnlessASingleHeaderIsDeclared(String row)
+      throws IOException {
+    String text = "field,value,note\n" + row + "\n";
+    assertThatThrownBy(() -> readText(text, Change.class))
+        .hasMessageContainingAll("line=2", "withSingleHeader()", "skip-record");
 
-    assertThat(readText(text, Change.class).listValues())
-        .containsExactly(new Change("value", "field", null), new Change("field", "value", null));
+    assertThat(readText(text, FileFormat.ofCsv(Change.class).withSingleHeader()).entries)
+        .hasSize(1);
   }
 
   @Test
   void failsAtAFurtherHeaderOfAFileWithNumericColumnNames() {
-    assertThatThrownBy(() -> readText("2026,field,value\n2027,value,field\n", Change.class))
-        .hasMessageContaining("a further header");
+    record Year(String shop, @JsonName("2026") double total) {}
+
+    assertThatThrownBy(() -> readText("shop,2026\nOslo,1\nshop,2027\n", Year.class))
+        .hasMessageContainingAll("line=3", FURTHER_HEADER);
   }
 
   @Test
-  @ExpectedFailure("csv-row-naming-columns-stops-job")
-  void readsARowOfTextThatNamesTheColumns() {
-    assertThatCode(() -> readText("field,value,note\nlabel,field,value\n", Change.class))
-        .doesNotThrowAnyException();
-  }
-
-  @Test
-  void followsAFileWhoseFirstRowOfTextEndsInADelimiter() throws IOException {
-    assertThat(followFirstRow("a,b,c,")).containsExactly(new Change("a", "b", "c"));
-  }
-
-  @Test
-  void rejectsAFollowedFirstRowWithAnUnquotedDelimiterInText() throws IOException {
-    assertThat(followFirstRow("name,Smith, John,")).isEmpty();
-  }
-
-  @Test
-  void rejectsRowsWithAnUnquotedDelimiterBeforeASpace() throws IOException {
-    RecordingOutput<Change> output =
-        readText("field,value,note\nname,Smith, John,\nname,Doe, Jane,\n", Change.class);
-
-    assertThat(output.listValues()).isEmpty();
-    assertThat(output.errors).hasSize(2);
-  }
-
-  @Test
-  @ExpectedFailure("csv-valid-rows-rejected")
-  void readsRowsWithOnePaddedValueThatEndInADelimiter() throws IOException {
-    String text = "amount,shop,note\n15,Oslo, paid,\n25,Turku, open,\n";
-
-    assertThat(readText(text, Order.class).listValues())
-        .containsExactly(new Order("Oslo", 15, "paid"), new Order("Turku", 25, "open"));
-  }
-
-  @Test
-  void followsAFirstRowWithUniformOrQuotedSpaces() throws IOException {
-    assertThat(followFirstRow("a, b, c,")).containsExactly(new Change("a", "b", "c"));
-    assertThat(followFirstRow("a,\"b, d\",c, ")).containsExactly(new Change("a", "b, d", "c"));
-  }
-
-  @Test
-  @ExpectedFailure("csv-extra-cell-accepted")
-  void rejectsAFollowedFirstRowWithAnUnquotedDelimiterWithoutASpace() throws IOException {
-    assertThat(followFirstRow("name,Smith,John,")).isEmpty();
-  }
-
-  @Test
-  void followsAFileWhoseRowsAllEndInADelimiter() throws IOException {
-    Path file = Files.writeString(directory.resolve("input"), "shop,amount,note\n");
-    SourceReader<Order> reader =
-        FileSource.followFiles(file, FileFormat.ofCsv(Order.class))
-            .createReader(TestFiles.CONTEXT, () -> {});
-    reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
-    var output = new RecordingOutput<Order>();
-    for (String row : List.of("", "Oslo,1.5,paid,\n", "Turku,1,234.50,,\n", "Oslo,2.5,,\n")) {
-      Files.writeString(file, row, StandardOpenOption.APPEND);
-      reader.pollRecords(output);
-    }
+  void checksTheCellCountBeforeADeclaredTrailingDelimiter() throws IOException {
+    String text = "shop,amount,note\nOslo,1.5,paid,\nTurku,1,234.50,,\nRiga,3,\nOslo,2.5,,\n";
+    RecordingOutput<Order> output = readText(text, ORDERS.withTrailingDelimiter());
 
     assertThat(output.listValues())
         .containsExactly(new Order("Oslo", 1.5, "paid"), new Order("Oslo", 2.5, null));
-    assertThat(output.errors).hasSize(1);
+    assertThat(output.errors).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"shop,amount,notes\nOslo,1,x\n", ",shop,amount\nx,Oslo,1\n"})
+  void refusesAnAbsentColumnBesideAnUnmatchedOne(String text) throws IOException {
+    assertThatThrownBy(() -> readText(text, Order.class))
+        .hasMessageContaining("withOptionalColumns(\"note\")");
+
+    assertThat(readText(text, ORDERS.withOptionalColumns("Note")).listValues())
+        .containsExactly(new Order("Oslo", 1, null));
+    assertThatThrownBy(() -> ORDERS.withOptionalColumns("shop"))
+        .hasMessageContaining("@Nullable columns [note]");
+  }
+
+  @Test
+  void rejectsAValueAfterTheLastNameIfAColumnIsAbsent() throws IOException {
+    RecordingOutput<Order> output = readText("shop,amount,\nOslo,1,\nTurku,2,paid\n", Order.class);
+
+    assertThat(output.listValues()).containsExactly(new Order("Oslo", 1, null));
+    assertThat(output.errors).singleElement().asString().contains("withOptionalColumns");
   }
 
   /** Three writes divide the file at each pair of offsets. */
@@ -218,7 +207,8 @@ class AmbiguousCsvTest {
     assertThat(words.listValues()).containsExactly(new Word("a"));
     assertThat(words.errors).hasSize(2).allMatch(error -> error.contains("equals the header"));
 
-    assertThat(readText("Word\nword\n", Word.class).listValues()).containsExactly(new Word("word"));
+    assertThat(readText("Word\nword\n", WORDS.withSingleHeader()).listValues())
+        .containsExactly(new Word("word"));
     assertThat(readText("shop,amount\na,1\n\ufeffshop,amount\n", Order.class).errors).isEmpty();
   }
 
@@ -226,9 +216,9 @@ class AmbiguousCsvTest {
   @ValueSource(strings = {"ZÄHLER,FEEDER_ID", "Za\u0308hler,Feeder ID", "\ufeffZähler:,FeederId"})
   void rejectsARepeatedHeaderInAnotherSpelling(String header) throws IOException {
     RecordingOutput<Assignment> output =
-        readText("zähler,feeder_id\n" + header + "\nzähler,north\n", Assignment.class);
+        readText("zähler,feeder_id\n" + header + "\nM1,north\n", Assignment.class);
 
-    assertThat(output.listValues()).containsExactly(new Assignment("zähler", "north"));
+    assertThat(output.listValues()).containsExactly(new Assignment("M1", "north"));
     assertThat(output.errors).singleElement().asString().contains("header of a concatenated file");
   }
 
@@ -240,16 +230,10 @@ class AmbiguousCsvTest {
         "#;Meter\n1;M1\n",
         "|meter|\n|M1|\n",
         "meter,\t\tother\nM1,\t\t1\n",
-        "meter|\tother\nM1|\t1\n",
-        "Meter;;\n;;\nother;meter;note\n1;M1;\n",
-        "Meter\n\nnote;meter\n;M1\n",
-        "Meter\nmeter,value\nM1,5\n",
-        "Meter\nmeter;Time, UTC\nM1;5\n",
-        ";Meter;\nNo;Meter;Value\n1;M1;5\n",
-        "Meter;;\nMeter;2026;2027\nM1;5;6\n"
+        "meter|\tother\nM1|\t1\n"
       })
   void findsTheDelimiterOfAHeaderWithOneRequiredColumn(String text) throws IOException {
-    RecordingOutput<Device> output = readText(text, Device.class);
+    RecordingOutput<Device> output = readText(text, DEVICES);
 
     assertThat(output.listValues()).containsExactly(new Device("M1", null));
     assertThat(output.errors).isEmpty();
@@ -261,65 +245,61 @@ class AmbiguousCsvTest {
         "meter,note\nM1,a\nmeter;note\nM2;b\n",
         "meter,note\nM1,a\n\"meter\";\"note\"\nM2;b\n",
         "Meter\nM1\nmeter\tnote\nM2\tb\n",
+        "meter,note\nM1,a\nTime, UTC;meter;note\n5;M2;b\n",
         "meter,note\nM1,a\nmeter;note;Time, UTC\nM2;b;5\n"
       })
   void failsAtAFurtherHeaderWithAnotherDelimiter(String text) {
     assertThatThrownBy(() -> readText(text, Device.class))
-        .hasMessageContainingAll("line=3", "a further header");
+        .hasMessageContainingAll("line=3", FURTHER_HEADER);
   }
 
   @Test
   void failsAtAFurtherHeaderWhoseRowsWouldBeSplitAtADecimalComma() {
     assertThatThrownBy(
             () -> readText("shop,total\nLondon,3.50\nshop;total\nBerlin;12,50\n", ShopTotal.class))
-        .hasMessageContainingAll("line=3", "a further header");
-  }
-
-  @Test
-  void skipsATitleThatNamesTheOnlyMatchedColumn() throws IOException {
-    assertThat(readText("Meter;;\nNo;Meter;Value\n1;M1;5\n", Device.class).listValues())
-        .containsExactly(new Device("M1", null));
+        .hasMessageContainingAll("line=3", FURTHER_HEADER);
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "meter\nGas|Meter|2021\nGas|Valve|2021\n",
-        "Meter\nmeter;value\nM1;5\n",
-        ",meter\na,meter\nb,x\n"
+        "Meter;;\nother;meter;note\n1;M1;\n",
+        "Meter\nnote;meter\n;M1\n",
+        "Meter\nmeter,value\nM1,5\n",
+        "Meter\nmeter;Time, UTC\nM1;5\n",
+        "Meter;;\nNo;Meter;Value\n1;M1;5\n"
       })
-  void refusesASecondRowThatCanBeTheHeaderOrARecord(String text) {
-    assertThatThrownBy(() -> readText(text, Device.class))
-        .hasMessageContaining("can be the header or the first record");
+  void stopsBelowATitleThatNamesTheOnlyRequiredColumn(String text) throws IOException {
+    assertThatThrownBy(() -> readText(text, DEVICES))
+        .hasMessageContainingAll("line=2", "withTitleRowCount");
+
+    RecordingOutput<Device> output = readText(text, DEVICES.withTitleRowCount(1));
+    assertThat(output.listValues()).containsExactly(new Device("M1", null));
+    assertThat(output.errors).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {";Meter;\nNo;Meter;Value\n1;M1;5\n", "Meter;;\nMeter;2026;2027\nM1;5;6\n"})
+  void rejectsAHeaderBelowATitleWithItsLayout(String text) throws IOException {
+    RecordingOutput<Device> output = readText(text, DEVICES);
+
+    assertThat(output.listValues()).containsExactly(new Device("M1", null));
+    assertThat(output.errors).singleElement().asString().contains("line=2", "withTitleRowCount");
   }
 
   @Test
   void readsASecondRowThatHasOneReading() throws IOException {
     assertThat(readText("word\n\"a|Word\"\nb|c\n", Word.class).listValues())
         .containsExactly(new Word("a|Word"), new Word("b|c"));
-    assertThat(readText("index,word\na,word\nb,x\n", Word.class).listValues())
+    assertThat(readText("index,word\na,word\nb,x\n", WORDS.withSingleHeader()).listValues())
         .containsExactly(new Word("word"), new Word("x"));
-    assertThat(readText("ID\nid;value\n1;5\n", Imported.class).listValues())
-        .containsExactly(new Imported(1, null));
   }
 
   @Test
-  void readsAnIndexedFirstRowWhoseValueIsTheColumnName() throws IOException {
-    assertThat(readText(",word\n0,word\n1,a\n", Word.class).listValues())
-        .containsExactly(new Word("word"), new Word("a"));
-  }
-
-  @Test
-  @ExpectedFailure("csv-title-selects-wrong-column")
-  void failsAtAFurtherHeaderWhoseFirstNameContainsTheFirstDelimiter() {
-    assertThatThrownBy(() -> readText("meter,note\nTime, UTC;meter;note\n5;M2;b\n", Device.class))
-        .hasMessageContaining("a further header");
-  }
-
-  @Test
-  void readsAValueThatListsTheColumnNames() throws IOException {
-    assertThat(readText("meter,note\n\"meter;note\"\nM1,a;meter;note\n", Device.class).listValues())
-        .containsExactly(new Device("meter;note", null), new Device("M1", "a;meter;note"));
+  void readsAQuotedValueThatListsTheColumnNames() throws IOException {
+    assertThat(readText("meter,note\n\"meter;note\",\n", Device.class).listValues())
+        .containsExactly(new Device("meter;note", null));
   }
 
   @Test
@@ -337,7 +317,7 @@ class AmbiguousCsvTest {
         .hasMessageContainingAll("column=Zählerstand", "save the file as UTF-8");
 
     Files.writeString(file, "shop,amount,Größe\na,1,2\n", StandardCharsets.ISO_8859_1);
-    assertThat(TestFiles.readFiles(file, FileFormat.ofCsv(Order.class)).entries).hasSize(1);
+    assertThat(TestFiles.readFiles(file, ORDERS.withOptionalColumns("note")).entries).hasSize(1);
   }
 
   @Test
@@ -354,8 +334,8 @@ class AmbiguousCsvTest {
         .containsExactly(new Energy(1, null, 2L));
     assertThat(readText("id,A- [kWh],A+ [kWh]\n1,2,3\n", Imported.class).listValues())
         .containsExactly(new Imported(1, 3L));
-    assertThat(readText("id,A- (kWh)\n1,2\n", Imported.class).listValues())
-        .containsExactly(new Imported(1, null));
+    assertThatThrownBy(() -> readText("id,A- (kWh)\n1,2\n", Imported.class))
+        .hasMessageContaining("lacks columns=[A+ (kWh)]");
     assertThatThrownBy(() -> readText("id,A\n1,2\n", Energy.class))
         .hasMessageContaining("fits both A+ and A-");
   }
@@ -389,30 +369,6 @@ class AmbiguousCsvTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\t", "|", ","})
-  void rejectsAnAmbiguousPointInAFileWithDecimalCommas(String delimiter) throws IOException {
-    String text = "shop;amount\na;1.234\nb;\"2,5\"\n".replace(";", delimiter);
-    RecordingOutput<Order> output = readText(text, Order.class);
-    assertThat(output.listValues()).extracting(Order::amount).containsExactly(2.5);
-    assertThat(output.errors).singleElement().asString().contains("is ambiguous");
-
-    assertThat(readText(text.replace("2,5", "1,002.5"), Order.class).listValues())
-        .extracting(Order::amount)
-        .containsExactly(1.234, 1002.5);
-  }
-
-  @Test
-  void rejectsAnIntegerWhosePointMaySeparateThousands() throws IOException {
-    RecordingOutput<Result> output =
-        readText("id,grade\n1.000,A\n2.0,A\n3.000.000,A\n", Result.class);
-    assertThat(output.listValues()).extracting(Result::id).containsExactly(2L, 3_000_000L);
-    assertThat(output.errors).singleElement().asString().contains("withDecimalSeparator");
-
-    CsvFormat<Result> format = FileFormat.ofCsv(Result.class).withDecimalSeparator('.');
-    assertThat(TestFiles.readFiles(directory, format).listValues().getFirst().id()).isOne();
-  }
-
-  @ParameterizedTest
   @ValueSource(
       strings = {
         "note,amount,shop",
@@ -433,29 +389,31 @@ class AmbiguousCsvTest {
             .createReader(TestFiles.CONTEXT, () -> {});
     reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
     var output = new RecordingOutput<Order>();
-    reader.pollRecords(output);
 
-    assertThat(output.listValues()).containsExactly(new Order("Oslo", 1, "paid"));
     assertThatThrownBy(() -> reader.pollRecords(output))
-        .hasMessageContainingAll("line=3", "a further header");
+        .hasMessageContainingAll("line=3", FURTHER_HEADER);
+    assertThat(output.listValues()).containsExactly(new Order("Oslo", 1, "paid"));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"shop", "shop,,paid", "note,1.5.1,shop"})
-  void continuesAfterAMalformedRowThatIsNoOtherHeader(String row) throws IOException {
-    RecordingOutput<Order> output =
-        readText("shop,amount,note\n" + row + "\nOslo,1,\n", Order.class);
+  @ValueSource(
+      strings = {
+        "Total,$1.50",
+        "Total,",
+        "Total,=SUM(B2:B2)",
+        "Total,unknown",
+        "Shop,EUR/kg",
+        ",shop",
+        "shop"
+      })
+  void stopsAtAMalformedRowWithAColumnNameUnlessASingleHeaderIsDeclared(String row)
+      throws IOException {
+    String text = "shop,total\n" + row + "\nOslo,1\n";
+    assertThatThrownBy(() -> readText(text, ShopTotal.class))
+        .hasMessageContainingAll("line=2", "withSingleHeader()");
 
-    assertThat(output.listValues()).containsExactly(new Order("Oslo", 1, null));
-    assertThat(output.errors).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"Total,$1.50", "Total,", "Total,=SUM(B2:B2)", "Shop,n/a"})
-  void rejectsAMalformedRowWithOneOfTwoColumnNames(String row) throws IOException {
     RecordingOutput<ShopTotal> output =
-        readText("shop,total\n" + row + "\nOslo,1\n", ShopTotal.class);
-
+        readText(text, FileFormat.ofCsv(ShopTotal.class).withSingleHeader());
     assertThat(output.listValues()).containsExactly(new ShopTotal("Oslo", 1));
     assertThat(output.errors).hasSize(1);
   }
@@ -472,42 +430,57 @@ class AmbiguousCsvTest {
   void failsAtAFurtherHeaderWithOneOfTwoRequiredColumns(String header) {
     assertThatThrownBy(
             () -> readText("shop,amount,note\nOslo,1,x\n" + header + "\nOslo,99\n", Order.class))
-        .hasMessageContainingAll("line=3", "a further header");
-  }
-
-  @Test
-  @ExpectedFailure("csv-total-row-stops-job")
-  void failsAtAFurtherHeaderWithARespelledNameAndAUnit() {
-    assertThatThrownBy(
-            () -> readText("shop,total\nOslo,1\nShop,EUR/kg\nOslo,99\n", ShopTotal.class))
-        .hasMessageContainingAll("line=3", "a further header");
-  }
-
-  @Test
-  @ExpectedFailure("csv-total-row-stops-job")
-  void failsAtAFurtherHeaderWithAnUnnamedColumn() {
-    assertThatThrownBy(() -> readText("shop,total\nOslo,1\n,shop\n0,99\n", ShopTotal.class))
-        .hasMessageContainingAll("line=3", "a further header");
-  }
-
-  @Test
-  @ExpectedFailure("csv-total-row-stops-job")
-  void rejectsAMalformedRowOfAColumnNameAndAWord() {
-    assertThatCode(() -> rejectsAMalformedRowWithOneOfTwoColumnNames("Total,unknown"))
-        .doesNotThrowAnyException();
-  }
-
-  @Test
-  void rejectsRecordsAboveTheHeader() throws IOException {
-    RecordingOutput<Order> output =
-        readText("aid\nOslo,1,paid\nOslo,2,\nshop,amount,note\nTurku,3,\n", Order.class);
-
-    assertThat(output.listValues()).containsExactly(new Order("Turku", 3, null));
-    assertThat(output.errors).hasSize(3).allMatch(error -> error.contains("above the header"));
+        .hasMessageContainingAll("line=3", FURTHER_HEADER);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Year,2027\n", "Sales,,\nRegion,north,\nYear,2027,\n"})
+  @ValueSource(
+      strings = {
+        "Oslo,1,paid",
+        "Oslo,1",
+        "Oslo,1,,,",
+        "Oslo;1.234;",
+        "Oslo,\"2,5\",'-x",
+        "Year,2027,"
+      })
+  void refusesARecordAboveTheHeaderUnlessItIsADeclaredTitle(String row) throws IOException {
+    String title = "\ufeff\"Sales\nreport\"\r\n" + row + "\r\n\r\nshop,amount,note\r\n";
+    String text = title + "Turku,3,\r\n";
+    assertThatThrownBy(() -> readText(text, Order.class))
+        .hasMessageContainingAll("above the header", "withTitleRowCount(4)");
+
+    assertThat(readText(text, ORDERS.withTitleRowCount(4)).entries)
+        .singleElement()
+        .returns(new Order("Turku", 3, null), RecordingOutput.Entry::value)
+        .returns(
+            (long) title.getBytes(StandardCharsets.UTF_8).length, RecordingOutput.Entry::offset);
+    assertThatThrownBy(() -> readText(text, ORDERS.withTitleRowCount(5)))
+        .hasMessageContaining("no header in the first 100 rows after titleRowCount=5");
+  }
+
+  @Test
+  void refusesRecordsOfOnlyTextAboveTheHeader() {
+    assertThatThrownBy(() -> readText("a,b,\nc,d,\nfield,value,note\ne,f,\n", Change.class))
+        .hasMessageContaining("withTitleRowCount(2)");
+  }
+
+  @Test
+  void namesAFollowedFileWithoutAHeaderInTheStallCause() throws IOException {
+    Path file = Files.writeString(directory.resolve("input"), "Sales\n");
+    FileSource<Order> source = FileSource.followFiles(file, ORDERS);
+    assertThatThrownBy(source::fetchPartitionCount).hasMessageContaining("no header");
+    SourceReader<Order> reader = source.createReader(TestFiles.CONTEXT, () -> {});
+    reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
+    var output = new RecordingOutput<Order>();
+
+    assertThat(reader.pollRecords(output)).isFalse();
+    assertThat(reader.getStallCause()).contains(file.toString(), "columns=[shop, amount]");
+    Files.writeString(file, "x\n".repeat(100), StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> reader.pollRecords(output)).hasMessageContaining("no header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Sales 2027\n", "Sales,,\nRegion,north,\nShop,Oslo\n,,\n"})
   void skipsATitleThatResemblesARecord(String title) throws IOException {
     RecordingOutput<Order> output = readText(title + "shop,amount,note\nTurku,3,\n", Order.class);
 
@@ -517,18 +490,11 @@ class AmbiguousCsvTest {
 
   private <T extends Record> RecordingOutput<T> readText(String text, Class<T> type)
       throws IOException {
-    return TestFiles.readFiles(
-        Files.writeString(directory.resolve("input"), text), FileFormat.ofCsv(type));
+    return readText(text, FileFormat.ofCsv(type));
   }
 
-  private List<Change> followFirstRow(String row) throws IOException {
-    Path file = Files.writeString(directory.resolve("input"), "field,value,note\n" + row + "\n");
-    SourceReader<Change> reader =
-        FileSource.followFiles(file, FileFormat.ofCsv(Change.class))
-            .createReader(TestFiles.CONTEXT, () -> {});
-    reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
-    var output = new RecordingOutput<Change>();
-    reader.pollRecords(output);
-    return output.listValues();
+  private <T extends Record> RecordingOutput<T> readText(String text, CsvFormat<T> format)
+      throws IOException {
+    return TestFiles.readFiles(Files.writeString(directory.resolve("input"), text), format);
   }
 }

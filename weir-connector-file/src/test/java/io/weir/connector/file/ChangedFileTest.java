@@ -182,8 +182,10 @@ final class ChangedFileTest {
     SourceReader<NoteRow> reader = source.createReader(TestFiles.CONTEXT, () -> {});
     reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
     var csvOutput = new RecordingOutput<NoteRow>();
+    csvOutput.accepting = false;
     reader.pollRecords(csvOutput);
     String identity = reader.getLogIdentity(0);
+    csvOutput.accepting = true;
     assertThatThrownBy(() -> reader.pollRecords(csvOutput))
         .hasMessageContainingAll("a file of their own", "accept-log");
     Files.writeString(file, firstPart);

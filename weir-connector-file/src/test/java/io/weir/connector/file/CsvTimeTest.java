@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoField;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -24,6 +26,8 @@ class CsvTimeTest {
   record Event(long time) {}
 
   record DailyTotal(long startDay, long watts) {}
+
+  record Reading(Instant time, long watts) {}
 
   @TempDir Path directory;
 
@@ -69,6 +73,7 @@ class CsvTimeTest {
     "yyyy-MM-dd, 2026-02-30, day that its month does not have",
     "yyyy-MM-dd hh, 2026-02-03 09, no hour of the day",
     "yyyyMMdd, 20261301, is not a time",
+    "dd.MM.yyyy, 46391, is not a time",
   })
   void rejectsAnAmbiguousOrImpossibleTime(String pattern, String text, String expected)
       throws IOException {
@@ -82,12 +87,12 @@ class CsvTimeTest {
   void appliesANumericFormatOnlyToANamedColumn() throws IOException {
     CsvFormat<DailyTotal> format = FileFormat.ofCsv(DailyTotal.class);
     DateTimeFormatter formatter = DateTimeFormatter.BASIC_ISO_DATE;
-    assertThatThrownBy(() -> format.withTimeFormat(formatter))
-        .hasMessageContaining("columns=[start_day, watts]");
     assertThatThrownBy(() -> format.withTimeFormat("day", formatter))
         .hasMessageContaining("columnName=day");
     Path file =
         Files.writeString(directory.resolve("totals"), "start_day,watts\n19700102,20260101\n");
+    assertThatThrownBy(() -> TestFiles.readFiles(file, format.withTimeFormat(formatter)))
+        .hasMessageContainingAll("columns=[start_day, watts]", "withTimeFormat(columnName");
     assertThat(TestFiles.readFiles(file, format.withTimeFormat("startDay", formatter)).listValues())
         .containsExactly(new DailyTotal(86_400_000, 20_260_101));
   }
@@ -96,6 +101,43 @@ class CsvTimeTest {
   void readsAFormatThatYieldsOnlyAnInstant() throws IOException {
     assertThat(readTimes("1970-01-02T00:00:00.250Z", DateTimeFormatter.ISO_INSTANT).listValues())
         .containsExactly(new Event(86_400_250));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2027-01-04, 2027-01-04T00:00:00Z",
+    "2027-01-04 09:00:05.250, 2027-01-04T09:00:05.250Z",
+    "2027/1/4T09:00:05.123456789+01:00, 2027-01-04T08:00:05.123456789Z"
+  })
+  void readsAnInstant(String text, Instant expected) throws IOException {
+    assertThat(readInstants(text, FileFormat.ofCsv(Reading.class)).listValues())
+        .containsExactly(new Reading(expected, 7));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"46391", "46391.375", "1799020800", "1799020800000", "20270104", "01/02/2027"})
+  void rejectsANumberOrAnAmbiguousDateAsAnInstant(String text) throws IOException {
+    assertThat(readInstants(text, FileFormat.ofCsv(Reading.class)).errors)
+        .singleElement()
+        .asString()
+        .contains(text, "withTimeFormat");
+  }
+
+  @Test
+  void readsDeclaredEpochSecondsOnlyFromTheInstantColumn() throws IOException {
+    DateTimeFormatter formatter =
+        new DateTimeFormatterBuilder().appendValue(ChronoField.INSTANT_SECONDS).toFormatter();
+    CsvFormat<Reading> format = FileFormat.ofCsv(Reading.class).withTimeFormat(formatter);
+
+    assertThat(readInstants("1799020800", format).listValues())
+        .containsExactly(new Reading(Instant.parse("2027-01-04T00:00:00Z"), 7));
+  }
+
+  private RecordingOutput<Reading> readInstants(String text, CsvFormat<Reading> format)
+      throws IOException {
+    return TestFiles.readFiles(
+        Files.writeString(directory.resolve("readings"), "time,watts\n" + text + ",7"), format);
   }
 
   private static DateTimeFormatter createBerlinFormatter(String pattern) {

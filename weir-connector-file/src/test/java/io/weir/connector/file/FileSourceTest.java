@@ -117,6 +117,9 @@ class FileSourceTest extends SourceContract {
     var random = new Random(1);
     String alphabet = "\"\n\r,;\\{}:0-.e \u00c3\u00ff\0";
     int errorCount = 0;
+    // A mutation can leave "key" as a cell, which is a column name.
+    FileFormat<Sample> format =
+        csv ? FileFormat.ofCsv(Sample.class).withSingleHeader() : getFormat();
     for (int round = 0; round < 700; round++) {
       createSource(1);
       byte[] bytes = encodeRecords(createSamples(0, 6));
@@ -125,7 +128,7 @@ class FileSourceTest extends SourceContract {
             (byte) alphabet.charAt(random.nextInt(alphabet.length()));
       }
       Files.write(getFile(0), bytes, StandardOpenOption.APPEND);
-      RecordingOutput<Sample> result = TestFiles.readFiles(directory, getFormat());
+      RecordingOutput<Sample> result = TestFiles.readFiles(directory, format);
       assertThat(result.nextOffsets).containsEntry(0, Files.size(getFile(0)));
       assertThat(result.errors).allMatch(error -> error.contains("part-0 line="));
       errorCount += result.errors.size();

@@ -36,7 +36,9 @@ class PlainTimeTest {
           random.nextInt(text.length()), alphabet.charAt(random.nextInt(alphabet.length())));
       text.setLength(text.length() - random.nextInt(6));
       if (PlainTime.parseTime(text.toString()) instanceof Long epochMillis) {
-        assertThat(TimeParser.ISO.parseTime(text.toString())).as("%s", text).isEqualTo(epochMillis);
+        assertThat(TimeParser.ISO.parseTime(text.toString()))
+            .as("%s", text)
+            .isEqualTo(Instant.ofEpochMilli(epochMillis));
         parsedCount++;
       }
     }

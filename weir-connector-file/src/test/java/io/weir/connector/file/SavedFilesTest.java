@@ -41,7 +41,7 @@ class SavedFilesTest {
         HEADER + "Åre,1704164640000,1234.5,not_paid\n",
         "\ufeffShop Name,TIME,Amount,State\r\nÅre,2024-01-02T03:04:00Z,1234.50,NOT_PAID",
         "Orders, \"all\"\n\nshopName;time;amount;state;gift\n;;;;\nÅre;2024-01-02 03:04;1.234,5;Not paid;\n\n",
-        "sep=\t\rstate\tother\tamount\ttime\tshop-name\rnot_paid\t\t1 234,5\t2024/1/2 03:04:00\tÅre\r",
+        "sep=\t\rstate\tother\tamount\ttime\tshop-name\tgift\rnot_paid\t\t1 234,5\t2024/1/2 03:04:00\tÅre\t\r",
         "shop_name , time , amount , state\n \"Åre\" , 2024-01-02T05:04+02:00 , \"1,234.5\" , not_paid,,\n",
         HEADER + "Åre,1704164640000,1.2345E3,not_paid\n" + HEADER,
       })
@@ -63,7 +63,7 @@ class SavedFilesTest {
         "a,1,1,5,paid | cellCount=5 and the header has 4",
         "a,1,,paid | column=amount is empty",
         "a,1,1,open | is not one of [not_paid, paid]",
-        "a,1 | ends before column=amount",
+        "a,1 | cellCount=2 and the header has 4",
         "\"a,1,1,paid | a quote is not closed",
       })
   void namesTheLineAndCauseOfAMalformedRow(String row, String expected) throws IOException {

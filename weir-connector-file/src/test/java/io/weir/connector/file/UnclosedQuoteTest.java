@@ -97,7 +97,7 @@ class UnclosedQuoteTest {
       search.searchStep(new TextFile(Files.write(getFile(), bytes), false), bytes.length);
 
       CsvRows.Row row =
-          CsvRows.splitBlock(new Block(bytes, bytes.length, true), delimiter, 1)
+          CsvRows.splitBlock(new Block(bytes, bytes.length, true), 0, delimiter, 1)
               .getRows()
               .getFirst();
 

@@ -310,6 +310,7 @@ final class TableCheck {
       case "int", "java.lang.Integer" -> List.of("1", "20270104", "123000");
       case "double", "java.lang.Double" -> List.of("1.0");
       case "boolean", "java.lang.Boolean" -> List.of("true");
+      case "java.time.Instant" -> List.of("\"2027-01-04T09:00:05Z\"");
       default -> raw.isRecord() || raw == Map.class ? List.of("{}") : List.of();
     };
   }

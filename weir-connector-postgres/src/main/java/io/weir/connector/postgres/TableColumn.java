@@ -3,6 +3,7 @@ package io.weir.connector.postgres;
 import io.weir.connector.postgres.TableCatalog.Attribute;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 
@@ -103,6 +104,8 @@ record TableColumn(Attribute attribute, Type componentType, boolean key) {
   }
 
   private boolean takesJsonText() {
-    return attribute.outputFunction().matches("jsonb?_out") && !isEnum(componentType);
+    return attribute.outputFunction().matches("jsonb?_out")
+        && !isEnum(componentType)
+        && componentType != Instant.class;
   }
 }

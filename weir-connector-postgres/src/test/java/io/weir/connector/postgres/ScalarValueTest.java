@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.connector.Sink;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Numbers and enum constants for types that PostgreSQL parses otherwise than JSON does. */
+/** Numbers, times and enum constants for types that PostgreSQL parses otherwise than JSON does. */
 class ScalarValueTest extends TableTest {
   record Amount(double value, List<Double> elements) {}
 
@@ -19,6 +20,37 @@ class ScalarValueTest extends TableTest {
   }
 
   record Units(Unit value, List<Unit> elements) {}
+
+  record Times(Instant value, List<Instant> elements) {}
+
+  @ParameterizedTest
+  @CsvSource({
+    "timestamptz, value = '2027-01-04 09:00:05.123456+00' AND elements[1] = value",
+    "timestamp, value = '2027-01-04 09:00:05.123456' AND elements[1] = value",
+    "date, value = '2027-01-04' AND elements[1] = value",
+    "text, value = '2027-01-04T09:00:05.123456Z' AND elements[1] = value",
+    "jsonb, value = to_jsonb('2027-01-04T09:00:05.123456Z'::text) AND elements[1] = value"
+  })
+  void storesAnInstant(String type, String condition) throws Exception {
+    server.executeSql("CREATE TABLE target (value %s, elements %1$s[])".formatted(type));
+    Instant time = Instant.parse("2027-01-04T09:00:05.123456Z");
+    Sink<Times> sink = createAppendSink(Times.class);
+
+    assertThat(sink.fetchPartitionCount()).isOne();
+    publishRecords(sink, new Times(time, List.of(time)));
+
+    assertThat(server.executeSql("SELECT count(*) FROM target WHERE " + condition))
+        .containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bigint", "time", "interval"})
+  void refusesAColumnThatNoInstantFits(String type) throws Exception {
+    server.executeSql("CREATE TABLE target (value %s, elements text[])".formatted(type));
+
+    assertThatThrownBy(createAppendSink(Times.class)::fetchPartitionCount)
+        .hasMessageContaining("cannot take a component of type=java.time.Instant");
+  }
 
   @ParameterizedTest
   @CsvSource({"0.0005, 00:00:00.0005", "-31536000, -8760:00:00", "4.9E-324, 00:00:00"})

@@ -76,14 +76,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     this.deferral = new RecordDeferral(context.scheduler(), context.wakeUp());
     this.parallelism = context.vertex().parallelism();
     Supplier<SourceReader<Object>> readerFactory =
-        () -> {
-          SourceReader<Object> created =
-              read.source().createReader(context.createConnectorContext(), context.wakeUp());
-          if (context.isSharedSource()) {
-            created.requireRepeatableDecoding();
-          }
-          return created;
-        };
+        () -> read.source().createReader(context.createConnectorContext(), context.wakeUp());
     this.shared =
         context.isSharedSource() ? new SharedSource(context, readerFactory, partitions) : null;
     this.reader = shared == null ? readerFactory.get() : shared.reader;

@@ -58,7 +58,7 @@ final class OperationsTest {
         .as("the attempt after refusals, a savepoint and a new leader")
         .isEqualTo(1);
     assertRefusal("job upgrade counter --jar " + evolvedJar, "components [removed]");
-    runWeir("job upgrade counter --allow-dropped-state --jar " + evolvedJar);
+    runWeir("job upgrade counter --allow-dropped-state count:components --jar " + evolvedJar);
     changeWorkers();
     repairFailingJob();
     Path finalSavepoint = directory.resolve("final");
@@ -76,7 +76,7 @@ final class OperationsTest {
     runWeir(
         restore
             + movedSavepoint
-            + " --name copy --allow-dropped-state --allow-repeated-output --param output-topic=repeated-counts");
+            + " --name copy --allow-dropped-state=count:components  --allow-repeated-output --param output-topic=repeated-counts");
     load.close();
     assertThat(load.verifyOutput("counts").values()).containsOnly(1L);
     assertThat(load.verifyOutput("repeated-counts").values())
@@ -112,7 +112,7 @@ final class OperationsTest {
         "cannot restore state/counter of operator count");
     assertRefusal(
         "job upgrade counter --param operator-id=renamed --jar " + evolvedJar,
-        "--allow-dropped-state");
+        "--allow-dropped-state=count");
   }
 
   private void changeWorkers() throws IOException {

@@ -65,10 +65,19 @@ final class ReleaseUpgradeTest {
         acceptCopiedTopic(cluster, "stopped");
       }
       cluster.runWeir("job resume stopped").requireSuccess();
+      String previousCode =
+          " --previous-jar %s --previous-param destination=saved --previous-param costs-directory=%s/costs"
+              .formatted(
+                  release.endsWith(ReleaseFixtureWriter.REGIONS_SUFFIX)
+                      ? regionalJar
+                      : directory.resolve("job.jar"),
+                  directory);
       TestCluster.Result submission =
           cluster.runWeir(
               "job submit %s --name saved --savepoint %s/savepoint --parallelism 3 --param destination=saved --param costs-directory=%2$s/costs/saved"
-                  .formatted(usesRegions ? regionalJar : directory.resolve("job.jar"), directory));
+                      .formatted(
+                          usesRegions ? regionalJar : directory.resolve("job.jar"), directory)
+                  + previousCode);
       if (needsRepair) {
         assertCopiedTopicIsRefused(cluster, submission);
         acceptCopiedTopic(cluster, "saved");
@@ -84,7 +93,7 @@ final class ReleaseUpgradeTest {
         for (String name : ReleaseWorkload.JOB_NAMES) {
           workload.waitForOutput(name, REGIONS_START_TIME);
         }
-        updateJobs(cluster, "--allow-dropped-state --jar " + directory.resolve("job.jar"));
+        updateJobs(cluster, "--allow-dropped-state=costs --jar " + directory.resolve("job.jar"));
       }
       workload.appendInput(REGIONS_END_TIME, INPUT_END_TIME);
 
@@ -102,11 +111,12 @@ final class ReleaseUpgradeTest {
       var secondRestore =
           cluster.runWeir(
               "job submit %1$s/job.jar --name second --savepoint %1$s/savepoint --param destination=saved%2$s"
-                  .formatted(
-                      directory,
-                      release.endsWith(ReleaseFixtureWriter.REGIONS_SUFFIX)
-                          ? " --allow-dropped-state"
-                          : ""));
+                      .formatted(
+                          directory,
+                          release.endsWith(ReleaseFixtureWriter.REGIONS_SUFFIX)
+                              ? " --allow-dropped-state=costs"
+                              : "")
+                  + previousCode);
       assertThat(secondRestore.exitCode()).isNotZero();
       assertThat(secondRestore.toString()).contains("would repeat output");
       workload.verifyOutput("saved", VERIFIED_END_TIME);

@@ -35,8 +35,9 @@ final class BoundedPartitionsTest {
     FileSource<Item> source = FileSource.readOnce(inputDirectory, FORMAT);
     JobPlan previous = planAndAddFile(source);
     assertThatThrownBy(() -> planJob(source, previous, Map.of()))
-        .hasMessageContainingAll("partitionCount=2", "--allow-partial-results");
-    JobPlan plan = planJob(source, previous, Map.of("weir.allow-partial-results", "true"));
+        .hasMessageContainingAll("partitionCount=2", "--allow-partial-results=input:partitions");
+    JobPlan plan =
+        planJob(source, previous, Map.of("weir.allow-partial-results", "input:partitions"));
     assertThat(plan.vertices().getFirst().partitionCount()).isEqualTo(1);
   }
 

@@ -155,7 +155,7 @@ final class DerivedVersionsTest {
       Job extended = createJoinJob(events -> countEvents("count", events));
       assertThatIllegalArgumentException()
           .isThrownBy(
-              () -> driver.updateJob(extended, Map.of("weir.allow-partial-results", "true")))
+              () -> driver.updateJob(extended, Map.of("weir.allow-partial-results", "count")))
           .withMessageContaining("versions from its new input count");
     }
   }
@@ -167,7 +167,7 @@ final class DerivedVersionsTest {
       pipeEvents(driver, "events", 0, 100_000);
       driver.updateJob(
           createJoinJob(events -> countEvents("new-count", events)),
-          Map.of("weir.allow-dropped-state", "true"));
+          Map.of("weir.allow-dropped-state", "count", "weir.allow-partial-results", "new-count"));
       pipeEvents(driver, "events", 0, 97_000);
       pipeEvents(driver, "lookups", 0, 99_000);
       assertThat(finishJob(driver)).containsExactly("97000 1");

@@ -16,7 +16,6 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.Planner;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,12 +73,6 @@ final class JoinBypassTest {
     var _ = createPlan(createPlan(null), "union");
   }
 
-  @Test
-  @ExpectedFailure("partial-move-across-join")
-  void refusesToExchangeTheFiltersOfTwoBranches() throws IOException {
-    assertRefusal(createPlan(null, "filter", "union"), "filter", "union", "exchanged");
-  }
-
   private void assertRefusal(JobPlan previous, String... options) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> createPlan(previous, options))
@@ -88,7 +81,7 @@ final class JoinBypassTest {
 
   private JobPlan createPlan(@Nullable JobPlan previous, String... optionNames) throws IOException {
     List<String> options = List.of(optionNames);
-    boolean exchanged = options.contains("exchanged");
+
     var source =
         FileSource.followFiles(Files.writeString(directory.resolve("a.csv"), "key\n"), FORMAT);
     EventTime<Row> eventTime = EventTime.withBoundedDisorder(_ -> 0L, Duration.ZERO);
@@ -106,10 +99,10 @@ final class JoinBypassTest {
             input = rows.getRejects().map(Row.class, _ -> new Row(""));
           }
           if (options.contains("filter")) {
-            input = input.filter(row -> row.key().isEmpty() == exchanged);
+            input = input.filter(row -> !row.key().isEmpty());
           }
           if (options.contains("union")) {
-            input = input.union(rows.filter(row -> row.key().isEmpty() != exchanged));
+            input = input.union(rows.filter(row -> row.key().isEmpty()));
           }
           if (options.contains("side-output")) {
             input = input.union(joined.getSideOutput(UNMATCHED));

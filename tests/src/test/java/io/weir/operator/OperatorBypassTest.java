@@ -20,6 +20,7 @@ import io.weir.protocol.job.Retention;
 import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.Planner;
+import io.weir.runtime.plan.StoredPlans;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,7 +59,7 @@ final class OperatorBypassTest {
   void refusesAMoveInPlansOfAllReleases(String kind) throws IOException {
     for (String branch : List.of("input", "output")) {
       boolean missesRecords = branch.equals("output");
-      for (JobPlan previous : listPlanFormats(createPlan(null, kind, branch))) {
+      for (JobPlan previous : listDescribedPlans(kind, branch)) {
         assertRefusal(
             previous, kind, missesRecords ? "input" : "output", missesRecords ? "miss" : "repeat");
       }
@@ -71,7 +72,7 @@ final class OperatorBypassTest {
   void acceptsAnUnchangedGraphInPlansOfAllReleases(String kind) throws IOException {
     for (String branches :
         List.of("input", "output", "side", "side filtered", "input output side")) {
-      for (JobPlan previous : listPlanFormats(createPlan(null, kind, branches))) {
+      for (JobPlan previous : listDescribedPlans(kind, branches)) {
         var _ = createPlan(previous, kind, branches);
       }
     }
@@ -111,7 +112,7 @@ final class OperatorBypassTest {
   @CsvSource({"broadcast,input", "broadcast,output", "temporal,input", "temporal,output"})
   void acceptsAnInsertedOperatorInPlansOfAllReleases(String kind, String branch)
       throws IOException {
-    for (JobPlan previous : listPlanFormats(createPlan(null, kind, branch))) {
+    for (JobPlan previous : listDescribedPlans(kind, branch)) {
       var _ = createPlan(previous, kind, "reduced-" + branch);
     }
   }
@@ -128,7 +129,7 @@ final class OperatorBypassTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> createPlan(previous, kind, branches))
         .withMessageMatching(
-            ".*operator copy.* " + effect + " the records that wait in \\w+ tested:.*");
+            ".*operator copy.* " + effect + " the records that wait in \\w+ tested,.*");
   }
 
   /** Returns {@code plan} as this release, 0.2.0 and 0.1.0 store it. */
@@ -138,8 +139,21 @@ final class OperatorBypassTest {
     return List.of(plan, withoutEntries, withoutEntries.withOperators(List.of()));
   }
 
+  private List<JobPlan> listDescribedPlans(String kind, String branches) throws IOException {
+    PhysicalGraph graph = createGraph(kind, branches);
+    return listPlanFormats(createPlan(null, kind, branches)).stream()
+        .map(plan -> StoredPlans.describePlan(plan, graph))
+        .toList();
+  }
+
   private JobPlan createPlan(@Nullable JobPlan previous, String kind, String branches)
       throws IOException {
+    var spec = new JobSpec("job-1", 1, "job", "", Map.of(), List.of(), 2);
+    return new Planner(createGraph(kind, branches), spec, previous)
+        .createPlan(2, (_, _) -> TransportScope.CLUSTER);
+  }
+
+  private PhysicalGraph createGraph(String kind, String branches) throws IOException {
     var source =
         FileSource.followFiles(Files.writeString(directory.resolve("a.csv"), "key\n"), FORMAT);
     Job job =
@@ -168,9 +182,7 @@ final class OperatorBypassTest {
               .orElseThrow()
               .writeTo("copy", createSink("copy"));
         };
-    var spec = new JobSpec("job-1", 1, "job", "", Map.of(), List.of(), 2);
-    return new Planner(new PhysicalGraph(job, Map.of()), spec, previous)
-        .createPlan(2, (_, _) -> TransportScope.CLUSTER);
+    return new PhysicalGraph(job, Map.of());
   }
 
   private static DataStream<Row> addOperator(

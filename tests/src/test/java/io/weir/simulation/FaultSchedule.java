@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * Draws faults and job changes, and applies them to a cluster. All but a {@link PermanentFault} end
@@ -128,6 +129,12 @@ final class FaultSchedule {
 
   /** Returns the spec of a random release of the job, with a random parallelism. */
   JobSpec drawRelease(JobSpec spec) {
+    String overrides =
+        cluster.listRecords().stream()
+            .flatMap(record -> record.deployment().plan().listOperatorIds().stream())
+            .distinct()
+            .map(id -> id + ":components")
+            .collect(Collectors.joining(","));
     return new JobSpec(
         spec.id(),
         spec.sequence(),
@@ -137,9 +144,9 @@ final class FaultSchedule {
             RandomJob.RELEASE_PARAMETER,
             Integer.toString(random.nextInt(4)),
             RuntimeParameters.ALLOW_DROPPED_STATE,
-            "true",
+            overrides,
             RuntimeParameters.ALLOW_PARTIAL_RESULTS,
-            "true",
+            overrides,
             RuntimeParameters.CHECKPOINT_LOG,
             spec.parameters().getOrDefault(RuntimeParameters.CHECKPOINT_LOG, "none"),
             RuntimeParameters.CONSOLIDATION_INTERVAL,

@@ -90,7 +90,7 @@ final class JobRescueTest {
                 RescueScenario.SINGLE_SINK_PARAMETER,
                 "",
                 RuntimeParameters.ALLOW_DROPPED_STATE,
-                "true"));
+                "unreliable"));
     Runnable removal =
         () ->
             scenario.callLeader(

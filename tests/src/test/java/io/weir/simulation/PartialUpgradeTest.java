@@ -243,7 +243,7 @@ final class PartialUpgradeTest {
         REGION_PARAMETER,
         "copied",
         ALLOW_DROPPED_STATE,
-        "true",
+        "readings,versions,count,counted,copied",
         ALLOW_UNEQUAL_OFFSETS,
         "true");
   }

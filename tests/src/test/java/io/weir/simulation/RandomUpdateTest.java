@@ -47,7 +47,7 @@ final class RandomUpdateTest {
       droppedCounter |=
           "true".equals(getParameters(scenario).get("counted"))
               && "false".equals(parameters.get("counted"))
-              && "true".equals(parameters.get(ALLOW_DROPPED_STATE));
+              && !parameters.get(ALLOW_DROPPED_STATE).isEmpty();
       if (random.nextInt(5) == 0) {
         var _ = scenario.callLeader(leader -> leader.stopJob("job"));
       }
@@ -136,9 +136,9 @@ final class RandomUpdateTest {
         parameters.put(name, String.valueOf(random.nextBoolean()));
       }
     }
-    for (String name : List.of(ALLOW_DROPPED_STATE, ALLOW_PARTIAL_RESULTS, ALLOW_UNEQUAL_OFFSETS)) {
-      parameters.put(name, String.valueOf(random.nextInt(3) > 0));
-    }
+    parameters.put(ALLOW_DROPPED_STATE, random.nextInt(3) > 0 ? "count2,second,second:input" : "");
+    parameters.put(ALLOW_PARTIAL_RESULTS, random.nextInt(3) > 0 ? "join:order" : "");
+    parameters.put(ALLOW_UNEQUAL_OFFSETS, String.valueOf(random.nextInt(3) > 0));
     if (present.isEmpty() || random.nextBoolean()) {
       parameters.put(
           REGION_PARAMETER,

@@ -1,6 +1,7 @@
 package io.weir.simulation;
 
 import static io.weir.protocol.job.RuntimeParameters.ALLOW_DROPPED_STATE;
+import static io.weir.protocol.job.RuntimeParameters.ALLOW_PARTIAL_RESULTS;
 import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -68,11 +69,18 @@ final class RetainedRecordsUpdateTest {
             });
     scenario.submitJob(Map.of(REGION_PARAMETER, "first,second"));
     IntStream.range(0, 4).forEach(_ -> scenario.appendReading(0));
-    assertThat(scenario.updateJob(Map.of())).isCompleted();
-    assertThat(scenario.updateJob(Map.of(REGION_PARAMETER, "first"))).isCompleted();
+    // The regions are parameters, and so count as code.
+    assertThat(scenario.updateJob(Map.of()).exceptionNow())
+        .hasMessageContaining("--allow-partial-results=join:code");
+    Map<String, String> oneRegion = Map.of(ALLOW_PARTIAL_RESULTS, "join:code");
+    assertThat(scenario.updateJob(oneRegion)).isCompleted();
+    assertThat(
+            scenario.updateJob(
+                Map.of(REGION_PARAMETER, "first", ALLOW_PARTIAL_RESULTS, "join:code")))
+        .isCompleted();
     IntStream.range(0, 4).forEach(_ -> scenario.appendReading(0));
 
-    assertThat(scenario.updateJob(Map.of()).exceptionNow())
+    assertThat(scenario.updateJob(oneRegion).exceptionNow())
         .hasMessageContaining("records wait in the joins [join]");
     scenario.releaseAllReadings();
     List.of("first", "second").forEach(scenario::checkReadings);
@@ -96,7 +104,7 @@ final class RetainedRecordsUpdateTest {
     scenario.submitJob(Map.of("count", "true"));
     for (String count : List.of("false", "true")) {
       scenario.appendReading(0);
-      assertThat(scenario.updateJob(Map.of("count", count, ALLOW_DROPPED_STATE, "true")))
+      assertThat(scenario.updateJob(Map.of("count", count, ALLOW_DROPPED_STATE, "count,rows")))
           .isCompleted();
     }
     scenario.appendReading(0);

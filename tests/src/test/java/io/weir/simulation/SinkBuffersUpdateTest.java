@@ -1,7 +1,6 @@
 package io.weir.simulation;
 
 import static io.weir.protocol.job.RuntimeParameters.ALLOW_PARTIAL_RESULTS;
-import static io.weir.protocol.job.RuntimeParameters.ALLOW_REPEATED_OUTPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.connector.ChunkBuilder;
@@ -15,13 +14,14 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Retention;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.SinkEncoding;
+import io.weir.protocol.update.PreviousCode;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.store.MemoryStore;
 import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +35,9 @@ final class SinkBuffersUpdateTest {
   @TempDir Path directory;
 
   private final RecordingSink sink = new RecordingSink();
+
+  /** The sink of the code that {@link #restoreJob} declares as the previous one. */
+  private final RecordingSink previousSink = new RecordingSink();
 
   @SeededTest(seedCount = 4)
   void movesHeldRowsToTheFirstShard(long seed) {
@@ -88,26 +91,13 @@ final class SinkBuffersUpdateTest {
   }
 
   @SeededTest(seedCount = 2)
-  void refusesHeldRowsWithAnUnknownHeader(long seed) throws IOException {
-    UpdateScenario scenario = startJob(2 * seed, false);
+  void restoresHeldRowsOfAnEarlierReleaseOnlyWithThePreviousCode(long seed) throws IOException {
+    UpdateScenario scenario = startJob(0, false);
     MemoryStore store = saveJobWithoutEntries(scenario);
+    var spec = new JobSpec("", 0, "job", "", Map.of(), List.of(), 0);
 
-    assertThat(restoreJob(scenario, store, Map.of()).exceptionNow())
-        .hasMessageContaining("does not name the columns");
-    assertThat(restoreJob(scenario, store, Map.of(ALLOW_PARTIAL_RESULTS, "true"))).isCompleted();
-    checkRows(scenario, 1);
-  }
-
-  @SeededTest(seedCount = 2)
-  void acceptsAnUnknownHeaderOnlyForRowsWithTheRecordPrefix(long seed) throws IOException {
-    sink.recordPrefix = "{";
-    UpdateScenario scenario = startJob(2 * seed, false);
-    MemoryStore store = saveJobWithoutEntries(scenario);
-
-    sink.recordPrefix = "[";
-    assertThat(restoreJob(scenario, store, Map.of()).exceptionNow())
-        .hasMessageContaining("does not name the columns");
-    sink.recordPrefix = "{";
+    assertThat(scenario.callLeader(leader -> leader.restoreJob(spec, store, null)).exceptionNow())
+        .hasMessageContaining("--previous-jar");
     assertThat(restoreJob(scenario, store, createParameters(seed))).isCompleted();
     checkRows(scenario, 1);
   }
@@ -127,52 +117,40 @@ final class SinkBuffersUpdateTest {
   }
 
   @SeededTest(seedCount = 2)
-  void movesHeldRowsWithAnUnknownHash(long seed) throws IOException {
+  void refusesAnotherKeyOrAMissingFieldOfAnEarlierRelease(long seed) throws IOException {
     sink.fieldName = "price";
-    UpdateScenario scenario = startJob(2 * seed, false);
+    previousSink.fieldName = "price";
+    UpdateScenario scenario = startJob(0, false);
     MemoryStore store = saveJobWithoutEntries(scenario);
+
     sink.hash = 0;
-
-    assertThat(restoreJob(scenario, store, Map.of())).isCompleted();
-    checkRows(scenario, 0);
-  }
-
-  @SeededTest(seedCount = 2)
-  void keepsAllShardsForAnUnknownHashWithoutHeldRows(long seed) throws IOException {
+    assertThat(restoreJob(scenario, store, createParameters(seed)).exceptionNow())
+        .hasMessageContaining("the key of sink rows changes");
+    sink.hash = 1;
+    sink.fieldName = "cents";
+    assertThat(restoreJob(scenario, store, createParameters(seed)).exceptionNow())
+        .hasMessageContaining("lacks [price]");
     sink.fieldName = "price";
-    UpdateScenario scenario = startJob(2 * seed, false);
-    scenario.releaseAllReadings();
-    scenario.waitUntil(() -> sink.publishedIds.size() >= 8);
-    MemoryStore store = saveJobWithoutEntries(scenario);
-    // The restored job has another id, and so starts its own sequences.
-    Arrays.fill(sink.sequences, 0);
-
-    assertThat(restoreJob(scenario, store, Map.of(ALLOW_REPEATED_OUTPUT, "true"))).isCompleted();
+    assertThat(restoreJob(scenario, store, createParameters(seed))).isCompleted();
     checkRows(scenario, 1);
   }
 
   @Test
-  @ExpectedFailure("earlier-savepoint-unchecked-sink")
-  void keepsTheOrderOfAnUnknownHashInAnotherRegion() throws IOException {
-    sink.fieldName = "price";
+  void changesAFieldTypeOnlyOnceTheRowsOfAnEarlierReleaseArePublished() throws IOException {
     UpdateScenario scenario = startJob(0, false);
     MemoryStore store = saveJobWithoutEntries(scenario);
-    sink.hash = 0;
+    sink.fieldType = "int";
+    assertThat(restoreJob(scenario, store, Map.of()).exceptionNow())
+        .hasMessageContaining("the fields [long] change");
+    sink.fieldType = "long";
+    assertThat(restoreJob(scenario, store, Map.of())).isCompleted();
+    assertThat(rescaleJob(scenario)).isCompleted();
 
-    if (!restoreJob(scenario, store, createParameters(1)).isCompletedExceptionally()) {
-      checkRows(scenario, 0);
-    }
-  }
-
-  @Test
-  @ExpectedFailure("earlier-savepoint-unchecked-sink")
-  void refusesAMissingFieldOfAnEarlierRelease() throws IOException {
-    sink.fieldName = "price";
-    UpdateScenario scenario = startJob(0, false);
-    MemoryStore store = saveJobWithoutEntries(scenario);
-    sink.fieldName = "cents";
-
-    assertThat(restoreJob(scenario, store, Map.of())).isCompletedExceptionally();
+    sink.fieldType = "int";
+    assertThat(rescaleJob(scenario).exceptionNow())
+        .hasMessageContaining("the fields [long] change");
+    checkRows(scenario, 1);
+    assertThat(rescaleJob(scenario)).isCompleted();
   }
 
   @SeededTest(seedCount = 2)
@@ -241,7 +219,10 @@ final class SinkBuffersUpdateTest {
             directory,
             (_, graph) -> {
               graph.writeRows(graph.getReadings(), "copy", Item.class);
-              graph.joinReadings(false).union(graph.getReadings()).writeTo("rows", sink);
+              graph
+                  .joinReadings(false)
+                  .union(graph.getReadings())
+                  .writeTo("rows", graph.isEnabled("previous") ? previousSink : sink);
             });
     scenario.cluster.planning.omitsDescriptions = needsRoutingUpgrade;
     scenario.submitJob(createParameters(seed));
@@ -284,8 +265,11 @@ final class SinkBuffersUpdateTest {
 
   private static CompletableFuture<?> restoreJob(
       UpdateScenario scenario, MemoryStore store, Map<String, String> parameters) {
-    var spec = new JobSpec("", 0, "job", "", parameters, List.of(), 0);
-    return scenario.callLeader(leader -> leader.restoreJob(spec, store, null));
+    var overridden = new HashMap<>(parameters);
+    overridden.put(ALLOW_PARTIAL_RESULTS, "join:code");
+    var spec = new JobSpec("", 0, "job", "", overridden, List.of(), 0);
+    var previousCode = new PreviousCode("", Map.of("previous", "true"));
+    return scenario.callLeader(leader -> leader.restoreJob(spec, store, null, previousCode));
   }
 
   private void checkRows(UpdateScenario scenario, int expectedShard) {
@@ -303,7 +287,7 @@ final class SinkBuffersUpdateTest {
     boolean hashConsistent = true;
     boolean checkFails;
     boolean hasRemovedFields;
-    String recordPrefix = "";
+
     int hash = 1;
     String fieldName = "";
     String fieldType = "long";
@@ -340,11 +324,6 @@ final class SinkBuffersUpdateTest {
     }
 
     @Override
-    public String getRecordPrefix() {
-      return recordPrefix;
-    }
-
-    @Override
     public int fetchPartitionCount() throws IOException {
       if (checkFails) {
         throw new IOException("injected refusal");
@@ -355,7 +334,6 @@ final class SinkBuffersUpdateTest {
     @Override
     public SinkEncoder<Item> createEncoder() {
       return (item, output) -> {
-        recordPrefix.chars().forEach(character -> output.writeByte((byte) character));
         output.writeByte((byte) item.id());
         return hash;
       };
@@ -377,8 +355,7 @@ final class SinkBuffersUpdateTest {
         @Override
         public void publishChunks(List<byte[]> chunks, long lastSequence) {
           for (byte[] chunk : chunks) {
-            int recordLength = recordPrefix.length() + 1;
-            for (int index = recordLength; index < chunk.length; index += recordLength) {
+            for (int index = 1; index < chunk.length; index++) {
               publishedIds.add((int) chunk[index]);
               publishingShards.add(shard);
             }

@@ -1322,7 +1322,7 @@ final class SinkProgressSimulationTest {
     startJob(seed, seed % 2 == 0);
     updateJob(Map.of(SECOND_SINK_PARAMETER, "true"));
     runFor(1000);
-    updateJob(Map.of(RuntimeParameters.ALLOW_DROPPED_STATE, "true"));
+    updateJob(Map.of(RuntimeParameters.ALLOW_DROPPED_STATE, "second"));
     runFor(500);
 
     updateJob(Map.of(SECOND_SINK_PARAMETER, "true"));

@@ -72,7 +72,7 @@ final class SortedSinkTest {
       if (index == 3) {
         assertThat(
                 scenario.updateJob(
-                    Map.of("window", "true", RuntimeParameters.ALLOW_DROPPED_STATE, "true")))
+                    Map.of("window", "true", RuntimeParameters.ALLOW_DROPPED_STATE, "branch")))
             .isCompleted();
       }
       scenario.appendReading(0);

@@ -9,10 +9,10 @@ import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Retention;
 import io.weir.protocol.job.Savepoint;
+import io.weir.protocol.update.PreviousCode;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
 import io.weir.store.MemoryStore;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Checks the emission order of a count whose input an update has left without stamps. */
 final class UnstampedRecordsUpdateTest {
   private static final Map<String, String> UPDATE =
-      Map.of("updated", "true", ALLOW_DROPPED_STATE, "true");
+      Map.of("updated", "true", ALLOW_DROPPED_STATE, "lookup,lookups,versions");
 
   @TempDir Path directory;
 
@@ -78,7 +78,7 @@ final class UnstampedRecordsUpdateTest {
   void keepsOnlyTheOffsetOrderOfThoseResultsIfPartialResultsAreAllowed() {
     UpdateScenario scenario = startJobWithoutStamps(0);
 
-    assertThat(scenario.updateJob(Map.of("updated", "true", ALLOW_PARTIAL_RESULTS, "true")))
+    assertThat(scenario.updateJob(Map.of("updated", "true", ALLOW_PARTIAL_RESULTS, "join:order")))
         .isCompleted();
 
     scenario.releaseAllReadings();
@@ -86,7 +86,6 @@ final class UnstampedRecordsUpdateTest {
   }
 
   @Test
-  @ExpectedFailure("unstamped-results-reordered")
   void refusesThatSinkInASavepointOfAnEarlierRelease() throws IOException {
     UpdateScenario scenario = startJobWithoutStamps(0);
     var store = new MemoryStore(() -> {});
@@ -101,7 +100,8 @@ final class UnstampedRecordsUpdateTest {
         .writeTo(store);
 
     var spec = new JobSpec("", 0, "job", "", UPDATE, List.of(), 0);
-    assertThat(scenario.callLeader(leader -> leader.restoreJob(spec, store, null)))
+    var previousCode = new PreviousCode("", Map.of());
+    assertThat(scenario.callLeader(leader -> leader.restoreJob(spec, store, null, previousCode)))
         .failsWithin(Duration.ZERO)
         .withThrowableThat()
         .withMessageContaining("without their emission order");

@@ -1,6 +1,7 @@
 package io.weir.simulation;
 
 import static io.weir.protocol.job.RuntimeParameters.ALLOW_DROPPED_STATE;
+import static io.weir.protocol.job.RuntimeParameters.ALLOW_PARTIAL_RESULTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.DataStream;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks a keyed sink's offset order across changes of the operators before it. */
@@ -128,7 +130,24 @@ final class UpdatedPathOrderTest {
   }
 
   private static Map<String, String> createParameters(String... optionNames) {
-    var parameters = new TreeMap<>(Map.of(ALLOW_DROPPED_STATE, "true", "join-id", "join"));
+    var ids =
+        new ArrayList<>(
+            List.of(
+                "rows",
+                "joined",
+                "shuffle-before",
+                "shuffle-after",
+                "state-before",
+                "state-after"));
+    List.of("join", "join-0", "join-1", "join-2")
+        .forEach(id -> ids.addAll(List.of(id, id + "-versions")));
+    var parameters = new TreeMap<>(Map.of("join-id", "join"));
+    parameters.put(
+        ALLOW_DROPPED_STATE,
+        ids.stream().map(id -> id + "," + id + ":input").collect(Collectors.joining(",")));
+    parameters.put(
+        ALLOW_PARTIAL_RESULTS,
+        ids.stream().map(id -> id + ":code").collect(Collectors.joining(",")));
     List.of(optionNames).forEach(name -> parameters.put(name, "true"));
     return parameters;
   }

@@ -15,6 +15,7 @@ import io.weir.protocol.job.JarObjects;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.SecretMask;
+import io.weir.protocol.update.PreviousCode;
 import java.io.ByteArrayInputStream;
 import java.io.CharConversionException;
 import java.io.IOException;
@@ -115,10 +116,12 @@ final class ApiRoutes {
         if (request.savepoint() != null) {
           throw new RefusalException("only a submission takes a savepoint");
         }
+        PreviousCode previousCode = request.parsePreviousCode();
         PlannedJob planned =
             callMasked(
                 request.applyTo(view.record().deployment().job()),
-                () -> control.updateJob(jobId, request::applyTo));
+                previousCode,
+                () -> control.updateJob(jobId, request::applyTo, previousCode));
         yield Map.of("done", true, "warnings", request.listWarnings(planned));
       }
       case "POST/stop" -> {
@@ -190,11 +193,18 @@ final class ApiRoutes {
             new JobSpec(
                 "", 0, Objects.requireNonNullElse(request.name(), ""), "", Map.of(), List.of(), 0));
     String savepoint = request.savepoint();
+    PreviousCode previousCode = request.parsePreviousCode();
+    if (savepoint == null && previousCode != null) {
+      throw new RefusalException("previous_jar (--previous-jar) needs a savepoint");
+    }
     PlannedJob planned =
         callMasked(
             spec,
+            previousCode,
             () ->
-                savepoint == null ? control.submitJob(spec) : control.restoreJob(spec, savepoint));
+                savepoint == null
+                    ? control.submitJob(spec)
+                    : control.restoreJob(spec, savepoint, previousCode));
     return Map.of("id", planned.jobId(), "warnings", request.listWarnings(planned));
   }
 
@@ -207,12 +217,17 @@ final class ApiRoutes {
   }
 
   /** A refusal may quote an exception of the job, which may quote a parameter. */
-  private static <T> T callMasked(JobSpec spec, Supplier<T> operation) {
+  private static <T> T callMasked(
+      JobSpec spec, @Nullable PreviousCode previousCode, Supplier<T> operation) {
     try {
       return operation.get();
     } catch (RefusalException exception) {
+      String message =
+          new SecretMask(spec.parameters()).maskText(String.valueOf(exception.getMessage()));
       throw new RefusalException(
-          new SecretMask(spec.parameters()).maskText(String.valueOf(exception.getMessage())));
+          previousCode == null
+              ? message
+              : new SecretMask(previousCode.parameters()).maskText(message));
     }
   }
 

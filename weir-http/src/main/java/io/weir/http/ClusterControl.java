@@ -9,6 +9,7 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.net.NodeAddress;
+import io.weir.protocol.update.PreviousCode;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,7 +37,8 @@ public interface ClusterControl {
 
   PlannedJob submitJob(JobSpec spec);
 
-  PlannedJob restoreJob(JobSpec spec, String savepointLocation);
+  PlannedJob restoreJob(
+      JobSpec spec, String savepointLocation, @Nullable PreviousCode previousCode);
 
   /** A null {@code location} selects one in the cluster's store. */
   SavepointStatus createSavepoint(String jobId, @Nullable String location, boolean pinFiles);
@@ -46,7 +48,8 @@ public interface ClusterControl {
 
   boolean setDrained(Set<String> workerIds, boolean drained);
 
-  PlannedJob updateJob(String jobId, UnaryOperator<JobSpec> update);
+  PlannedJob updateJob(
+      String jobId, UnaryOperator<JobSpec> update, @Nullable PreviousCode previousCode);
 
   JobRecord stopJob(String jobId);
 

@@ -4,6 +4,7 @@ import io.weir.coordinator.leader.RefusalException;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RuntimeParameters;
+import io.weir.protocol.update.PreviousCode;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param jar what the upload of the JAR returned
  * @param parallelism 0 to derive it from the cluster
  * @param savepoint the location that a submission takes its state from
+ * @param previousJar like {@code jar}, for the code that wrote a state of an earlier release
+ * @param previousParameters the parameters of that code. In an update, they add to the present
+ *     ones.
  */
 public record JobRequest(
     @Nullable String name,
@@ -25,7 +29,9 @@ public record JobRequest(
     @Nullable Map<String, String> parameters,
     @Nullable List<String> transports,
     @Nullable Integer parallelism,
-    @Nullable String savepoint) {
+    @Nullable String savepoint,
+    @Nullable String previousJar,
+    @Nullable Map<String, String> previousParameters) {
   /** Like the check of the names, it skips those of earlier requests, which cannot be removed. */
   List<String> listWarnings(PlannedJob planned) {
     return RuntimeParameters.listWarnings(listParameterNames(), planned.readParameterNames());
@@ -33,6 +39,29 @@ public record JobRequest(
 
   private Set<String> listParameterNames() {
     return parameters == null ? Set.of() : parameters.keySet();
+  }
+
+  @Nullable PreviousCode parsePreviousCode() {
+    Map<String, String> values = Objects.requireNonNullElse(previousParameters, Map.of());
+    if (previousJar == null) {
+      if (!values.isEmpty()) {
+        throw new RefusalException(
+            "previous_parameters (--previous-param) need previous_jar (--previous-jar)");
+      }
+      return null;
+    }
+    checkUploaded("previous_jar", previousJar);
+    if (values.values().stream().anyMatch(Objects::isNull)) {
+      throw new RefusalException("previous_parameters must not contain null");
+    }
+    return new PreviousCode(previousJar, values);
+  }
+
+  private static void checkUploaded(String fieldName, String jarObject) {
+    if (!jarObject.matches("jars/[0-9a-f]{64}")) {
+      throw new RefusalException(
+          fieldName + "=\"" + jarObject + "\" is not the result of an upload");
+    }
   }
 
   JobSpec applyTo(JobSpec spec) {
@@ -62,10 +91,7 @@ public record JobRequest(
             merged,
             Objects.requireNonNullElse(transports, spec.transportOverrides()),
             Objects.requireNonNullElse(parallelism, spec.parallelism()));
-    if (!result.jarObject().matches("jars/[0-9a-f]{64}")) {
-      throw new RefusalException(
-          "jar=\"" + result.jarObject() + "\" is not the result of an upload");
-    }
+    checkUploaded("jar", result.jarObject());
     if (result.parallelism() < 0) {
       throw new RefusalException("parallelism=" + result.parallelism() + " is negative");
     }

@@ -14,6 +14,7 @@ import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.net.NodeAddress;
+import io.weir.protocol.update.PreviousCode;
 import io.weir.state.checkpoint.PinnedCheckpoints;
 import io.weir.state.checkpoint.PinningStore;
 import java.io.IOException;
@@ -79,7 +80,8 @@ public final class LeaderControl implements ClusterControl {
   }
 
   @Override
-  public PlannedJob restoreJob(JobSpec spec, String savepointLocation) {
+  public PlannedJob restoreJob(
+      JobSpec spec, String savepointLocation, @Nullable PreviousCode previousCode) {
     String linkPrefix =
         "true".equals(spec.parameters().get(RuntimeParameters.LINK_SAVEPOINT))
             ? SavepointLocations.getPrefix(storeLocation, savepointLocation)
@@ -96,7 +98,9 @@ public final class LeaderControl implements ClusterControl {
       String pinPrefix =
           pinned ? SavepointLocations.getPrefix(storeLocation, savepointLocation) : null;
       return callWithSavepoint(
-          source, pinPrefix, (leader, store) -> leader.restoreJob(spec, store, linkPrefix));
+          source,
+          pinPrefix,
+          (leader, store) -> leader.restoreJob(spec, store, linkPrefix, previousCode));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -153,8 +157,9 @@ public final class LeaderControl implements ClusterControl {
   }
 
   @Override
-  public PlannedJob updateJob(String jobId, UnaryOperator<JobSpec> update) {
-    return callLeader(leader -> leader.updateJob(jobId, update));
+  public PlannedJob updateJob(
+      String jobId, UnaryOperator<JobSpec> update, @Nullable PreviousCode previousCode) {
+    return callLeader(leader -> leader.updateJob(jobId, update, previousCode));
   }
 
   @Override

@@ -9,12 +9,14 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.net.NodeAddress;
+import io.weir.protocol.update.PreviousCode;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A coordinator with one running job, which refuses submissions as a job that fails to plan would.
@@ -83,7 +85,8 @@ final class FakeControl implements ClusterControl {
   }
 
   @Override
-  public PlannedJob restoreJob(JobSpec spec, String savepointLocation) {
+  public PlannedJob restoreJob(
+      JobSpec spec, String savepointLocation, @Nullable PreviousCode previousCode) {
     return submitJob(spec);
   }
 
@@ -111,7 +114,8 @@ final class FakeControl implements ClusterControl {
   }
 
   @Override
-  public PlannedJob updateJob(String jobId, UnaryOperator<JobSpec> update) {
+  public PlannedJob updateJob(
+      String jobId, UnaryOperator<JobSpec> update, @Nullable PreviousCode previousCode) {
     return submitJob(update.apply(getJob(jobId).record().deployment().job()));
   }
 

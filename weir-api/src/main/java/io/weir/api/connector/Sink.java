@@ -93,15 +93,6 @@ public interface Sink<T> {
     return List.of();
   }
 
-  /**
-   * Returns the text that identifies an encoded record as one that is valid under any of this
-   * sink's chunk headers, or "" if there is none. A savepoint without headers is restored if all
-   * its held records start with it in UTF-8. Performs no I/O.
-   */
-  default String getRecordPrefix() {
-    return "";
-  }
-
   /** Returns the names of the destination's fields that each record needs, without I/O. */
   default List<String> listFields() {
     return List.of();

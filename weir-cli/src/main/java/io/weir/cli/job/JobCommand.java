@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -56,8 +57,11 @@ public final class JobCommand {
 
     @Option(
         names = "--allow-dropped-state",
-        description = "Discard the state of operators and states that the graph no longer has.")
-    boolean allowDroppedState;
+        paramLabel = "ID[:CHECK]",
+        split = ",",
+        description =
+            "Accept one loss of an operator's stored state. The refusal prints the values.")
+    List<String> droppedStateOverrides = new ArrayList<>();
 
     @Option(
         names = "--allow-dropped-output",
@@ -66,9 +70,11 @@ public final class JobCommand {
 
     @Option(
         names = "--allow-partial-results",
+        paramLabel = "ID[:CHECK]",
+        split = ",",
         description =
-            "Accept a new window, interval join or stored component, whose first results lack the earlier records, or a new consumer of results that wait in a join without their order.")
-    boolean allowPartialResults;
+            "Accept one cause of incomplete results of an operator. The refusal prints the values.")
+    List<String> partialResultsOverrides = new ArrayList<>();
 
     @Option(
         names = "--allow-unequal-offsets",
@@ -76,17 +82,32 @@ public final class JobCommand {
             "Change a job whose regions cannot reach equal offsets. Each applies the change from its own.")
     boolean allowUnequalOffsets;
 
+    @Option(
+        names = "--previous-jar",
+        paramLabel = "JAR",
+        description =
+            "The JAR with which an earlier release wrote the state, to check the graph against.")
+    @Nullable Path previousJar;
+
+    @Option(
+        names = "--previous-param",
+        paramLabel = "NAME=VALUE",
+        description = "A parameter of the job that --previous-jar ran. Repeatable.")
+    Map<String, String> previousParameters = new TreeMap<>();
+
     byte[] createRequest(
         ApiClient client, @Nullable String name, @Nullable Path jar, @Nullable String savepoint)
         throws IOException {
-      if (allowDroppedState) {
-        parameters.put(RuntimeParameters.ALLOW_DROPPED_STATE, "true");
+      if (!droppedStateOverrides.isEmpty()) {
+        parameters.put(
+            RuntimeParameters.ALLOW_DROPPED_STATE, String.join(",", droppedStateOverrides));
       }
       if (allowUnequalOffsets) {
         parameters.put(RuntimeParameters.ALLOW_UNEQUAL_OFFSETS, "true");
       }
-      if (allowPartialResults) {
-        parameters.put(RuntimeParameters.ALLOW_PARTIAL_RESULTS, "true");
+      if (!partialResultsOverrides.isEmpty()) {
+        parameters.put(
+            RuntimeParameters.ALLOW_PARTIAL_RESULTS, String.join(",", partialResultsOverrides));
       }
       if (allowDroppedOutput) {
         parameters.put(RuntimeParameters.ALLOW_DROPPED_OUTPUT, "true");
@@ -98,7 +119,9 @@ public final class JobCommand {
               parameters,
               transports,
               parallelism,
-              savepoint == null ? null : SavepointCommand.resolveLocation(savepoint)));
+              savepoint == null ? null : SavepointCommand.resolveLocation(savepoint),
+              previousJar == null ? null : uploadJar(client, previousJar),
+              previousParameters));
     }
   }
 

@@ -32,11 +32,6 @@ public abstract sealed class FileFormat<T extends Record> permits CsvFormat, Jso
   /** Returns what each written file starts with. */
   abstract byte[] createHeader();
 
-  /** Returns the text that starts each record and none of another format, or "". */
-  String getRecordPrefix() {
-    return "";
-  }
-
   /** Returns an encoder that ends each record with a line break. */
   abstract Encoder<T> createEncoder();
 

@@ -91,11 +91,6 @@ public final class FileSink<T extends Record> implements ClaimableSink<T> {
   }
 
   @Override
-  public String getRecordPrefix() {
-    return format.getRecordPrefix();
-  }
-
-  @Override
   public int fetchPartitionCount() throws IOException {
     FileSource.checkAbsolute(directory);
     try {

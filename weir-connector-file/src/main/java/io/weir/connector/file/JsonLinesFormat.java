@@ -25,12 +25,6 @@ final class JsonLinesFormat<T extends Record> extends FileFormat<T> implements B
     return new byte[0];
   }
 
-  /** No CSV row has this prefix, since a cell that contains a quote starts with one. */
-  @Override
-  String getRecordPrefix() {
-    return "{\"";
-  }
-
   @Override
   Encoder<T> createEncoder() {
     Encoder<T> encoder = Json.createEncoder(type, naming);

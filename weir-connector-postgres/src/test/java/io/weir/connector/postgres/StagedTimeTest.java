@@ -3,11 +3,9 @@ package io.weir.connector.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.testing.ExpectedFailure;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,11 +50,5 @@ class StagedTimeTest extends TableTest {
 
     assertThat(readRows())
         .containsExactly("(a,\"2027-01-05 00:00:00\")", "(b,\"2027-01-06 00:00:00\")");
-  }
-
-  @Test
-  @ExpectedFailure("postgres-staged-int-date")
-  void keepsAnIntDateOfAnEarlierReleaseAfterAnUpdateToLong() throws Exception {
-    convertsANumberOfAnEarlierReleaseByItsDigits(LongTime.class);
   }
 }

@@ -12,6 +12,7 @@ import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RegionRole;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
+import io.weir.protocol.update.PreviousCode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -55,13 +56,16 @@ final class JobLauncher {
   }
 
   CompletableFuture<PlannedJob> restoreJob(
-      JobSpec request, ObjectStore source, @Nullable String linkPrefix) {
+      JobSpec request,
+      ObjectStore source,
+      @Nullable String linkPrefix,
+      @Nullable PreviousCode previousCode) {
     return reserveName(
         request.name(),
         () ->
             savepoints
                 .readSavepoint(source)
-                .thenCompose(this::describeSavepoint)
+                .thenCompose(regions -> describeSavepoint(regions, previousCode))
                 .thenCompose(regions -> startFromSavepoint(request, source, regions, linkPrefix)));
   }
 
@@ -76,27 +80,60 @@ final class JobLauncher {
                 _ -> context.runInStore(() -> context.services.store().deleteState(jobId)));
   }
 
-  /** A savepoint of an earlier release can be described only in the cluster that knows its job. */
+  /** Adds what a savepoint of an earlier release lacks, from the code that wrote it. */
   private CompletableFuture<Map<String, Savepoint>> describeSavepoint(
-      Map<String, Savepoint> regions) {
-    Savepoint main = requireNonNull(regions.get(RegionRole.MAIN.name()));
-    String jobId = JobTable.createJobId(main.jobName(), main.jobSequence());
-    List<JobSupervisor> origins =
-        jobs.findRegion(jobId) == null ? List.of() : List.copyOf(jobs.findJob(jobId).listRegions());
-    var described = new TreeMap<>(regions);
+      Map<String, Savepoint> regions, @Nullable PreviousCode previousCode) {
+    var described = new TreeMap<String, Savepoint>();
     var descriptions = new ArrayList<CompletableFuture<?>>();
-    for (JobSupervisor origin : origins) {
-      String name = origin.getRole().name();
-      Savepoint region = regions.get(name);
-      if (region != null) {
-        descriptions.add(
-            planning
-                .describePlan(region.plan(), origin.getRecord().deployment())
-                .thenAccept(plan -> described.put(name, region.withPlan(plan))));
-      }
-    }
+    regions.forEach(
+        (name, region) -> {
+          JobSpec writer =
+              previousCode == null
+                  ? findWriter(name, region)
+                  : previousCode.applyTo(createEmptySpec(name, region));
+          descriptions.add(
+              planning
+                  .describePlan(region.plan(), region.plan().needsPreviousCode() ? writer : null)
+                  .thenAccept(plan -> described.put(name, region.withDescription(plan, writer))));
+        });
     return CompletableFuture.allOf(descriptions.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> described);
+  }
+
+  /** Returns the spec of the savepoint's job, if no request can have replaced it since. */
+  private @Nullable JobSpec findWriter(String regionName, Savepoint saved) {
+    String jobId = JobTable.createJobId(saved.jobName(), saved.jobSequence());
+    if (jobs.findRegion(jobId) == null) {
+      return null;
+    }
+    return jobs.findJob(jobId).listRegions().stream()
+        .map(region -> region.getRecord().deployment())
+        .filter(
+            deployment ->
+                deployment.job().region().name().equals(regionName)
+                    && deployment.plan().equals(saved.plan()))
+        .filter(
+            deployment ->
+                deployment.attempt() == CheckpointIds.getAttempt(saved.checkpointId())
+                    || (deployment.base() != null
+                        && deployment.base().checkpointId() == saved.checkpointId()))
+        .map(Deployment::job)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static JobSpec createEmptySpec(String regionName, Savepoint saved) {
+    var main =
+        new JobSpec(
+            JobTable.createJobId(saved.jobName(), saved.jobSequence()),
+            saved.jobSequence(),
+            saved.jobName(),
+            "",
+            Map.of(),
+            List.of(),
+            0);
+    var role = new RegionRole(regionName, List.of());
+    return role.isDeclared() ? main.withRegion(main.createRegionId(regionName, 1), role) : main;
   }
 
   private CompletableFuture<PlannedJob> startFromSavepoint(
@@ -134,7 +171,6 @@ final class JobLauncher {
     return planJob(
             applyChannelDefaults(request.withParameters(parameters), channels), restore.getPlans())
         .thenApply(restore::adaptRegions)
-        .thenCompose(restore::limitSinkRouting)
         .thenCompose(
             planned -> {
               Deployment.Origin origin = savepoint.createBase().origin();

@@ -6,8 +6,8 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
-import io.weir.protocol.job.Retention;
 import io.weir.protocol.net.NodeAddress;
+import io.weir.protocol.update.PreviousCode;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -76,16 +76,26 @@ final class JobPlanning {
   }
 
   /**
-   * Completes a plan of an earlier release with the descriptions of the job that it was made for.
+   * Like the other form, with the code of {@code origin} if that is what {@code plan} was made for.
    */
   CompletableFuture<JobPlan> describePlan(JobPlan plan, Deployment origin) {
-    List<NodeAddress> workers = context.listAvailableWorkers();
-    if (Retention.hasEntries(plan) || !plan.equals(origin.plan()) || workers.isEmpty()) {
-      return CompletableFuture.completedFuture(plan);
+    return describePlan(
+        plan, plan.needsPreviousCode() && plan.equals(origin.plan()) ? origin.job() : null);
+  }
+
+  /**
+   * Completes a plan of an earlier release with the descriptions of the job {@code writer}, or
+   * refuses it without one.
+   */
+  CompletableFuture<JobPlan> describePlan(JobPlan plan, @Nullable JobSpec writer) {
+    if (writer == null) {
+      return plan.needsPreviousCode()
+          ? CompletableFuture.failedFuture(new RefusalException(PreviousCode.MISSING_MESSAGE))
+          : CompletableFuture.completedFuture(plan);
     }
     return callAnyWorker(
-            origin.job(),
-            requestId -> new ControlMessage.DescribeRequest(requestId, origin.job(), plan),
+            writer,
+            requestId -> new ControlMessage.DescribeRequest(requestId, writer, plan),
             PLAN_TIMEOUT_SECONDS,
             MAX_WORKER_COUNT)
         .thenApply(PlannedJob::plan);

@@ -10,6 +10,7 @@ import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.SecretMask;
+import io.weir.protocol.update.PreviousCode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,11 +28,22 @@ final class JobUpdate {
   private final JobPlanning planning;
   private final RegionGroup job;
   private final JobSpec spec;
+  private final @Nullable PreviousCode previousCode;
 
   /** The deployments at the time of the request, by region name. */
   private final Map<String, Deployment> deployments = new TreeMap<>();
 
   JobUpdate(LeaderContext context, JobPlanning planning, RegionGroup job, JobSpec spec) {
+    this(context, planning, job, spec, null);
+  }
+
+  JobUpdate(
+      LeaderContext context,
+      JobPlanning planning,
+      RegionGroup job,
+      JobSpec spec,
+      @Nullable PreviousCode previousCode) {
+    this.previousCode = previousCode;
     this.context = context;
     this.planning = planning;
     this.job = job;
@@ -84,13 +96,22 @@ final class JobUpdate {
       deployedPlans.put(region.getRole().name(), region.getRecord().deployment().plan());
       if (plan != null) {
         descriptions.add(
-            planning
-                .describePlan(plan, region.getRecord().deployment())
+            describePlan(plan, region.getRecord().deployment())
                 .thenAccept(described -> plans.put(region.getRole().name(), described)));
       }
     }
     return CompletableFuture.allOf(descriptions.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> new RegionPlans(plans, deployedPlans));
+  }
+
+  private CompletableFuture<JobPlan> describePlan(JobPlan plan, Deployment deployment) {
+    if (previousCode != null && plan.needsPreviousCode()) {
+      return planning.describePlan(plan, previousCode.applyTo(deployment.job()));
+    }
+    // An earlier request has checked the deployed code against this state.
+    return changesResults() || plan.equals(deployment.plan())
+        ? planning.describePlan(plan, deployment)
+        : CompletableFuture.completedFuture(plan);
   }
 
   private String getRegionId(String name) {
@@ -200,7 +221,7 @@ final class JobUpdate {
             previous,
             donors,
             CheckpointIds.createAssembledId(attempt, job.getMainRegion().getRecord().version()))
-        .transferState(planned.regions())
+        .transferState(planned.regions(), !changesResults())
         .thenApply(
             bases -> {
               var records = new ArrayList<JobRecord>();

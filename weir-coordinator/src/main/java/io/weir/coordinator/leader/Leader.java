@@ -10,6 +10,7 @@ import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.net.NodeAddress;
+import io.weir.protocol.update.PreviousCode;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -89,7 +90,16 @@ public final class Leader {
    */
   public CompletableFuture<PlannedJob> restoreJob(
       JobSpec request, ObjectStore source, @Nullable String linkPrefix) {
-    return launcher.restoreJob(request, source, linkPrefix);
+    return restoreJob(request, source, linkPrefix, null);
+  }
+
+  /** Also takes the code that wrote a savepoint of an earlier release. */
+  public CompletableFuture<PlannedJob> restoreJob(
+      JobSpec request,
+      ObjectStore source,
+      @Nullable String linkPrefix,
+      @Nullable PreviousCode previousCode) {
+    return launcher.restoreJob(request, source, linkPrefix, previousCode);
   }
 
   /** Writes a savepoint of a running or stopped job to the empty store {@code target}. */
@@ -107,9 +117,19 @@ public final class Leader {
    * An incompatible one leaves it untouched.
    */
   public CompletableFuture<PlannedJob> updateJob(String nameOrId, UnaryOperator<JobSpec> update) {
+    return updateJob(nameOrId, update, null);
+  }
+
+  /** Also takes the code that wrote a state of an earlier release, instead of the stored JAR. */
+  public CompletableFuture<PlannedJob> updateJob(
+      String nameOrId, UnaryOperator<JobSpec> update, @Nullable PreviousCode previousCode) {
     RegionGroup job = jobs.findJob(nameOrId);
     return new JobUpdate(
-            context, planning, job, planning.resolveParallelism(update.apply(job.getSpec())))
+            context,
+            planning,
+            job,
+            planning.resolveParallelism(update.apply(job.getSpec())),
+            previousCode)
         .runUpdate();
   }
 

@@ -11,7 +11,6 @@ import io.weir.protocol.job.SavepointLink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -22,7 +21,7 @@ final class SavepointImport {
   private final LeaderContext context;
   private final Savepoints savepoints;
   private final ObjectStore source;
-  private final List<String> codeDigests;
+  private final List<Savepoint> savedRegions;
   private final Map<String, Deployment.Base> bases = new TreeMap<>();
   private final RegionPlans plans;
 
@@ -34,8 +33,7 @@ final class SavepointImport {
     this.context = context;
     this.savepoints = savepoints;
     this.source = source;
-    codeDigests =
-        regions.values().stream().map(Savepoint::codeDigest).filter(Objects::nonNull).toList();
+    savedRegions = List.copyOf(regions.values());
     regions.forEach((name, region) -> bases.put(name, region.createBase()));
     plans = new RegionPlans(collectBasePlans());
   }
@@ -48,7 +46,8 @@ final class SavepointImport {
   PlannedRegions adaptRegions(PlannedRegions planned) {
     JobSpec spec = planned.regions().getFirst().spec();
     if (JobUpdate.selectCut(spec) == JointRequest.Cut.REQUIRED
-        && !codeDigests.stream().allMatch(spec::matchesCodeDigest)) {
+        && savedRegions.stream()
+            .anyMatch(region -> region.hasUnequalOffsets() && !region.hasCodeOf(spec))) {
       throw new RefusalException(
           "the savepoint's regions are at unequal offsets, so another JAR or other parameters would apply to different records in each: change them with job update once the job runs, or pass --allow-unequal-offsets");
     }
@@ -63,35 +62,6 @@ final class SavepointImport {
             .map(region -> adaptToBase(region, bases.get(region.spec().region().name())))
             .toList(),
         planned.readParameterNames());
-  }
-
-  /** Applies {@link UnknownSinkHashes}. The result completes in the mailbox. */
-  CompletableFuture<PlannedRegions> limitSinkRouting(PlannedRegions planned) {
-    var donors = new TreeMap<String, StateTransfer.Donor>();
-    bases.forEach(
-        (name, base) -> {
-          // SinkBuffers cannot merge the shards of a base that is assembled from several regions.
-          if (planned.findRegion(name) instanceof JobChange region
-              && !UnknownSinkHashes.listSinkIds(base, region.plan()).isEmpty()
-              && !addDeployedPlans(planned).needsTransfer(region, planned.regions())) {
-            donors.put(
-                name, new StateTransfer.Donor(source, Savepoint.getRegionId(name), base, null));
-          }
-        });
-    if (donors.isEmpty()) {
-      return CompletableFuture.completedFuture(planned);
-    }
-    return context
-        .callStore(
-            () -> {
-              var regions = new ArrayList<JobChange>();
-              for (JobChange region : planned.regions()) {
-                StateTransfer.Donor donor = donors.get(region.spec().region().name());
-                regions.add(donor == null ? region : UnknownSinkHashes.limitRouting(donor, region));
-              }
-              return new PlannedRegions(regions, planned.readParameterNames());
-            })
-        .whenCompleteAsync((_, _) -> {}, context);
   }
 
   /**
@@ -142,7 +112,8 @@ final class SavepointImport {
             donors,
             CheckpointIds.createAssembledId(attempt, 0));
     return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
-        .thenComposeAsync(_ -> transfer.transferState(planned.regions()), context)
+        .thenComposeAsync(
+            _ -> transfer.transferState(planned.regions(), hasSameCode(planned)), context)
         .thenApply(
             assembled -> {
               bases.putAll(assembled);
@@ -164,6 +135,12 @@ final class SavepointImport {
             context);
   }
 
+  /** All regions have the same digest, unless an earlier release omitted it. */
+  private boolean hasSameCode(PlannedRegions planned) {
+    JobSpec spec = planned.regions().getFirst().spec();
+    return savedRegions.stream().anyMatch(region -> region.hasCodeOf(spec));
+  }
+
   private Map<String, JobPlan> collectBasePlans() {
     return bases.entrySet().stream()
         .collect(Collectors.toMap(Map.Entry::getKey, base -> base.getValue().plan()));
@@ -174,8 +151,7 @@ final class SavepointImport {
    * had deployed the same operators, including those that their checkpoints lack.
    */
   private RegionPlans addDeployedPlans(PlannedRegions planned) {
-    JobSpec spec = planned.regions().getFirst().spec();
-    if (codeDigests.isEmpty() || !codeDigests.stream().allMatch(spec::matchesCodeDigest)) {
+    if (savedRegions.stream().noneMatch(Savepoint::hasUnequalOffsets) || !hasSameCode(planned)) {
       return plans;
     }
     return new RegionPlans(

@@ -278,7 +278,8 @@ final class Savepoints {
             base.unaligned()
                 ? new Savepoint.Channels(spec.parallelism(), spec.transportOverrides())
                 : null,
-            base.unequalOffsets() ? spec.computeCodeDigest() : null,
+            spec.computeCodeDigest(),
+            !base.unequalOffsets(),
             declaredRegionNames);
     String regionId = Savepoint.getRegionId(spec.region().name());
     CompletableFuture<?> exported =

@@ -1,13 +1,8 @@
 package io.weir.coordinator.leader;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Placement;
-import io.weir.protocol.job.Retention;
-import io.weir.protocol.job.RuntimeParameters;
-import io.weir.protocol.job.SinkEncoding;
 import io.weir.state.checkpoint.CheckpointAssembler;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,14 +18,12 @@ import java.util.TreeMap;
  *
  * @param mergedSinkIds the sinks whose records must move to their first shard
  * @param conflictBySinkId why a sink cannot take its records, if it has any
- * @param prefixBySinkId the start of the records to which a conflict does not apply
  */
 record SinkBuffers(
     String regionName,
     StateTransfer.Donor donor,
     List<String> mergedSinkIds,
-    Map<String, String> conflictBySinkId,
-    Map<String, String> prefixBySinkId) {
+    Map<String, String> conflictBySinkId) {
   static List<SinkBuffers> listAffectedBuffers(
       RegionPlans plans, Map<String, StateTransfer.Donor> donors, List<JobChange> targets) {
     var affected = new ArrayList<SinkBuffers>();
@@ -55,10 +48,7 @@ record SinkBuffers(
   /** Blocking. */
   void checkRecords() throws IOException {
     for (Map.Entry<String, String> conflict : conflictBySinkId.entrySet()) {
-      CheckpointAssembler vertex = donor.readVertex(conflict.getKey());
-      String prefix = prefixBySinkId.get(conflict.getKey());
-      if (vertex.hasBufferedInput()
-          && (prefix == null || !vertex.hasBufferedValuePrefix(prefix.getBytes(UTF_8)))) {
+      if (donor.readVertex(conflict.getKey()).hasBufferedInput()) {
         throw new RefusalException(
             "sink %s holds output that waits for earlier records, as behind a join, and cannot take it, since %s"
                 .formatted(conflict.getKey(), conflict.getValue()));
@@ -109,7 +99,7 @@ record SinkBuffers(
     JobPlan merged =
         SinkRouting.replaceRouting(base.plan(), mergedSinkIds, JobPlan.Routing.FIRST_SHARD);
     var conflicts = new TreeMap<String, String>();
-    var prefixes = new TreeMap<String, String>();
+
     for (JobPlan.Vertex vertex : base.plan().vertices()) {
       String id = vertex.id();
       if (vertex.kind() != JobPlan.VertexKind.SINK || target.plan().findVertex(id) < 0) {
@@ -118,25 +108,8 @@ record SinkBuffers(
       String conflict = drained ? SinkRouting.findConflict(target.plan(), merged, id) : null;
       if (conflict != null) {
         conflicts.put(id, conflict);
-      } else if (lacksHeader(base, target, id)) {
-        Retention.listValues(target.plan(), id, SinkEncoding.RECORD_PREFIX)
-            .forEach(prefix -> prefixes.put(id, prefix));
-        conflicts.put(
-            id,
-            "a savepoint of an earlier release does not name the columns of those rows: restore it with the columns that its job wrote and pass --allow-partial-results, then change them with job update");
       }
     }
-    return new SinkBuffers(
-        target.spec().region().name(), donor, mergedSinkIds, conflicts, prefixes);
-  }
-
-  /** The records of a sink that lists its fields name them, and need no header for that. */
-  private static boolean lacksHeader(Deployment.Base base, JobChange target, String sinkId) {
-    return base.savepoint()
-        && !Retention.hasEntries(base.plan())
-        && Retention.listValues(target.plan(), sinkId, SinkEncoding.FIELDS).isEmpty()
-        && Retention.listValues(target.plan(), sinkId, Retention.CHUNK_HEADERS).stream()
-            .anyMatch(header -> !header.isEmpty())
-        && !"true".equals(target.spec().parameters().get(RuntimeParameters.ALLOW_PARTIAL_RESULTS));
+    return new SinkBuffers(target.spec().region().name(), donor, mergedSinkIds, conflicts);
   }
 }

@@ -31,6 +31,16 @@ final class SinkRouting {
       return "its destination lacks %s: add them, or rename them back, until the job has published its output. Then stop the job, change the destination and resume it with the update"
           .formatted(missingFields);
     }
+    List<String> changedTypes =
+        Retention.listValues(earlier, sinkId, SinkEncoding.UNTAGGED_TYPES).stream()
+            .filter(
+                type ->
+                    !Retention.listValues(plan, sinkId, SinkEncoding.FIELD_TYPES).contains(type))
+            .toList();
+    if (!changedTypes.isEmpty()) {
+      return "the fields %s change, and rows of release 0.1.0 or 0.2.0 would be read under the new types: repeat that change once the job has published its output"
+          .formatted(changedTypes);
+    }
     if (usesFirstShard(plan, sinkId) != usesFirstShard(earlier, sinkId)) {
       return "its destination has changed whether it may consider different keys equal, as through a trigger or a key column's type, so keys would move to other shards: undo that change until the job has published its output";
     }

@@ -7,7 +7,9 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.Retention;
+import io.weir.protocol.update.UpdateRefusals;
 import io.weir.state.checkpoint.CheckpointAssembler;
+import io.weir.state.checkpoint.WaitingRecordCheck;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,8 +61,13 @@ final class StateTransfer {
     this.checkpointId = checkpointId;
   }
 
-  /** Returns the new bases by region name. The result completes in the mailbox. */
-  CompletableFuture<Map<String, Deployment.Base>> transferState(List<JobChange> targets) {
+  /**
+   * Returns the new bases by region name. The result completes in the mailbox.
+   *
+   * @param sameCode true if the targets are known to have the code that wrote the state
+   */
+  CompletableFuture<Map<String, Deployment.Base>> transferState(
+      List<JobChange> targets, boolean sameCode) {
     plans.checkRemovedSources(
         targets.stream().filter(target -> !canRegainSources(target)).toList());
     var switches = new ArrayList<BroadcastSwitch>();
@@ -68,13 +75,11 @@ final class StateTransfer {
       targets.forEach(
           target -> switches.addAll(BroadcastSwitch.listSwitches(donor, target.plan())));
     }
-    List<UnstampedJoin> unstampedJoins =
-        targets.stream()
-            .flatMap(target -> UnstampedJoin.listJoins(plans, donors, target).stream())
-            .toList();
+    List<Map.Entry<WaitingRecordCheck, Donor>> recordChecks =
+        targets.stream().flatMap(target -> listRecordChecks(target, sameCode).stream()).toList();
     List<SinkBuffers> sinkBuffers = SinkBuffers.listAffectedBuffers(plans, donors, targets);
     var mergedBases = new HashMap<String, Deployment.Base>();
-    if (sinkBuffers.isEmpty() && switches.isEmpty() && unstampedJoins.isEmpty()) {
+    if (sinkBuffers.isEmpty() && switches.isEmpty() && recordChecks.isEmpty()) {
       return assembleBases(targets);
     }
     return context
@@ -83,9 +88,7 @@ final class StateTransfer {
               for (BroadcastSwitch broadcastSwitch : switches) {
                 broadcastSwitch.checkBuffer();
               }
-              for (UnstampedJoin join : unstampedJoins) {
-                join.checkWaitingRecords();
-              }
+              runRecordChecks(recordChecks, targets.getFirst().spec().parameters());
               for (SinkBuffers buffers : sinkBuffers) {
                 buffers.checkRecords();
               }
@@ -102,6 +105,35 @@ final class StateTransfer {
               return mergedBases;
             })
         .whenCompleteAsync((_, _) -> {}, context);
+  }
+
+  private List<Map.Entry<WaitingRecordCheck, Donor>> listRecordChecks(
+      JobChange target, boolean sameCode) {
+    var checks = new ArrayList<Map.Entry<WaitingRecordCheck, Donor>>();
+    JobPlan previous = plans.mergePlans(target.spec().region().name());
+    for (RegionPlans.Selection selection : plans.selectVertices(target)) {
+      Donor donor = donors.get(selection.regionName());
+      if (donor != null) {
+        WaitingRecordCheck.listChecks(
+                selection.vertex(), requireNonNull(previous), target.plan(), sameCode)
+            .forEach(check -> checks.add(Map.entry(check, donor)));
+      }
+    }
+    return checks;
+  }
+
+  /** Blocking. */
+  private static void runRecordChecks(
+      List<Map.Entry<WaitingRecordCheck, Donor>> checks, Map<String, String> parameters)
+      throws IOException {
+    var refusals = new UpdateRefusals(parameters);
+    for (Map.Entry<WaitingRecordCheck, Donor> entry : checks) {
+      Donor donor = entry.getValue();
+      entry.getKey().checkBase(donor.store(), donor.jobId(), donor.base(), refusals);
+    }
+    if (refusals.findMessage() instanceof String message) {
+      throw new RefusalException(message);
+    }
   }
 
   private CompletableFuture<Map<String, Deployment.Base>> assembleBases(List<JobChange> targets) {

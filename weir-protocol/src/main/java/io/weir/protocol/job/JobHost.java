@@ -20,7 +20,7 @@ public interface JobHost {
 
   /**
    * Adds the operator descriptions of {@code job} to its stored {@code plan}, without contacting
-   * its sources or sinks.
+   * its sources or sinks. Fails with a message for the user if {@code plan} has another graph.
    */
   CompletableFuture<JobPlan> describePlan(JobSpec job, JobPlan plan);
 

@@ -45,6 +45,16 @@ public record JobPlan(
     return !operators.isEmpty();
   }
 
+  /** Returns true for the plan of a built savepoint, whose operators have read no input. */
+  public boolean isBuilt() {
+    return operators.isEmpty() && edges.isEmpty();
+  }
+
+  /** Returns true for a plan of 0.1.0 or 0.2.0, which no other graph can be checked against. */
+  public boolean needsPreviousCode() {
+    return !isBuilt() && !Retention.hasEntries(this);
+  }
+
   public @Nullable OperatorDescription findOperator(String id) {
     return operators.stream().filter(operator -> operator.id().equals(id)).findFirst().orElse(null);
   }
@@ -229,6 +239,11 @@ public record JobPlan(
     /** Returns the id of the temporal join whose input this describes, or null. */
     public @Nullable String findJoinId() {
       return layout.startsWith("temporal join ") ? name.substring(0, name.indexOf('/')) : null;
+    }
+
+    /** Returns the id of the operator that has this state in the vertex {@code vertexId}. */
+    public String getOwnerId(String vertexId) {
+      return Objects.requireNonNullElse(findJoinId(), vertexId);
     }
   }
 }

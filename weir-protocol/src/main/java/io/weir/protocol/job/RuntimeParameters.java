@@ -9,7 +9,7 @@ import java.util.Map;
 
 /** The job parameters that Weir itself reads, and the checks of the names that a user gives. */
 public final class RuntimeParameters {
-  /** Lets one submission or update discard state that the graph no longer has. */
+  /** The overrides with which one request loses stored state. See {@code UpdateCheck}. */
   public static final String ALLOW_DROPPED_STATE = "weir.allow-dropped-state";
 
   /** Lets one submission or update discard the unpublished output of a sink that it removes. */
@@ -21,7 +21,7 @@ public final class RuntimeParameters {
    */
   public static final String ALLOW_REPEATED_OUTPUT = "weir.allow-repeated-output";
 
-  /** Lets one submission or update add results that lack the records before it. */
+  /** The overrides with which one request accepts incomplete results. See {@code UpdateCheck}. */
   public static final String ALLOW_PARTIAL_RESULTS = "weir.allow-partial-results";
 
   /** The lateness under which release 0.1.0 wrote the state, as {@code SOURCE_ID:MILLISECONDS}. */

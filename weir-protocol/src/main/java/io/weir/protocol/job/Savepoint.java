@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param workerIndexes the checkpoint object of each task, by vertex index and then by task index
  * @param origin null in format version 1 and in a built savepoint
  * @param channels null if all channels are empty
- * @param codeDigest the job's {@link JobSpec#computeCodeDigest} if its regions are at unequal
- *     offsets, or else null
+ * @param codeDigest the job's {@link JobSpec#computeCodeDigest}. Releases up to 0.3.0 stored it
+ *     only if the regions were at unequal offsets.
+ * @param equalOffsets applies only with a {@code codeDigest}; see {@link #hasUnequalOffsets}
  * @param declaredRegionNames empty, except in the description of the main region
  */
 public record Savepoint(
@@ -33,6 +34,7 @@ public record Savepoint(
     Deployment.@Nullable Origin origin,
     @Nullable Channels channels,
     @Nullable String codeDigest,
+    boolean equalOffsets,
     List<String> declaredRegionNames) {
   public static final String JOB_ID = "savepoint";
   private static final String OBJECT_NAME = JOB_ID;
@@ -60,6 +62,7 @@ public record Savepoint(
         null,
         null,
         null,
+        false,
         List.of());
   }
 
@@ -88,7 +91,24 @@ public record Savepoint(
     return new RegionRole(regionName, List.of()).qualifyName(JOB_ID);
   }
 
+  /** Returns true if the regions may be at different offsets of a shared source. */
+  public boolean hasUnequalOffsets() {
+    return codeDigest != null && !equalOffsets;
+  }
+
+  /** Returns true if the savepoint is known to have been written by the code of {@code spec}. */
+  public boolean hasCodeOf(JobSpec spec) {
+    return codeDigest != null && spec.matchesCodeDigest(codeDigest);
+  }
+
   public Savepoint withPlan(JobPlan replacement) {
+    return withDescription(replacement, null);
+  }
+
+  /**
+   * Returns this savepoint with another plan, and with the digest of {@code writer} if it has none.
+   */
+  public Savepoint withDescription(JobPlan replacement, @Nullable JobSpec writer) {
     return new Savepoint(
         jobName,
         jobSequence,
@@ -99,7 +119,8 @@ public record Savepoint(
         workerIndexes,
         origin,
         channels,
-        codeDigest,
+        codeDigest == null && writer != null ? writer.computeCodeDigest() : codeDigest,
+        !hasUnequalOffsets(),
         declaredRegionNames);
   }
 
@@ -136,7 +157,7 @@ public record Savepoint(
         findOrigin(),
         channels != null,
         unpublished,
-        codeDigest != null);
+        hasUnequalOffsets());
   }
 
   private Deployment.@Nullable Origin findOrigin() {

@@ -19,8 +19,11 @@ public final class SinkEncoding {
   /** The previous plan's {@link #FIELDS} that the destination lacked at this plan's creation. */
   public static final String MISSING_FIELDS = "missing-sink-fields";
 
-  /** The start of each record that needs no particular chunk header, if the sink declares one. */
-  public static final String RECORD_PREFIX = "sink-record-prefix";
+  /**
+   * The {@link #FIELD_TYPES} under which 0.1.0 or 0.2.0 wrote records, which do not name their own
+   * types. Plans keep the entry until one of those types changes.
+   */
+  public static final String UNTAGGED_TYPES = "untagged-sink-field-types";
 
   private SinkEncoding() {}
 

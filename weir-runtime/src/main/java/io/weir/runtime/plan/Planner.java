@@ -16,12 +16,14 @@ import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.SinkEncoding;
 import io.weir.protocol.net.TransportScope;
+import io.weir.protocol.update.UpdateRefusals;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.upgrade.BoundedPartitions;
 import io.weir.runtime.upgrade.JoinPathRules;
 import io.weir.runtime.upgrade.OperatorRules;
 import io.weir.runtime.upgrade.SinkRules;
 import io.weir.runtime.upgrade.StateRules;
+import io.weir.runtime.upgrade.UnknownLateness;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,6 +55,7 @@ public final class Planner {
   private final PhysicalGraph graph;
   private final JobSpec job;
   private final @Nullable JobPlan previousPlan;
+  private final UpdateRefusals refusals;
   private final StateRules stateRules;
   private final BoundedPartitions boundedPartitions;
   private final Set<String> unavailableSinkIds = new HashSet<>();
@@ -61,8 +64,9 @@ public final class Planner {
     this.graph = graph;
     this.job = job;
     this.previousPlan = previousPlan;
-    this.boundedPartitions = new BoundedPartitions(previousPlan, job.parameters());
-    this.stateRules = new StateRules(previousPlan, job.parameters());
+    this.refusals = new UpdateRefusals(job.parameters());
+    this.boundedPartitions = new BoundedPartitions(previousPlan, refusals);
+    this.stateRules = new StateRules(previousPlan, refusals);
   }
 
   /**
@@ -73,6 +77,7 @@ public final class Planner {
       int threadCount, BiFunction<String, String, TransportScope> prepareTransport)
       throws IOException {
     var _ = StoreReadLimit.parseLimit(job);
+    var _ = UnknownLateness.parseDeclarations(job.parameters());
     List<PhysicalGraph> regions = graph.listRegionGraphs();
     regions.forEach(EventTimeCheck::checkSources);
     regions.forEach(VersionOrder::checkEdges);
@@ -82,7 +87,7 @@ public final class Planner {
             .distinct()
             .toList();
     var operators = new ArrayList<>(OperatorDescriptions.describeOperators(graph));
-    OperatorRules.continueOperators(jobOperators, previousPlan, job.parameters()).stream()
+    OperatorRules.continueOperators(jobOperators, previousPlan, refusals).stream()
         .filter(operator -> !jobOperators.contains(operator))
         .forEach(operators::add);
     var vertices = new JobPlan.Vertex[graph.getVertices().size()];
@@ -112,11 +117,11 @@ public final class Planner {
     Duration interval = graph.getLogicalGraph().checkpointInterval();
     long intervalMillis = interval != null ? interval.toMillis() : DEFAULT_INTERVAL_MILLIS;
     var plan = new JobPlan(List.of(vertices), edges, intervalMillis, operators, planInputRules());
-    plan = RetentionCatalog.addEntries(graph, plan, previousPlan, job.parameters());
+    plan = RetentionCatalog.addEntries(graph, plan, previousPlan, refusals);
     if (previousPlan != null) {
-      JoinPathRules.checkConsumers(
-          previousPlan, InputCatalog.describeInputs(regions), job.parameters());
+      JoinPathRules.checkConsumers(previousPlan, InputCatalog.describeInputs(regions), refusals);
     }
+    refusals.throwIfRefused();
     return identifyDestinations(identifyLogs(plan));
   }
 

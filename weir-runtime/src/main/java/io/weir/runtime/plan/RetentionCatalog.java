@@ -4,7 +4,8 @@ import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Retention;
-import io.weir.runtime.upgrade.InputGraph;
+import io.weir.protocol.update.InputGraph;
+import io.weir.protocol.update.UpdateRefusals;
 import io.weir.runtime.upgrade.RetentionRules;
 import io.weir.runtime.upgrade.SinkRules;
 import io.weir.runtime.upgrade.StateDeclaration;
@@ -12,7 +13,6 @@ import io.weir.runtime.upgrade.StateRules;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +39,9 @@ public final class RetentionCatalog {
 
   /** Adds the entries to {@code plan}, and checks them against those of {@code previous}. */
   public static JobPlan addEntries(
-      PhysicalGraph graph,
-      JobPlan plan,
-      @Nullable JobPlan previous,
-      Map<String, String> parameters) {
+      PhysicalGraph graph, JobPlan plan, @Nullable JobPlan previous, UpdateRefusals refusals) {
     var catalog =
-        new RetentionCatalog(graph, plan, previous, new RetentionRules(previous, parameters));
+        new RetentionCatalog(graph, plan, previous, new RetentionRules(previous, refusals));
     return plan.withVertices(plan.vertices().stream().map(catalog::describeVertex).toList());
   }
 

@@ -19,6 +19,7 @@ import io.weir.api.state.StateSpec;
 import io.weir.api.state.ValueSpec;
 import io.weir.codec.Codecs;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.update.UpdateRefusals;
 import io.weir.runtime.record.VersionedCodec;
 import io.weir.runtime.upgrade.StateDeclaration;
 import io.weir.runtime.upgrade.StateRules;
@@ -95,7 +96,7 @@ public final class StateCatalog {
     StateDeclaration input = describeInput(vertex.head(), 0, ANY_OPERATOR);
     return Stream.concat(
             Stream.of(new JobPlan.StateSchema(input.name(), input.layout(), List.of())),
-            new StateRules(null, Map.of())
+            new StateRules(null, new UpdateRefusals(Map.of()))
                 .continueSchemas(vertex.head().name(), listDeclarations(graph, vertex, 1)).stream()
                     .filter(
                         schema ->

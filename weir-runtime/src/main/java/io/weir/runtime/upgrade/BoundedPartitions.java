@@ -3,7 +3,8 @@ package io.weir.runtime.upgrade;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.OperatorDescription.Source;
-import io.weir.protocol.job.RuntimeParameters;
+import io.weir.protocol.update.UpdateCheck;
+import io.weir.protocol.update.UpdateRefusals;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
@@ -17,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BoundedPartitions {
   private final @Nullable JobPlan previousPlan;
-  private final Map<String, String> parameters;
+  private final UpdateRefusals refusals;
   private final Map<String, String> digestsBySourceId = new HashMap<>();
 
-  public BoundedPartitions(@Nullable JobPlan previousPlan, Map<String, String> parameters) {
+  public BoundedPartitions(@Nullable JobPlan previousPlan, UpdateRefusals refusals) {
     this.previousPlan = previousPlan;
-    this.parameters = parameters;
+    this.refusals = refusals;
   }
 
   public static String computeDigest(List<String> partitionNames) {
@@ -69,10 +70,11 @@ public final class BoundedPartitions {
       return partitionCount;
     }
     // A missing partition stays planned, since the checkpoint has its position.
-    if (partitionCount > previousCount
-        && !StateRules.isAllowed(parameters, RuntimeParameters.ALLOW_PARTIAL_RESULTS)) {
-      throw new IllegalArgumentException(
-          "bounded source %s has grown from partitionCount=%d to partitionCount=%d, and cannot read the added files or partitions: remove them, or pass --allow-partial-results to continue without them"
+    if (partitionCount > previousCount) {
+      refusals.addFailure(
+          UpdateCheck.ADDED_PARTITIONS,
+          sourceId,
+          "bounded source %s has grown from partitionCount=%d to partitionCount=%d, and cannot read the added files or partitions: remove them"
               .formatted(sourceId, previousCount, partitionCount));
     }
     return previousCount;

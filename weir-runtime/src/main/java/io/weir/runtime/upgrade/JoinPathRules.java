@@ -1,12 +1,12 @@
 package io.weir.runtime.upgrade;
 
 import io.weir.protocol.job.JobPlan;
-import io.weir.protocol.job.RuntimeParameters;
-import io.weir.runtime.upgrade.InputGraph.Connection;
+import io.weir.protocol.update.InputGraph;
+import io.weir.protocol.update.InputGraph.Connection;
+import io.weir.protocol.update.UpdateCheck;
+import io.weir.protocol.update.UpdateRefusals;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Checks that an update moves no consumer across an operator that retains records, such as a
@@ -19,18 +19,16 @@ import java.util.Set;
 public final class JoinPathRules {
   private final InputGraph previous;
   private final InputGraph graph;
+  private final UpdateRefusals refusals;
 
-  private JoinPathRules(InputGraph previous, InputGraph graph) {
+  private JoinPathRules(InputGraph previous, InputGraph graph, UpdateRefusals refusals) {
     this.previous = previous;
+    this.refusals = refusals;
     this.graph = graph;
   }
 
-  public static void checkConsumers(
-      JobPlan previous, InputGraph graph, Map<String, String> parameters) {
-    if (StateRules.isAllowed(parameters, RuntimeParameters.ALLOW_DROPPED_STATE)) {
-      return;
-    }
-    var rules = new JoinPathRules(new StoredInputs(previous, graph).readGraph(), graph);
+  public static void checkConsumers(JobPlan previous, InputGraph graph, UpdateRefusals refusals) {
+    var rules = new JoinPathRules(InputGraph.readFrom(previous), graph, refusals);
     graph
         .inputsById()
         .forEach(
@@ -45,7 +43,9 @@ public final class JoinPathRules {
     Map<Connection, Long> oldPaths = previous.countPaths(id, port, null);
     Map<Connection, Long> newPaths = graph.countPaths(id, port, null);
     for (String retainingId : previous.inputsById().keySet()) {
-      if (!previous.retainingIds().contains(retainingId)) {
+      // The records of a removed operator are part of its dropped state.
+      if (!previous.retainingIds().contains(retainingId)
+          || !graph.inputsById().containsKey(retainingId)) {
         continue;
       }
       Map<String, Long> oldOutputs = countByOutput(oldPaths, retainingId);
@@ -54,20 +54,20 @@ public final class JoinPathRules {
           .equals(selectPathsFrom(graph, newPaths, retainingId))) {
         continue;
       }
-      Map<Connection, Long> oldBypasses = countBypasses(previous, id, port, retainingId);
-      Map<Connection, Long> newBypasses = countBypasses(graph, id, port, retainingId);
+      Map<Connection, Long> oldBypasses = previous.countBypasses(id, port, retainingId, previous);
+      Map<Connection, Long> newBypasses = graph.countBypasses(id, port, retainingId, previous);
       // With another filter function, an existing bypass can replace the last path.
       if ((newOutputs.isEmpty() && !newBypasses.isEmpty())
           || (hasHigherCount(oldOutputs, newOutputs) && hasHigherCount(newBypasses, oldBypasses))) {
-        throw createRefusal(id, retainingId, true);
+        addFailure(id, retainingId, true);
       }
       if (hasHigherCount(newOutputs, oldOutputs) && hasHigherCount(oldBypasses, newBypasses)) {
-        throw createRefusal(id, retainingId, false);
+        addFailure(id, retainingId, false);
       }
       // A changed path can have gained or lost the filter that complements a bypass.
       long addedCount = sumCounts(newBypasses) - sumCounts(oldBypasses);
       if (oldOutputs.equals(newOutputs) && addedCount != 0) {
-        throw createRefusal(id, retainingId, addedCount > 0);
+        addFailure(id, retainingId, addedCount > 0);
       }
     }
   }
@@ -105,49 +105,18 @@ public final class JoinPathRules {
     return counts;
   }
 
-  /** Returns the number of bypasses in {@code inputs}, by their first connection. */
-  private Map<Connection, Long> countBypasses(
-      InputGraph inputs, String id, int port, String retainingId) {
-    var passed = new HashSet<>(previous.countPaths(retainingId, 0, null).keySet());
-    passed.addAll(previous.countPaths(retainingId, 1, null).keySet());
-    Map<Connection, Long> counts = inputs.countPaths(id, port, retainingId);
-    counts.keySet().removeIf(connection -> !startsBypass(connection, id, passed));
-    return counts;
-  }
-
-  /**
-   * A keyed operator can emit one record to several outputs, whereas a source either accepts or
-   * rejects it.
-   *
-   * @param passed the connections on which the retained records have arrived
-   */
-  private boolean startsBypass(Connection connection, String consumerId, Set<Connection> passed) {
-    boolean fromSource = previous.listInputs(connection.producerId()).isEmpty();
-    return passed.stream()
-            .anyMatch(
-                other ->
-                    other.producerId().equals(connection.producerId())
-                        && (!fromSource || other.output().equals(connection.output())))
-        && (connection.consumerId().equals(consumerId)
-            || passed.stream()
-                .noneMatch(other -> other.producerId().equals(connection.consumerId())));
-  }
-
   private static <K> boolean hasHigherCount(Map<K, Long> counts, Map<K, Long> otherCounts) {
     return counts.entrySet().stream()
         .anyMatch(entry -> entry.getValue() > otherCounts.getOrDefault(entry.getKey(), 0L));
   }
 
-  private IllegalArgumentException createRefusal(
-      String id, String retainingId, boolean missesRecords) {
-    boolean isJoin = previous.listInputs(retainingId).getLast().port() == InputGraph.VERSION_PORT;
-    return new IllegalArgumentException(
-        "cannot update operator %s, because it would %s the records that wait in %s %s: keep its input, or pass --allow-dropped-state %s"
+  private void addFailure(String id, String retainingId, boolean missesRecords) {
+    boolean isJoin = previous.isTemporalJoin(retainingId);
+    refusals.addFailure(
+        UpdateCheck.MOVED_INPUT,
+        id,
+        "operator %s would %s the records that wait in %s %s, if any do: keep its input"
             .formatted(
-                id,
-                missesRecords ? "miss" : "repeat",
-                isJoin ? "join" : "operator",
-                retainingId,
-                isJoin ? "once the versions have passed all records" : "to accept that"));
+                id, missesRecords ? "miss" : "repeat", isJoin ? "join" : "operator", retainingId));
   }
 }

@@ -8,35 +8,27 @@ import io.weir.protocol.job.OperatorDescription.Port;
 import io.weir.protocol.job.OperatorDescription.RemovedSource;
 import io.weir.protocol.job.OperatorDescription.Sink;
 import io.weir.protocol.job.OperatorDescription.Source;
-import io.weir.protocol.job.RuntimeParameters;
+import io.weir.protocol.update.UpdateCheck;
+import io.weir.protocol.update.UpdateRefusals;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the event-time settings, inputs, destinations and ids of a graph's operators. */
 public final class OperatorRules {
-  private static final String RESTART_ADVICE =
-      "give the operator a new id and pass --allow-dropped-state to start it empty";
 
   private final JobPlan previous;
 
   private final List<OperatorDescription> operators;
   private final List<String> newKeyedIds;
-  private final boolean partialResultsAllowed;
+  private final UpdateRefusals refusals;
 
   private OperatorRules(
-      JobPlan previous, List<OperatorDescription> operators, Map<String, String> parameters) {
+      JobPlan previous, List<OperatorDescription> operators, UpdateRefusals refusals) {
     this.previous = previous;
     this.operators = operators;
-    List<String> ids = operators.stream().map(OperatorDescription::id).toList();
-    // Replacing such an operator needs --allow-dropped-state, which asks for an empty start.
-    partialResultsAllowed =
-        StateRules.isAllowed(parameters, RuntimeParameters.ALLOW_PARTIAL_RESULTS)
-            || previous.operators().stream()
-                .anyMatch(old -> combinesRecords(old) && !ids.contains(old.id()));
+    this.refusals = refusals;
     newKeyedIds =
         operators.stream()
             .filter(
@@ -48,19 +40,11 @@ public final class OperatorRules {
 
   /** Checks {@code operators}, and returns them with the ids that must stay reserved. */
   public static List<OperatorDescription> continueOperators(
-      List<OperatorDescription> operators,
-      @Nullable JobPlan stored,
-      Map<String, String> parameters) {
-    Set<String> declaredIds = UnknownLateness.parseDeclarations(parameters).keySet();
-    JobPlan previous = stored;
-    if (previous != null && InferredDescriptions.needsInference(previous)) {
-      previous = InferredDescriptions.describePlan(previous, operators);
-      checkSourceIds(previous, declaredIds);
-    }
+      List<OperatorDescription> operators, @Nullable JobPlan previous, UpdateRefusals refusals) {
     if (previous == null || !previous.isDescribed()) {
       return operators;
     }
-    operators.forEach(new OperatorRules(previous, operators, parameters)::checkOperator);
+    operators.forEach(new OperatorRules(previous, operators, refusals)::checkOperator);
     var result = new ArrayList<>(operators);
     previous.operators().stream()
         .filter(old -> old instanceof Source || old instanceof RemovedSource)
@@ -97,7 +81,7 @@ public final class OperatorRules {
       throw createRefusal(
           source,
           "it was bounded, and would skip the further records of each partition that has finished",
-          "keep it bounded, or " + RESTART_ADVICE);
+          "keep it bounded, or " + adviseNewId(source));
     }
     if (old.logTimeFromValues() != source.logTimeFromValues()) {
       throw createRefusal(
@@ -106,7 +90,7 @@ public final class OperatorRules {
               + (old.logTimeFromValues() ? "the records" : "the log")
               + ", and the new EventTime has logTimeFromValues="
               + source.logTimeFromValues(),
-          "keep the kind of EventTime, or " + RESTART_ADVICE);
+          "keep the kind of EventTime, or " + adviseNewId(source));
     }
   }
 
@@ -115,7 +99,7 @@ public final class OperatorRules {
       throw createRefusal(
           sink,
           "its destination changed from " + old.destination() + " to " + sink.destination(),
-          "submit a new job from a savepoint, or " + RESTART_ADVICE);
+          "submit a new job from a savepoint, or " + adviseNewId(sink));
     }
   }
 
@@ -125,7 +109,7 @@ public final class OperatorRules {
           keyed,
           "it changed from kind=%s with inputCount=%d to kind=%s with inputCount=%d"
               .formatted(old.kind(), old.ports().size(), keyed.kind(), keyed.ports().size()),
-          RESTART_ADVICE);
+          adviseNewId(keyed));
     }
 
     if (old.usesEventTime() || keyed.usesEventTime()) {
@@ -184,7 +168,7 @@ public final class OperatorRules {
         throw createRefusal(
             keyed,
             "its new input " + id + " may have records behind the stored watermark",
-            "send that input to a new operator, or " + RESTART_ADVICE);
+            "send that input to a new operator, or " + adviseNewId(keyed));
       }
     }
     if (port.latenessMillis() < old.latenessMillis() && !acceptsLowerLateness(keyed, old)) {
@@ -192,7 +176,7 @@ public final class OperatorRules {
           keyed,
           "its timers or waiting records could be late after a change from latenessMillis=%d to latenessMillis=%d"
               .formatted(old.latenessMillis(), port.latenessMillis()),
-          "keep the lateness, or " + RESTART_ADVICE);
+          "keep the lateness, or " + adviseNewId(keyed));
     }
   }
 
@@ -217,22 +201,13 @@ public final class OperatorRules {
   private void checkCompleteInput(Keyed added) {
     for (Port port : added.ports()) {
       for (String id : port.upstreamIds()) {
-        if (previous.findOperator(id) instanceof Source && !partialResultsAllowed) {
-          throw createRefusal(
-              added,
-              "its first results would lack the records that source " + id + " has already read",
-              "read them with a source that has a new id, or pass --allow-partial-results");
+        if (previous.findOperator(id) instanceof Source) {
+          refusals.addFailure(
+              UpdateCheck.EARLIER_RECORDS,
+              added.id(),
+              "the first results of operator %s would lack the records that source %s has already read: read them with a source that has a new id"
+                  .formatted(added.id(), id));
         }
-      }
-    }
-  }
-
-  private static void checkSourceIds(JobPlan plan, Set<String> declaredIds) {
-    for (String id : declaredIds) {
-      if (!(plan.findOperator(id) instanceof Source)) {
-        throw new IllegalArgumentException(
-            "parameter %s names id=%s, which is not a stored source"
-                .formatted(RuntimeParameters.PREVIOUS_LATENESS, id));
       }
     }
   }
@@ -252,6 +227,11 @@ public final class OperatorRules {
             "read the versions with a source that has a new id");
       }
     }
+  }
+
+  private static String adviseNewId(OperatorDescription operator) {
+    return "start it empty under a new id, with "
+        + UpdateCheck.DROPPED_STATE.formatOption(operator.id());
   }
 
   private static IllegalArgumentException createRefusal(

@@ -2,65 +2,47 @@ package io.weir.runtime.upgrade;
 
 import io.weir.codec.AddedComponents;
 import io.weir.codec.Codecs;
-import io.weir.codec.RemovedComponents;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobPlan.StateSchema;
 import io.weir.protocol.job.Retention;
-import io.weir.protocol.job.RuntimeParameters;
+import io.weir.protocol.update.UpdateCheck;
+import io.weir.protocol.update.UpdateRefusals;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a graph against the {@link Retention} entries of the earlier plan, and continues them. */
 public final class RetentionRules {
   private final JobPlan previous;
-  private final Map<String, String> parameters;
+  private final UpdateRefusals refusals;
   private final StateRules stateRules;
 
-  public RetentionRules(@Nullable JobPlan previous, Map<String, String> parameters) {
+  public RetentionRules(@Nullable JobPlan previous, UpdateRefusals refusals) {
     this.previous = previous == null ? new JobPlan(List.of(), List.of(), 0) : previous;
-    this.parameters = parameters;
-    stateRules = new StateRules(previous, parameters);
+    this.refusals = refusals;
+    stateRules = new StateRules(previous, refusals);
   }
 
-  /**
-   * Returns why held records of {@code storedSchema} cannot become values of {@code recordType}
-   * under the job's {@code parameters}, or null.
-   */
-  public static @Nullable String findHeldRecordLoss(
-      String storedSchema, Class<?> recordType, Map<String, String> parameters) {
+  /** Checks that held records of {@code storedSchema} can become values of {@code recordType}. */
+  public void checkHeldRecords(String sourceId, String storedSchema, Class<?> recordType) {
+    String subject = "the records that source " + sourceId + " may hold at a time jump";
     String incompatibility = Codecs.findIncompatibility(storedSchema, recordType);
     if (incompatibility != null) {
-      return "cannot be read, since " + incompatibility + ". Undo that change";
+      throw new IllegalArgumentException(
+          "%s cannot be read, since %s. Undo that change, or first release them by an update to EventTime.withoutJumpConfirmation()"
+              .formatted(subject, incompatibility));
     }
-    List<String> removed =
-        RemovedComponents.findRemoved(storedSchema, Codecs.getSchema(recordType)).paths();
-    if (!removed.isEmpty()
-        && !StateRules.isAllowed(parameters, RuntimeParameters.ALLOW_DROPPED_STATE)) {
-      return "would lose the components %s. Pass --allow-dropped-state".formatted(removed);
-    }
-    List<String> added = AddedComponents.findWithoutDefault(storedSchema, recordType);
-    if (!added.isEmpty()
-        && !StateRules.isAllowed(parameters, RuntimeParameters.ALLOW_PARTIAL_RESULTS)) {
-      return "lack the components %s, so results would take them as zero, null or empty. Declare their value with @DefaultFor, pass --allow-partial-results"
-          .formatted(added);
-    }
-    return null;
+    stateRules.checkRemovedComponents(sourceId, subject, storedSchema, recordType);
+    stateRules.checkAddedComponents(sourceId, subject, storedSchema, recordType);
   }
 
   /** {@code holdsRecords} is true if the source will hold its records at a time jump. */
   public StateSchema continueHeldRecords(
       String sourceId, Class<?> recordType, boolean holdsRecords) {
     for (String stored : Retention.listValues(previous, sourceId, Retention.HELD_RECORDS)) {
-      String loss = findHeldRecordLoss(stored, recordType, parameters);
-      if (loss != null) {
-        throw new IllegalArgumentException(
-            "the records that source %s may hold at a time jump %s, or first release them by an update to EventTime.withoutJumpConfirmation()"
-                .formatted(sourceId, loss));
-      }
+      checkHeldRecords(sourceId, stored, recordType);
     }
     return Retention.createEntry(
         Retention.HELD_RECORDS, holdsRecords ? List.of(Codecs.getSchema(recordType)) : List.of());
@@ -100,11 +82,13 @@ public final class RetentionRules {
             .map(AddedComponents.Default::path)
             .distinct()
             .toList();
-    if (!changedPaths.isEmpty()
-        && !StateRules.isAllowed(parameters, RuntimeParameters.ALLOW_PARTIAL_RESULTS)) {
-      throw new IllegalArgumentException(
-          "stored values of %s of operator %s may still lack the components %s, whose @DefaultFor has changed or is missing: keep it, or pass --allow-partial-results"
-              .formatted(declaration.name(), vertexId, changedPaths));
+    if (!changedPaths.isEmpty()) {
+      String ownerId = schema.getOwnerId(vertexId);
+      refusals.addFailure(
+          UpdateCheck.CHANGED_DEFAULTS,
+          ownerId,
+          "stored values of %s of operator %s may still lack the components %s, whose @DefaultFor has changed or is missing: keep it"
+              .formatted(declaration.name(), ownerId, changedPaths));
     }
     return defaults.stream()
         .filter(AddedComponents.Default::isDeclared)

@@ -33,14 +33,14 @@ public final class SinkRules {
                   Retention.listValues(previous, vertex.id(), SinkEncoding.HASH),
                   hash));
     }
-    String prefix = sink.getRecordPrefix();
+
     return Stream.of(
             Retention.createEntry(SinkEncoding.HASH, hash),
             Retention.createEntry(SinkEncoding.FIELDS, sink.listFields()),
             Retention.createEntry(SinkEncoding.FIELD_TYPES, sink.listFieldTypes()),
             Retention.createEntry(SinkEncoding.CONSTRAINTS, sink.listConstraints()),
             Retention.createEntry(
-                SinkEncoding.RECORD_PREFIX, prefix.isEmpty() ? List.of() : List.of(prefix)),
+                SinkEncoding.UNTAGGED_TYPES, continueUntaggedTypes(vertex.id(), sink, previous)),
             Retention.createEntry(
                 SinkEncoding.MISSING_FIELDS, fetchMissingFields(vertex.id(), sink, previous)))
         .filter(entry -> !entry.valueSchemas().isEmpty())
@@ -63,6 +63,31 @@ public final class SinkRules {
             .equals(Retention.listValues(previous, id, SinkEncoding.CONSTRAINTS))
         && Set.copyOf(sink.listFields())
             .equals(Set.copyOf(Retention.listValues(previous, id, SinkEncoding.FIELDS)));
+  }
+
+  /** Adds {@link SinkEncoding#UNTAGGED_TYPES} to the described vertex of an earlier release. */
+  public static JobPlan.Vertex markUntaggedTypes(JobPlan.Vertex vertex) {
+    List<String> types = Retention.findValues(vertex, SinkEncoding.FIELD_TYPES);
+    return types == null
+        ? vertex
+        : vertex.withStates(
+            Stream.concat(
+                    vertex.states().stream(),
+                    Stream.of(Retention.createEntry(SinkEncoding.UNTAGGED_TYPES, types)))
+                .toList());
+  }
+
+  private static List<String> continueUntaggedTypes(
+      String sinkId, Sink<?> sink, @Nullable JobPlan previous) {
+    if (previous == null || previous.findVertex(sinkId) < 0) {
+      return List.of();
+    }
+    // Only unchanged code continues a plan without descriptions.
+    List<String> types =
+        previous.needsPreviousCode()
+            ? sink.listFieldTypes()
+            : Retention.listValues(previous, sinkId, SinkEncoding.UNTAGGED_TYPES);
+    return sink.listFieldTypes().containsAll(types) ? types : List.of();
   }
 
   private static List<String> describeHash(JobPlan.Vertex vertex, Sink<?> sink) {

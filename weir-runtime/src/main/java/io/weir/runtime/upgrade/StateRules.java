@@ -5,7 +5,6 @@ import static io.weir.runtime.upgrade.StateDeclaration.DROPPED_LAYOUT;
 import static io.weir.runtime.upgrade.StateDeclaration.SETTING_PREFIX;
 import static io.weir.runtime.upgrade.StateDeclaration.STATE_PREFIX;
 
-import io.weir.api.Parameters;
 import io.weir.codec.AddedComponents;
 import io.weir.codec.Codecs;
 import io.weir.codec.RemovedComponents;
@@ -13,11 +12,11 @@ import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobPlan.StateSchema;
 import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.Retention;
-import io.weir.protocol.job.RuntimeParameters;
+import io.weir.protocol.update.UpdateCheck;
+import io.weir.protocol.update.UpdateRefusals;
 import io.weir.runtime.record.VersionedCodec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,19 +27,13 @@ public final class StateRules {
   private final List<JobPlan.Vertex> previousVertices;
   private final List<JobPlan.Edge> previousEdges;
   private final List<OperatorDescription> previousOperators;
-  private final boolean dropAllowed;
-  private final boolean partialResultsAllowed;
+  private final UpdateRefusals refusals;
 
-  public StateRules(@Nullable JobPlan previous, Map<String, String> parameters) {
+  public StateRules(@Nullable JobPlan previous, UpdateRefusals refusals) {
     previousVertices = previous == null ? List.of() : previous.vertices();
     previousEdges = previous == null ? List.of() : previous.edges();
     previousOperators = previous == null ? List.of() : previous.operators();
-    dropAllowed = isAllowed(parameters, RuntimeParameters.ALLOW_DROPPED_STATE);
-    partialResultsAllowed = isAllowed(parameters, RuntimeParameters.ALLOW_PARTIAL_RESULTS);
-  }
-
-  static boolean isAllowed(Map<String, String> parameters, String name) {
-    return new Parameters(parameters).getChoice(name, "false", "true").equals("true");
+    this.refusals = refusals;
   }
 
   /** Returns the schemas of the vertex {@code vertexId}, with the histories of the earlier plan. */
@@ -65,7 +58,7 @@ public final class StateRules {
   }
 
   /**
-   * Refuses {@code vertices} that lack state of the earlier plan, unless the user allows that.
+   * Refuses {@code vertices} that lack state of the earlier plan.
    *
    * @param jobOperators those of all regions, which may hold that state instead
    */
@@ -89,15 +82,17 @@ public final class StateRules {
             jobIds.contains(
                 current.isEmpty() && schema.findJoinId() == null ? old.id() : schema.findJoinId());
         boolean unneeded = fusesJoin && schema.name().equals(StateDeclaration.REORDER_BUFFER);
-        if (!dropAllowed
-            && !moved
+        if (!moved
             && !unneeded
             && !isDropped(schema)
             && !Retention.isEntry(schema)
             && (kept == null || isDropped(kept))) {
-          throw new IllegalArgumentException(
-              "the job would lose %s of operator %s: keep the id, or pass --allow-dropped-state"
-                  .formatted(schema.name(), old.id()));
+          String ownerId = schema.getOwnerId(old.id());
+          refusals.addFailure(
+              UpdateCheck.DROPPED_STATE,
+              ownerId,
+              "the job would lose %s of operator %s: keep the id"
+                  .formatted(schema.name(), ownerId));
         }
       }
     }
@@ -115,10 +110,10 @@ public final class StateRules {
 
   private StateSchema continueSchema(
       String vertexId, StateDeclaration declaration, @Nullable StateSchema previous) {
-    String subject = declaration.name() + " of operator " + vertexId;
+    String ownerId = previous == null ? vertexId : previous.getOwnerId(vertexId);
     var history = new ArrayList<String>();
     if (previous != null) {
-      checkRestorable(subject, previous, declaration);
+      checkRestorable(ownerId, previous, declaration);
       history.addAll(previous.valueSchemas());
     }
     String schema = Codecs.getSchema(declaration.type());
@@ -126,14 +121,12 @@ public final class StateRules {
       history.add(schema);
     } else if (!history.getLast().equals(schema)) {
       String lastSchema = history.getLast();
-      List<String> removed = RemovedComponents.findRemoved(lastSchema, schema).paths();
-      if (!removed.isEmpty() && !dropAllowed && hasStoredValues(vertexId, declaration)) {
-        throw new IllegalArgumentException(
-            "the job would lose the components %s of %s: keep their names, or pass --allow-dropped-state"
-                .formatted(removed, subject));
-      }
       if (hasStoredValues(vertexId, declaration)) {
-        checkAddedComponents(subject, lastSchema, declaration);
+        String subject = declaration.name() + " of operator " + ownerId;
+        checkRemovedComponents(ownerId, subject, lastSchema, declaration.type());
+        if (declaration.isDerivedFromInput()) {
+          checkAddedComponents(ownerId, subject, lastSchema, declaration.type());
+        }
       }
       // A history of format version 1 has no marks for the components that it has lost.
       history.replaceAll(old -> RemovedComponents.findRemoved(old, lastSchema).markedSchema());
@@ -142,18 +135,32 @@ public final class StateRules {
     }
     if (history.size() > VersionedCodec.MAX_SCHEMA_COUNT) {
       throw createRefusal(
-          subject,
+          ownerId,
+          declaration,
           "its type has changed more than " + (VersionedCodec.MAX_SCHEMA_COUNT - 1) + " times");
     }
     return new StateSchema(declaration.name(), declaration.layout(), history);
   }
 
-  private void checkAddedComponents(
-      String subject, String storedSchema, StateDeclaration declaration) {
-    List<String> added = AddedComponents.findWithoutDefault(storedSchema, declaration.type());
-    if (!added.isEmpty() && declaration.isDerivedFromInput() && !partialResultsAllowed) {
-      throw new IllegalArgumentException(
-          "the stored values of %s lack the components %s, so results would take them as zero, null or empty: declare their value with @DefaultFor, or pass --allow-partial-results"
+  void checkRemovedComponents(String ownerId, String subject, String storedSchema, Class<?> type) {
+    List<String> removed =
+        RemovedComponents.findRemoved(storedSchema, Codecs.getSchema(type)).paths();
+    if (!removed.isEmpty()) {
+      refusals.addFailure(
+          UpdateCheck.DROPPED_COMPONENTS,
+          ownerId,
+          "the job would lose the components %s of %s: keep their names"
+              .formatted(removed, subject));
+    }
+  }
+
+  void checkAddedComponents(String ownerId, String subject, String storedSchema, Class<?> type) {
+    List<String> added = AddedComponents.findWithoutDefault(storedSchema, type);
+    if (!added.isEmpty()) {
+      refusals.addFailure(
+          UpdateCheck.ADDED_COMPONENTS,
+          ownerId,
+          "the stored values of %s lack the components %s, so results would take them as zero, null or empty: declare their value with @DefaultFor"
               .formatted(subject, added));
     }
   }
@@ -189,27 +196,35 @@ public final class StateRules {
   }
 
   private static void checkRestorable(
-      String subject, StateSchema previous, StateDeclaration declaration) {
+      String ownerId, StateSchema previous, StateDeclaration declaration) {
     if (isDropped(previous)) {
       throw new IllegalArgumentException(
-          "cannot restore " + subject + ": an earlier update dropped it, so choose another name");
+          "cannot restore %s of operator %s: an earlier update dropped it, so choose another name"
+              .formatted(declaration.name(), ownerId));
     }
     if (!matchesLayout(previous.layout(), declaration.layout())) {
       throw createRefusal(
-          subject, "it changed from " + previous.layout() + " to " + declaration.layout());
+          ownerId,
+          declaration,
+          "it changed from " + previous.layout() + " to " + declaration.layout());
     }
     for (String storedSchema : previous.valueSchemas()) {
       String incompatibility = Codecs.findIncompatibility(storedSchema, declaration.type());
       if (incompatibility != null) {
-        throw createRefusal(subject, incompatibility);
+        throw createRefusal(ownerId, declaration, incompatibility);
       }
     }
   }
 
-  private static IllegalArgumentException createRefusal(String subject, String cause) {
+  private static IllegalArgumentException createRefusal(
+      String ownerId, StateDeclaration declaration, String cause) {
     return new IllegalArgumentException(
-        "cannot restore %s: %s. Undo that change, or start empty under a new operator id or state name with --allow-dropped-state"
-            .formatted(subject, cause));
+        "cannot restore %s of operator %s: %s. Undo that change, or start empty under a new operator id or state name with %s"
+            .formatted(
+                declaration.name(),
+                ownerId,
+                cause,
+                UpdateCheck.DROPPED_STATE.formatOption(ownerId)));
   }
 
   private static List<StateSchema> listSchemas(List<JobPlan.Vertex> vertices, String vertexId) {

@@ -15,7 +15,6 @@ import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.snapshot.DownstreamWatermarks;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.task.StoredWatermarks;
-import io.weir.runtime.upgrade.InferredDescriptions;
 import io.weir.state.TaskSnapshot;
 import io.weir.state.checkpoint.JobStorage;
 import java.io.IOException;
@@ -142,7 +141,7 @@ final class BaseCheckpoint {
         snapshots.add(readSnapshot(base, new TaskId(baseVertex, index)));
       }
     }
-    if (InferredDescriptions.needsInference(deployment)) {
+    if (deployment.plan().isDescribed() && !base.plan().isDescribed() && !base.plan().isBuilt()) {
       snapshots.replaceAll(
           snapshot -> getFloors(graph, vertex.id()).addFloor(vertex.id(), snapshot));
     }

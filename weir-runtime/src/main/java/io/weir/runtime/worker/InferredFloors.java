@@ -32,7 +32,8 @@ import java.util.stream.Collectors;
 /**
  * Gives a {@link TimestampFloor} to the snapshots of format version 1 whose lateness is unknown,
  * from what the operators behind them have stored. With an unchanged lateness, no accepted record
- * is behind that floor. Thread-safe and blocking.
+ * is behind that floor. Only a deployment that an earlier release planned can have such a base,
+ * until its first checkpoint. Thread-safe and blocking.
  */
 final class InferredFloors {
   /** The first component of the sections of a source, a timer queue and a temporal join. */

@@ -25,10 +25,9 @@ import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.checkpoint.CheckpointRoot;
 import io.weir.runtime.plan.ConnectionCheck;
-import io.weir.runtime.plan.OperatorDescriptions;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.Planner;
-import io.weir.runtime.plan.RetentionCatalog;
+import io.weir.runtime.plan.StoredPlans;
 import io.weir.state.checkpoint.StateBackend;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -170,23 +169,18 @@ public final class WorkerRuntime implements JobHost {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            PhysicalGraph graph = scoped.buildGraph(job);
-            JobPlan described =
-                plan.isDescribed()
-                    ? plan
-                    : plan.withOperators(OperatorDescriptions.describeOperators(graph));
-            return RetentionCatalog.addEntries(graph, described, null, Map.of());
+            return StoredPlans.describePlan(plan, scoped.buildGraph(job));
           } catch (IOException exception) {
             throw new UncheckedIOException(exception.getMessage(), exception);
           } catch (OutOfMemoryError error) {
             throw error;
           } catch (Throwable failure) {
-            // Such a job cannot run, and only an update can replace its JAR.
-            LOGGER.warn(
-                "job={} cannot build its stored graph, so its settings are inferred from its state: {}",
-                job.name(),
-                failure.getClass().getName());
-            return plan;
+            throw new IllegalArgumentException(
+                "the previous JAR and parameters do not build the graph that wrote the state: %s. Pass those that do, or that JAR rebuilt for this release, with --previous-jar and --previous-param"
+                    .formatted(
+                        failure instanceof IllegalArgumentException
+                            ? failure.getMessage()
+                            : failure));
           }
         },
         scoped.scheduler()::executeBlocking);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.OperatorDescription;
+import io.weir.protocol.update.UpdateRefusals;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,10 @@ final class MissingPartitionTest {
   }
 
   private static JobPlan createPlan(@Nullable JobPlan previous, String... names) {
-    var partitions = new BoundedPartitions(previous, Map.of());
+    var refusals = new UpdateRefusals(Map.of());
+    var partitions = new BoundedPartitions(previous, refusals);
     int count = partitions.planPartitions("input", names.length, List.of(names));
+    refusals.throwIfRefused();
     var vertex =
         new JobPlan.Vertex("input", JobPlan.VertexKind.SOURCE, 1, count, List.of(), List.of());
     var source = new OperatorDescription.Source("input", false, 0, true, "");

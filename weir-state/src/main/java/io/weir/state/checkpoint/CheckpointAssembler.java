@@ -8,7 +8,6 @@ import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.SavepointLink;
 import io.weir.protocol.job.StoreLayout;
-import io.weir.state.RecordFraming;
 import io.weir.state.SnapshotSections;
 import io.weir.state.file.Checksums;
 import io.weir.state.file.Run;
@@ -118,21 +117,6 @@ public final class CheckpointAssembler {
                     .anyMatch(
                         task ->
                             !SnapshotSections.listBufferBlobs(task.metadata(), name).isEmpty()));
-  }
-
-  /** Returns true if each value of the added tasks' buffered input starts with {@code prefix}. */
-  public boolean hasBufferedValuePrefix(byte[] prefix) throws IOException {
-    for (CheckpointObject.TaskEntry task : tasks) {
-      for (String name : SnapshotSections.INPUT_BUFFERS) {
-        for (int index : SnapshotSections.listBufferBlobs(task.metadata(), name)) {
-          byte[] records = task.blobs().get(index).readBytes(store, jobId);
-          if (!RecordFraming.hasValuePrefix(records, prefix)) {
-            return false;
-          }
-        }
-      }
-    }
-    return true;
   }
 
   /** Moves the buffered input of the added vertex {@code vertexIndex} to its first task. */

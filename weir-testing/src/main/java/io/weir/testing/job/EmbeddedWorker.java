@@ -12,13 +12,15 @@ import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
-import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RegionRole;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.net.NodeAddress;
+import io.weir.protocol.update.PreviousCode;
+import io.weir.protocol.update.UpdateRefusals;
 import io.weir.runtime.worker.WorkerRuntime;
 import io.weir.state.checkpoint.StateBackend;
+import io.weir.state.checkpoint.WaitingRecordCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,67 +44,105 @@ final class EmbeddedWorker implements CoordinatorClient {
 
   private static final int MAX_ROUND_COUNT = 100_000;
 
+  private static final String PREVIOUS_JAR = "previous";
+
   private final ManualScheduler scheduler;
+  private final ObjectStore store;
+  private final boolean hasPreviousJob;
+  private final NodeAddress address;
   private final WorkerRuntime runtime;
-  final Deployment deployment;
+  private JobSpec spec;
+  private @Nullable Deployment deployment;
+  private long lastRequestId;
   private CommitProposal.@Nullable Aligned aligned;
   private @Nullable JobError error;
 
   /**
-   * Plans {@code job} as the successor of {@code previous}, whose checkpoint it takes last, or of
-   * the savepoint in {@code store}.
+   * {@code previousJob} wrote the savepoint in {@code store}, and {@code lastAttempt} is that of
+   * this driver's former worker, or 0.
    */
   EmbeddedWorker(
       Job job,
       Map<String, String> parameters,
+      @Nullable Job previousJob,
       ManualScheduler scheduler,
       ObjectStore store,
       Path directory,
-      @Nullable EmbeddedWorker previous)
+      int lastAttempt)
       throws IOException {
     this.scheduler = scheduler;
-    Deployment.Base saved =
-        previous == null && Savepoint.existsIn(store)
-            ? Savepoint.readFrom(store).createBase()
-            : null;
-    int attempt =
-        1
-            + (previous != null
-                ? previous.deployment.attempt()
-                : saved == null ? 0 : CheckpointIds.getAttempt(saved.checkpointId()));
-    var address = new NodeAddress("worker", attempt, "host", Map.of());
+    this.store = store;
+    hasPreviousJob = previousJob != null;
+    address = new NodeAddress("worker", lastAttempt + 1, "host", Map.of());
     runtime =
         new WorkerRuntime(
             scheduler,
             new LoopbackNetwork(address, scheduler),
             this,
             new StateBackend(
-                store, directory.resolve("attempt-" + attempt), MEMORY_BYTES, scheduler),
-            _ -> job,
+                store, directory.resolve("after-attempt-" + lastAttempt), MEMORY_BYTES, scheduler),
+            loaded ->
+                previousJob != null && loaded.jarObject().equals(PREVIOUS_JAR) ? previousJob : job,
             MEMORY_BYTES,
             List.of());
-    var specParameters = new HashMap<>(parameters);
-    if (saved != null) {
-      // A driver's sinks start without the savepoint's progress.
-      specParameters.put(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
-    }
-    var spec =
-        new JobSpec(Savepoint.JOB_ID, SUBMISSION_MILLIS, "test", "", specParameters, List.of(), 1)
+    spec =
+        new JobSpec(Savepoint.JOB_ID, SUBMISSION_MILLIS, "test", "", parameters, List.of(), 1)
             .withRegion(Savepoint.JOB_ID, RegionRole.UNDIVIDED);
-    JobPlan plan =
-        planJob(
-            spec,
-            previous != null ? previous.deployment.plan() : saved == null ? null : saved.plan());
-    var placement =
-        new Placement(
-            List.of(address),
-            plan.vertices().stream()
-                .map(vertex -> Collections.nCopies(vertex.parallelism(), 0))
-                .toList());
-    deployment =
-        new Deployment(
-            spec, attempt, plan, placement, previous == null ? saved : previous.stopAtCheckpoint());
-    runtime.deployAttempt(deployment);
+  }
+
+  /** Starts with the savepoint in the store, or else with empty state. */
+  void startJob(Map<String, String> previousParameters) throws IOException {
+    if (!Savepoint.existsIn(store)) {
+      deployPlan(planJob(null), null, 1);
+      return;
+    }
+    Savepoint saved = Savepoint.readFrom(store);
+    if (hasPreviousJob) {
+      JobSpec writer = spec.withParameters(previousParameters);
+      JobPlan plan =
+          saved.plan().needsPreviousCode()
+              ? waitForResult(
+                  runtime.describePlan(
+                      new PreviousCode(PREVIOUS_JAR, Map.of()).applyTo(writer), saved.plan()))
+              : saved.plan();
+      saved = saved.withDescription(plan, writer);
+    } else if (saved.plan().needsPreviousCode()) {
+      throw new IllegalArgumentException(
+          PreviousCode.MISSING_MESSAGE
+              + ". A JobTestDriver takes them as previousJob and previousParameters");
+    }
+    var parameters = new HashMap<>(spec.parameters());
+    // A driver's sinks start without the savepoint's progress.
+    parameters.put(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
+    spec = spec.withParameters(parameters);
+    Deployment.Base base = saved.createBase();
+    JobPlan plan = planJob(base.plan());
+    checkWaitingRecords(base, plan, saved.hasCodeOf(spec));
+    deployPlan(plan, base, CheckpointIds.getAttempt(base.checkpointId()) + 1);
+  }
+
+  /** Continues from a last checkpoint of {@code previous}, which keeps running after a refusal. */
+  void replaceWorker(EmbeddedWorker previous, boolean sameJob) throws IOException {
+    JobPlan plan = planJob(requireNonNull(previous.deployment).plan());
+    Deployment.Base base = previous.alignCheckpoint();
+    try {
+      checkWaitingRecords(
+          base, plan, sameJob && spec.matchesCodeDigest(previous.spec.computeCodeDigest()));
+    } catch (IllegalArgumentException refusal) {
+      previous.runtime.releaseAlignedCheckpoint(
+          spec.id(), previous.getAttempt(), previous.lastRequestId);
+      throw refusal;
+    }
+    previous.stopJob();
+    deployPlan(plan, base, previous.getAttempt() + 1);
+  }
+
+  JobSpec getSpec() {
+    return spec;
+  }
+
+  int getAttempt() {
+    return requireNonNull(deployment).attempt();
   }
 
   /** Runs the job until {@code condition} holds after a round, and rethrows a task's failure. */
@@ -134,7 +174,7 @@ final class EmbeddedWorker implements CoordinatorClient {
   }
 
   void stopJob() {
-    runtime.stopJob(deployment.job().id(), deployment.attempt());
+    runtime.stopJob(spec.id(), getAttempt());
     scheduler.runActions(ROUND);
   }
 
@@ -153,20 +193,53 @@ final class EmbeddedWorker implements CoordinatorClient {
     error = error == null ? failure : error;
   }
 
-  private JobPlan planJob(JobSpec spec, @Nullable JobPlan previousPlan) {
-    CompletableFuture<PlannedJob> plan = runtime.planJob(spec, 1, previousPlan);
-    runUntil(plan::isDone);
-    if (plan.isCompletedExceptionally()) {
-      throw new IllegalArgumentException(plan.exceptionNow().getMessage(), plan.exceptionNow());
-    }
-    return plan.resultNow().plan();
+  Deployment.Base stopAtCheckpoint() {
+    Deployment.Base base = alignCheckpoint();
+    stopJob();
+    return base;
   }
 
-  Deployment.Base stopAtCheckpoint() {
-    runtime.requestAlignedCheckpoint(deployment.job().id(), deployment.attempt(), 1);
+  private Deployment.Base alignCheckpoint() {
+    aligned = null;
+    runtime.requestAlignedCheckpoint(spec.id(), getAttempt(), ++lastRequestId);
     runUntil(() -> aligned != null);
-    long checkpointId = requireNonNull(aligned).checkpointId();
-    stopJob();
-    return new Deployment.Base(checkpointId, deployment.plan(), deployment.placement(), false);
+    Deployment current = requireNonNull(deployment);
+    return new Deployment.Base(
+        requireNonNull(aligned).checkpointId(), current.plan(), current.placement(), false);
+  }
+
+  private JobPlan planJob(@Nullable JobPlan previousPlan) {
+    return waitForResult(runtime.planJob(spec, 1, previousPlan)).plan();
+  }
+
+  private <T> T waitForResult(CompletableFuture<T> result) {
+    runUntil(result::isDone);
+    if (result.isCompletedExceptionally()) {
+      throw new IllegalArgumentException(result.exceptionNow().getMessage(), result.exceptionNow());
+    }
+    return result.resultNow();
+  }
+
+  private void checkWaitingRecords(Deployment.Base base, JobPlan plan, boolean sameCode)
+      throws IOException {
+    var refusals = new UpdateRefusals(spec.parameters());
+    for (JobPlan.Vertex vertex : base.plan().vertices()) {
+      for (WaitingRecordCheck check :
+          WaitingRecordCheck.listChecks(vertex, base.plan(), plan, sameCode)) {
+        check.checkBase(store, spec.id(), base, refusals);
+      }
+    }
+    refusals.throwIfRefused();
+  }
+
+  private void deployPlan(JobPlan plan, Deployment.@Nullable Base base, int attempt) {
+    var placement =
+        new Placement(
+            List.of(address),
+            plan.vertices().stream()
+                .map(vertex -> Collections.nCopies(vertex.parallelism(), 0))
+                .toList());
+    deployment = new Deployment(spec, attempt, plan, placement, base);
+    runtime.deployAttempt(deployment);
   }
 }

@@ -34,6 +34,7 @@ public final class JobTestDriver implements AutoCloseable {
   private final SavedOutputs savedOutputs;
   private final Path directory;
   private EmbeddedWorker worker;
+  private Job currentJob;
   private boolean finished;
 
   /** Starts {@code job} with one partition for each source. */
@@ -60,7 +61,24 @@ public final class JobTestDriver implements AutoCloseable {
       Map<String, String> parameters,
       Map<String, Integer> partitionCounts,
       ObjectStore store) {
+    this(job, parameters, partitionCounts, store, null, Map.of());
+  }
+
+  /**
+   * Starts from a savepoint of an earlier release, as {@code --previous-jar} does.
+   *
+   * @param previousJob the job that wrote the savepoint in {@code store}. Releases 0.1.0 and 0.2.0
+   *     did not describe its graph.
+   */
+  public JobTestDriver(
+      Job job,
+      Map<String, String> parameters,
+      Map<String, Integer> partitionCounts,
+      ObjectStore store,
+      @Nullable Job previousJob,
+      Map<String, String> previousParameters) {
     this.store = store;
+    currentJob = job;
     this.partitionCounts = partitionCounts;
     try {
       savedOutputs = SavedOutputs.readFrom(store);
@@ -69,7 +87,19 @@ public final class JobTestDriver implements AutoCloseable {
     }
     directory = TemporaryDirectories.createDirectory("weir-test-");
     try {
-      worker = startWorker(job, parameters, null);
+      worker =
+          new EmbeddedWorker(
+              isolateJob(job),
+              parameters,
+              previousJob == null ? null : isolateJob(previousJob),
+              scheduler,
+              store,
+              directory,
+              0);
+      worker.startJob(previousParameters);
+    } catch (IOException exception) {
+      TemporaryDirectories.deleteDirectory(directory);
+      throw new UncheckedIOException(exception);
     } catch (RuntimeException exception) {
       TemporaryDirectories.deleteDirectory(directory);
       throw exception;
@@ -139,7 +169,16 @@ public final class JobTestDriver implements AutoCloseable {
       throw new IllegalStateException("finishInput has been called");
     }
     runUntilIdle();
-    worker = startWorker(job, parameters, worker);
+    try {
+      var successor =
+          new EmbeddedWorker(
+              isolateJob(job), parameters, null, scheduler, store, directory, worker.getAttempt());
+      successor.replaceWorker(worker, job.equals(currentJob));
+      worker = successor;
+      currentJob = job;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   /**
@@ -162,6 +201,7 @@ public final class JobTestDriver implements AutoCloseable {
     }
     new Savepoint(
             "test", 1, 0, true, base.checkpointId(), base.plan(), base.placement().workerIndexes())
+        .withDescription(base.plan(), worker.getSpec())
         .writeTo(target);
   }
 
@@ -171,20 +211,13 @@ public final class JobTestDriver implements AutoCloseable {
     TemporaryDirectories.deleteDirectory(directory);
   }
 
-  private EmbeddedWorker startWorker(
-      Job job, Map<String, String> parameters, @Nullable EmbeddedWorker previous) {
-    Job isolated =
-        (graph, jobParameters) -> {
-          graph.setOperationInterceptor(
-              (id, operation) -> replaceConnector(id, operation, job.getClass().getClassLoader()));
-          job.buildGraph(graph, jobParameters);
-          graph.setCheckpointInterval(Duration.ofMillis(50));
-        };
-    try {
-      return new EmbeddedWorker(isolated, parameters, scheduler, store, directory, previous);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
+  private Job isolateJob(Job job) {
+    return (graph, jobParameters) -> {
+      graph.setOperationInterceptor(
+          (id, operation) -> replaceConnector(id, operation, job.getClass().getClassLoader()));
+      job.buildGraph(graph, jobParameters);
+      graph.setCheckpointInterval(Duration.ofMillis(50));
+    };
   }
 
   private Operation replaceConnector(String id, Operation operation, ClassLoader loader) {

@@ -62,7 +62,7 @@ final class AggregatedVersionsTest {
       driver.pipeInputAt("events", 1, 1000, "key");
       driver.updateJob(joinCounts(false, AggregatedVersionsTest::addConsumer), Map.of());
       driver.pipeInputAt("events", 1, 3000, "key");
-      driver.updateJob(job, Map.of("weir.allow-dropped-state", "true"));
+      driver.updateJob(job, Map.of("weir.allow-dropped-state", "latest"));
       driver.pipeInputAt("events", 0, 2000, "key");
       driver.pipeInputAt("lookups", 0, 3000, "key");
       driver.finishInput();

@@ -162,7 +162,7 @@ final class BootstrapTest {
                 .writeTo("lines", new JobTestDriverTest.UnreachableSink());
     try (var driver =
         new JobTestDriver(
-            successor, Map.of("weir.allow-dropped-state", "true"), Map.of(), savepoint)) {
+            successor, Map.of("weir.allow-dropped-state", "profile"), Map.of(), savepoint)) {
       // The manifest changes with the flush that follows 512 deltas.
       for (int step = 0; step < 530; step++) {
         driver.pipeInput("left", new Event("k", step));

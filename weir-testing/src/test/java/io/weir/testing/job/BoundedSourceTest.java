@@ -39,7 +39,9 @@ final class BoundedSourceTest {
 
   @Test
   void continuesIfPartialResultsAreAllowed() throws IOException {
-    assertThat(updateJob(false, Map.of("follow", "true", "weir.allow-partial-results", "true")))
+    assertThat(
+            updateJob(
+                false, Map.of("follow", "true", "weir.allow-partial-results", "finished:finished")))
         .containsExactly("live");
   }
 
@@ -48,9 +50,12 @@ final class BoundedSourceTest {
     var scheduler = new ManualScheduler();
     var store = new MemoryStore(() -> {});
     finishedInput.finishLog();
-    var first = new EmbeddedWorker(createJob(false), Map.of(), scheduler, store, directory, null);
+    var first =
+        new EmbeddedWorker(createJob(false), Map.of(), null, scheduler, store, directory, 0);
+    first.startJob(Map.of());
     var second =
-        new EmbeddedWorker(createJob(bounded), parameters, scheduler, store, directory, first);
+        new EmbeddedWorker(createJob(bounded), parameters, null, scheduler, store, directory, 1);
+    second.replaceWorker(first, false);
     try {
       liveInput.appendEntry(0, 0, null, "live");
       second.runUntil(() -> liveOutput.getPublishedSequence() > 0);

@@ -36,7 +36,13 @@ final class DriverSavepointTest {
     assertThatCode(
             () -> {
               try (var driver =
-                  new JobTestDriver(new HeldOutputJob(true), Map.of(), Map.of(), store)) {
+                  new JobTestDriver(
+                      new HeldOutputJob(true),
+                      Map.of(),
+                      Map.of(),
+                      store,
+                      new HeldOutputJob(true),
+                      Map.of())) {
                 HeldOutputJob.pipeRecords(driver, 2);
                 driver.finishInput();
                 assertThat(driver.readOutput("output", String.class)).contains("r1 direct");
@@ -50,7 +56,7 @@ final class DriverSavepointTest {
     var values = new ArrayList<String>();
     ObjectStore store = initialStore;
     for (int recordCount = 2; recordCount <= 3; recordCount++) {
-      try (var driver = new JobTestDriver(job, Map.of(), Map.of(), store)) {
+      try (var driver = new JobTestDriver(job, Map.of(), Map.of(), store, job, Map.of())) {
         HeldOutputJob.pipeRecords(driver, recordCount);
         values.addAll(driver.readOutput("output", String.class));
         store = new MemoryStore(() -> {});

@@ -2,13 +2,13 @@ package io.weir.testing.job;
 
 import static io.weir.testing.job.OperatorUpdateTest.keyByValue;
 import static io.weir.testing.job.OperatorUpdateTest.readSources;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.weir.api.DataStream;
 import io.weir.api.Job;
 import io.weir.api.function.TemporalJoinFunction;
 import io.weir.store.MemoryStore;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
@@ -28,7 +28,10 @@ final class JoinPathUpdateTest {
       assertThatIllegalArgumentException()
           .isThrownBy(() -> driver.updateJob(moved, Map.of()))
           .withMessageContaining((joined ? "miss" : "repeat") + " the records that wait in join");
-      driver.updateJob(moved, OperatorUpdateTest.ALLOW_DROP);
+      driver.updateJob(
+          moved,
+          OperatorUpdateTest.allowDroppedState(
+              reduced ? "last:input,output:input" : "output:input"));
     }
   }
 
@@ -61,12 +64,13 @@ final class JoinPathUpdateTest {
   void acceptsAnUpdateThatMovesNoBranch(String oldBranches, String newBranches, boolean broadcast) {
     try (var driver = new JobTestDriver(createUnionJob(true, oldBranches), Map.of())) {
       driver.pipeInputAt("records", 0, 1000, "key");
-      driver.updateJob(createUnionJob(broadcast, newBranches), Map.of());
+      driver.updateJob(
+          createUnionJob(broadcast, newBranches),
+          OperatorUpdateTest.allowPartialResults("join:code"));
     }
   }
 
   @Test
-  @ExpectedFailure("consumer-moves-across-join")
   void refusesToMoveASinkInASavepointOfAnEarlierRelease() throws IOException {
     var store = new MemoryStore(() -> {});
     try (var driver = new JobTestDriver(createJob(true, false, true), Map.of())) {
@@ -77,7 +81,47 @@ final class JoinPathUpdateTest {
     Job moved = createJob(true, false, false);
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new JobTestDriver(moved, Map.of(), Map.of(), store).close())
+        .withMessageContaining("--previous-jar");
+    Job previous = createJob(true, false, true);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new JobTestDriver(moved, Map.of(), Map.of(), store, previous, Map.of()))
         .withMessageContaining("miss the records that wait in join");
+    Job other = createJob(false, false, true);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new JobTestDriver(previous, Map.of(), Map.of(), store, other, Map.of()))
+        .withMessageContaining("do not build the graph that wrote the state");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void exchangesTheFiltersOfTwoBranchesOnlyWhileNoRecordWaits(boolean broadcast) {
+    Job original = createSplitJob(broadcast, "a");
+    Job exchanged = createSplitJob(broadcast, "b");
+    try (var driver = new JobTestDriver(original, Map.of())) {
+      driver.pipeInputAt("versions", 0, 0, "a");
+      driver.pipeInputAt("records", 0, 1000, "a");
+      driver.pipeInputAt("records", 0, 1000, "b");
+      driver.updateJob(original, Map.of());
+      assertThatIllegalArgumentException()
+          .isThrownBy(
+              () -> driver.updateJob(exchanged, OperatorUpdateTest.allowPartialResults("join")))
+          .withMessageContainingAll("through and around", "--allow-partial-results=join:code");
+
+      driver.advanceLogTime("versions", 2000);
+      driver.advanceLogTime("records", 2000);
+      driver.updateJob(exchanged, Map.of());
+      driver.finishInput();
+      assertThat(driver.readOutput("output", String.class)).containsExactlyInAnyOrder("a", "b");
+    }
+  }
+
+  private static Job createSplitJob(boolean broadcast, String joinedValue) {
+    return createJob(
+        broadcast,
+        (records, results) ->
+            results
+                .filter(joinedValue::equals)
+                .union(records.filter(value -> !joinedValue.equals(value))));
   }
 
   private static Job createUnionJob(boolean broadcast, String branches) {

@@ -47,7 +47,8 @@ final class LoweredPartitionCountTest {
     savepoint
         .withPlan(savepoint.plan().keepPartitionCounts(new JobPlan(List.of(source), List.of(), 0)))
         .writeTo(store);
-    assertThatCode(() -> new JobTestDriver(JOB, Map.of(), PARTITION_COUNTS, store).close())
+    assertThatCode(
+            () -> new JobTestDriver(JOB, Map.of(), PARTITION_COUNTS, store, JOB, Map.of()).close())
         .doesNotThrowAnyException();
   }
 }

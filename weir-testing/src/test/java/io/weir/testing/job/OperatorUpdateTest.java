@@ -25,8 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Updates that change the inputs, event-time settings, destinations or ids of operators. */
 final class OperatorUpdateTest {
-  static final Map<String, String> ALLOW_DROP = Map.of("weir.allow-dropped-state", "true");
-  static final Map<String, String> ALLOW_PARTIAL = Map.of("weir.allow-partial-results", "true");
+
   private static final Duration SECOND = Duration.ofSeconds(1);
   private static final TemporalJoinFunction<String, String, String> JOIN =
       (value, version, output) -> output.emit(value + " " + version);
@@ -54,7 +53,7 @@ final class OperatorUpdateTest {
       driver.stopWithSavepoint(savepoint);
     }
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new JobTestDriver(extended, ALLOW_DROP, Map.of(), savepoint))
+        .isThrownBy(() -> new JobTestDriver(extended, Map.of(), Map.of(), savepoint))
         .withMessageContaining("new input b");
   }
 
@@ -65,7 +64,7 @@ final class OperatorUpdateTest {
     Job extended = createJob(graph -> addConsumer(graph, consumer, readSources(graph, "a")));
     try (var driver = startJob(graph -> readSources(graph, "a"))) {
       assertRefusal(driver, extended, "lack the records that source a has already read");
-      driver.updateJob(extended, ALLOW_PARTIAL);
+      driver.updateJob(extended, allowPartialResults("consumer"));
     }
   }
 
@@ -169,7 +168,7 @@ final class OperatorUpdateTest {
           createJob(graph -> countRecords("b", readSources(graph, "a"))),
           "another kind of operator");
       Job reduced = createJob(graph -> readSources(graph, "a"));
-      driver.updateJob(reduced, ALLOW_DROP);
+      driver.updateJob(reduced, allowDroppedState("b"));
       driver.updateJob(reduced, Map.of());
       assertRefusal(
           driver,
@@ -235,9 +234,17 @@ final class OperatorUpdateTest {
     }
   }
 
+  static Map<String, String> allowDroppedState(String overrides) {
+    return Map.of("weir.allow-dropped-state", overrides);
+  }
+
+  static Map<String, String> allowPartialResults(String overrides) {
+    return Map.of("weir.allow-partial-results", overrides);
+  }
+
   private static void assertRefusal(JobTestDriver driver, Job job, String expectedCause) {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> driver.updateJob(job, ALLOW_DROP))
+        .isThrownBy(() -> driver.updateJob(job, Map.of()))
         .withMessageContaining(expectedCause);
   }
 

@@ -1,7 +1,7 @@
 package io.weir.testing.job;
 
-import static io.weir.testing.job.OperatorUpdateTest.ALLOW_DROP;
-import static io.weir.testing.job.OperatorUpdateTest.ALLOW_PARTIAL;
+import static io.weir.testing.job.OperatorUpdateTest.allowDroppedState;
+import static io.weir.testing.job.OperatorUpdateTest.allowPartialResults;
 import static io.weir.testing.job.OperatorUpdateTest.createJob;
 import static io.weir.testing.job.OperatorUpdateTest.keyByValue;
 import static io.weir.testing.job.OperatorUpdateTest.readSources;
@@ -123,7 +123,8 @@ final class StateUpdateTest {
     Job original = storeValue(Total.class, new Total(1, 400));
     try (var driver = new JobTestDriver(original, Map.of())) {
       driver.pipeInput("input", "write");
-      driver.updateJob(storeValue(Reduced.class, new Reduced(0)), ALLOW_DROP);
+      driver.updateJob(
+          storeValue(Reduced.class, new Reduced(0)), allowDroppedState("store:components"));
       driver.updateJob(storeValue(Reduced.class, new Reduced(0)), Map.of());
       driver.updateJob(original, Map.of());
       assertThat(readValue(driver)).isEqualTo("value Total[count=1, totalWh=0]");
@@ -146,9 +147,9 @@ final class StateUpdateTest {
     try (var driver = new JobTestDriver(aggregateValue(Reduced.class, new Reduced(1)), Map.of())) {
       driver.pipeInput("input", "key");
       assertThatIllegalArgumentException()
-          .isThrownBy(() -> driver.updateJob(extended, ALLOW_DROP))
+          .isThrownBy(() -> driver.updateJob(extended, allowPartialResults("window")))
           .withMessageContainingAll("[totalWh]", "--allow-partial-results");
-      driver.updateJob(extended, ALLOW_PARTIAL);
+      driver.updateJob(extended, allowPartialResults("window:components"));
       driver.finishInput();
       assertThat(driver.readOutput("output", String.class))
           .containsExactly("value Total[count=1, totalWh=0]");
@@ -222,9 +223,8 @@ final class StateUpdateTest {
     savepoint.withPlan(savepoint.plan().withVertices(vertices)).writeTo(store);
   }
 
-  /** The plan of an earlier release lacks the type of the held records, so the task checks it. */
   @Test
-  void failsInsteadOfErasingAComponentOfAHeldRecordOfAnEarlierRelease() throws IOException {
+  void refusesToEraseAComponentOfAHeldRecordOfAnEarlierRelease() throws IOException {
     var store = new MemoryStore(() -> {});
     try (var driver = new JobTestDriver(joinRecords(Total.class), Map.of())) {
       pipeJump(driver);
@@ -232,11 +232,14 @@ final class StateUpdateTest {
     }
     removeRetentionEntries(store);
 
-    try (var driver = new JobTestDriver(joinRecords(Renamed.class), Map.of(), Map.of(), store)) {
-      assertThatThrownBy(() -> driver.readOutput("output", String.class))
-          .hasMessageContainingAll("partition=0 holds", "[totalWh]", "--allow-dropped-state");
-    }
-    try (var driver = new JobTestDriver(joinRecords(Total.class), Map.of(), Map.of(), store)) {
+    Job previous = joinRecords(Total.class);
+    assertThatThrownBy(
+            () ->
+                new JobTestDriver(
+                    joinRecords(Renamed.class), Map.of(), Map.of(), store, previous, Map.of()))
+        .hasMessageContainingAll(
+            "source input may hold", "[totalWh]", "--allow-dropped-state=input:components");
+    try (var driver = new JobTestDriver(previous, Map.of(), Map.of(), store, previous, Map.of())) {
       pipeJump(driver);
       driver.finishInput();
       assertThat(driver.readOutput("output", String.class)).endsWith("Total[count=2, totalWh=400]");
@@ -253,7 +256,8 @@ final class StateUpdateTest {
     try (var driver = new JobTestDriver(joinRecords(Total.class), Map.of())) {
       driver.pipeInputAt("input", 0, 1, new Total(1, 1));
       driver.pipeInputAt("input", 0, Duration.ofDays(365).toMillis(), new Total(2, 400));
-      driver.updateJob(joinRecords(Reduced.class), ALLOW_DROP);
+      driver.updateJob(
+          joinRecords(Reduced.class), allowDroppedState("input:components,join:components"));
       driver.finishInput();
       assertThat(driver.readOutput("output", String.class)).endsWith("Reduced[count=2]");
     }
@@ -273,7 +277,7 @@ final class StateUpdateTest {
             .withMessageContainingAll("[weight]", "@DefaultFor has changed or is missing");
       }
       assertThat(readValue(driver)).isEqualTo("value Weighted[count=7, weight=1]");
-      driver.updateJob(unweighted, ALLOW_PARTIAL);
+      driver.updateJob(unweighted, allowPartialResults("store:defaults"));
       driver.updateJob(unweighted, Map.of());
     }
   }
@@ -303,7 +307,10 @@ final class StateUpdateTest {
     try (var driver = new JobTestDriver(aggregateValue(Total.class, new Total(1, 1)), Map.of())) {
       assertThatIllegalArgumentException()
           .isThrownBy(
-              () -> driver.updateJob(aggregateValue(Renamed.class, new Renamed(1, 1)), ALLOW_DROP))
+              () ->
+                  driver.updateJob(
+                      aggregateValue(Renamed.class, new Renamed(1, 1)),
+                      allowDroppedState("window:components")))
           .withMessageContainingAll("[energyWh]", "--allow-partial-results");
     }
   }

@@ -81,7 +81,9 @@ final class StoredFormatTest {
   /** Compares with a run that is never stopped. */
   private void checkContinuation(ObjectStore savepoint) throws IOException {
     try (JobTestDriver uninterrupted = startFirstPart();
-        var restored = new JobTestDriver(new StatefulJob(), Map.of(), Map.of(), savepoint)) {
+        var restored =
+            new JobTestDriver(
+                new StatefulJob(), Map.of(), Map.of(), savepoint, new StatefulJob(), Map.of())) {
       readOutputs(uninterrupted);
       pipeSteps(uninterrupted, SAVED_STEP_COUNT, STEP_COUNT);
       uninterrupted.finishInput();

@@ -28,7 +28,12 @@ final class StoredHeaderTest {
   private static void checkClosedWindows(ObjectStore savepoint) {
     try (var driver =
         new JobTestDriver(
-            new HeaderOnlyJob(true), Map.of(), HeaderOnlyJob.PARTITION_COUNTS, savepoint)) {
+            new HeaderOnlyJob(true),
+            Map.of(),
+            HeaderOnlyJob.PARTITION_COUNTS,
+            savepoint,
+            new HeaderOnlyJob(true),
+            Map.of())) {
       HeaderOnlyJob.pipeSavedInput(driver);
       for (int partition = 1; partition <= 5; partition++) {
         driver.pipeInputAt("input", partition, 0, (partition + 10) * HeaderOnlyJob.DAY_MILLIS);

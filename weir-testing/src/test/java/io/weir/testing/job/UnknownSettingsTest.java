@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.api.store.ObjectStore;
+import io.weir.protocol.job.Retention;
+import io.weir.protocol.job.Savepoint;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -16,7 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Restores the savepoint that release 0.1.0 wrote for {@link LatenessJob}, with its default
- * parameters, after {@link LatenessJob#pipeSavedInput}.
+ * parameters, after {@link LatenessJob#pipeSavedInput}. Most tests start as a deployment that 0.3.0
+ * planned without the previous job.
  */
 final class UnknownSettingsTest {
   private static final Path FIXTURE = Path.of("src/test/resources/lateness-0.1.0.zip");
@@ -61,16 +66,26 @@ final class UnknownSettingsTest {
     }
   }
 
+  @Test
+  void takesTheLatenessFromThePreviousJob() throws IOException {
+    try (JobTestDriver driver = restoreWithPreviousJob(HIGHER_LATENESS)) {
+      LatenessJob.pipeSavedInput(driver);
+      SOURCE_IDS.forEach(id -> pipeTimestamps(driver, id, 6999, 7000, 7500));
+      driver.finishInput();
+      SOURCE_IDS.forEach(id -> assertOutput(driver, id, "7000 1", "7500 2"));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"tumbling", "session", "process", "temporal"})
   void refusesANewSourceForAStoredOperator(String sourceId) {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> restoreJob(Map.of("extended-source", sourceId)))
+        .isThrownBy(() -> restoreWithPreviousJob(Map.of("extended-source", sourceId)))
         .withMessageContaining("new input added");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"3000", "tumbling:-1", "tumbling:3s", "tumbling:1,", "absent:3000"})
+  @ValueSource(strings = {"3000", "tumbling:-1", "tumbling:3s", "tumbling:1,"})
   void refusesAnInvalidDeclaration(String value) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> restoreJob(Map.of("weir.previous-lateness-ms", value)))
@@ -101,7 +116,10 @@ final class UnknownSettingsTest {
   @Test
   void keepsPartitionsFinishedIfPartialResultsAreAllowed() throws IOException {
     try (JobTestDriver driver =
-        restoreIntervalJob("finished", false, Map.of("weir.allow-partial-results", "true"))) {
+        restoreIntervalJob(
+            "finished",
+            false,
+            Map.of("weir.allow-partial-results", "left:finished,right:finished"))) {
       assertThat(driver.readOutput("pairs", String.class)).isEmpty();
     }
   }
@@ -121,17 +139,40 @@ final class UnknownSettingsTest {
             job,
             parameters,
             Map.of(),
-            StoredFormatTest.readFixture(FIXTURE.resolveSibling(fixtureName + "-0.1.0.zip")));
+            readWithoutSettings(FIXTURE.resolveSibling(fixtureName + "-0.1.0.zip")));
     IntervalJob.pipeSavedInput(driver);
     return driver;
   }
 
   private static JobTestDriver restoreJob(Map<String, String> parameters) throws IOException {
     var driver =
-        new JobTestDriver(
-            new LatenessJob(), parameters, Map.of(), StoredFormatTest.readFixture(FIXTURE));
+        new JobTestDriver(new LatenessJob(), parameters, Map.of(), readWithoutSettings(FIXTURE));
     LatenessJob.pipeSavedInput(driver);
     return driver;
+  }
+
+  private static JobTestDriver restoreWithPreviousJob(Map<String, String> parameters)
+      throws IOException {
+    return new JobTestDriver(
+        new LatenessJob(),
+        parameters,
+        Map.of(),
+        StoredFormatTest.readFixture(FIXTURE),
+        new LatenessJob(),
+        Map.of());
+  }
+
+  /** One entry makes the driver accept the plan, whose operators stay undescribed. */
+  private static ObjectStore readWithoutSettings(Path fixture) throws IOException {
+    ObjectStore store = StoredFormatTest.readFixture(fixture);
+    Savepoint savepoint = Savepoint.readFrom(store);
+    var vertices = new ArrayList<>(savepoint.plan().vertices());
+    var states = new ArrayList<>(vertices.getFirst().states());
+    states.add(Retention.createEntry(Retention.HELD_RECORDS, List.of()));
+    vertices.set(0, vertices.getFirst().withStates(states));
+    store.deleteObjects(List.of(Savepoint.JOB_ID));
+    savepoint.withPlan(savepoint.plan().withVertices(vertices)).writeTo(store);
+    return store;
   }
 
   private static void pipeTimestamps(JobTestDriver driver, String sourceId, long... timestamps) {

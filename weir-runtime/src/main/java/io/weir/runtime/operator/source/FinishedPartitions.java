@@ -29,7 +29,8 @@ record FinishedPartitions(String codeDigest) {
   static void checkRestore(
       OperatorContext context, List<SourcePartition> partitions, Source<?> source) {
     if (hasFinishedPartition(partitions)) {
-      UnknownBoundedness.checkFinishedSource(context.deployment(), source, hasSameCode(context));
+      UnknownBoundedness.checkFinishedSource(
+          context.deployment(), context.vertex().id(), source, hasSameCode(context));
     }
   }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns a reader's exception into the task's failure, with the commands that resolve it. */
 final class PositionErrors {
   static final String NEW_SOURCE_ADVICE =
-      "To read a finished partition again, give the source a new id and update the job with --allow-dropped-state";
+      "To read a finished partition again, give the source a new id and update the job with --allow-dropped-state=FORMER_ID";
 
   private PositionErrors() {}
 

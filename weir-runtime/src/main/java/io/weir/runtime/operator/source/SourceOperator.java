@@ -70,6 +70,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
             read.source().getRecordType(),
             context.restored(),
             context::ownsPartition,
+            context.vertex().id(),
             context.deployment().job().parameters());
     this.alignment =
         new BacklogAlignment(setup.rules().alignmentGroup(), context.scheduler(), context.wakeUp());

@@ -176,7 +176,7 @@ final class SpilledHeldRecords {
         if (context.ownsPartition(partition)) {
           UnaryOperator<HeldRecord> migration =
               StoredTimeJumps.createMigration(
-                  partition,
+                  context.vertex().id(),
                   section.value().schema(),
                   recordType,
                   context.deployment().job().parameters());

@@ -2,6 +2,7 @@ package io.weir.runtime.operator.source;
 
 import io.weir.api.io.Codec;
 import io.weir.codec.Codecs;
+import io.weir.protocol.update.UpdateRefusals;
 import io.weir.runtime.operator.source.TimeJumpFilter.Entry;
 import io.weir.runtime.record.OrderedOffsets;
 import io.weir.runtime.record.Times;
@@ -59,6 +60,7 @@ final class StoredTimeJumps {
       Class<Object> recordType,
       RestoredState restored,
       IntPredicate ownsPartition,
+      String sourceId,
       Map<String, String> jobParameters) {
     this.recordType = recordType;
     restoredHistories =
@@ -82,7 +84,7 @@ final class StoredTimeJumps {
           .forEach(
               run ->
                   restoredRuns.add(
-                      schema.isEmpty() ? run : migrateRun(run, schema, jobParameters)));
+                      schema.isEmpty() ? run : migrateRun(run, schema, sourceId, jobParameters)));
     }
   }
 
@@ -204,21 +206,18 @@ final class StoredTimeJumps {
   }
 
   /**
-   * Returns what converts a held record of {@code partition} from the stored {@code schema}. Throws
-   * an IllegalStateException if that needs a consent that {@code jobParameters} lack.
+   * Returns what converts a held record from the stored {@code schema}. Throws an
+   * IllegalArgumentException if that needs an override that the job lacks.
    */
   static UnaryOperator<HeldRecord> createMigration(
-      int partition, String schema, Class<Object> recordType, Map<String, String> jobParameters) {
+      String sourceId, String schema, Class<Object> recordType, Map<String, String> jobParameters) {
     if (schema.equals(Codecs.getSchema(recordType))) {
       return UnaryOperator.identity();
     }
-    // The plan in a savepoint of an earlier release lacks the schema.
-    String loss = RetentionRules.findHeldRecordLoss(schema, recordType, jobParameters);
-    if (loss != null) {
-      throw new IllegalStateException(
-          "the records that partition=%d holds at a time jump %s, or return to their type until further records have decided the jump"
-              .formatted(partition, loss));
-    }
+    // A plan of an earlier release does not show whether its source held records.
+    var refusals = new UpdateRefusals(jobParameters);
+    new RetentionRules(null, refusals).checkHeldRecords(sourceId, schema, recordType);
+    refusals.throwIfRefused();
     Codec<Object> codec = Codecs.forStoredSchema(recordType, schema);
     return record ->
         record.decodedValue() == null
@@ -233,9 +232,10 @@ final class StoredTimeJumps {
         && !partition.jumps.hasAcceptedTime();
   }
 
-  private Run migrateRun(Run run, String schema, Map<String, String> jobParameters) {
+  private Run migrateRun(
+      Run run, String schema, String sourceId, Map<String, String> jobParameters) {
     UnaryOperator<HeldRecord> migration =
-        createMigration(run.partition(), schema, recordType, jobParameters);
+        createMigration(sourceId, schema, recordType, jobParameters);
     return new Run(
         run.partition(),
         run.entries().stream()

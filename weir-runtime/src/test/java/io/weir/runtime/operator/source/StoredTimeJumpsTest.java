@@ -54,7 +54,7 @@ final class StoredTimeJumpsTest {
 
   private static StoredTimeJumps restoreJumps(SnapshotWriter snapshot, SourcePartition partition) {
     var state = new RestoredState(List.of(snapshot.finishSnapshot(0, 0, null)), false);
-    var jumps = new StoredTimeJumps(Object.class, state, _ -> true, Map.of());
+    var jumps = new StoredTimeJumps(Object.class, state, _ -> true, "source", Map.of());
     jumps.restoreHistories(_ -> partition);
     return jumps;
   }

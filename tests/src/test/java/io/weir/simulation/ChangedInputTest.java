@@ -209,6 +209,21 @@ final class ChangedInputTest {
   }
 
   @Test
+  void skipsOnlyTheCsvRowThatHasStoppedTheJob() throws IOException {
+    String firstPart = "id,note\n0,a\n";
+    Files.writeString(inputDirectory.resolve("a.csv"), firstPart + "total,note\n1,b\n");
+    startJob(1, FileSource.followFiles(inputDirectory, FORMAT));
+    cluster.expectedErrors.add("a further header");
+    expected.addLine("row/0", "row/0", 0);
+    waitUntil(() -> !findFailure().isEmpty());
+    assertThat(findFailure()).contains("line=3", "skip-record");
+
+    repairSource(Repair.Action.SKIP_RECORD, (long) firstPart.length());
+
+    waitForRow(1);
+  }
+
+  @Test
   void needsARepairForAFinishedFileWithoutAFingerprint() throws IOException {
     storesFinishedIdentity = false;
     Path file = Files.writeString(inputDirectory.resolve("a.csv"), "id\n0\n");

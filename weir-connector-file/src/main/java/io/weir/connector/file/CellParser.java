@@ -50,8 +50,11 @@ record CellParser(Map<String, TimeParser> timeFormats, @Nullable Boolean escapes
     if (index < 0 || skipDigits(cell, index + 1) == index + 1 || cell.indexOf(':') >= 0) {
       return inferred;
     }
-    boolean fitsPoint = isPlainNumber(cell, true) || matchesNumber(POINT_NUMBER, decodeText(cell));
-    if (!matchesNumber(COMMA_NUMBER, decodeText(cell))) {
+    // A file whose numbers all have three decimals gets here for each, so this avoids the patterns.
+    boolean plain = isPlainNumber(cell, true);
+    boolean fitsPoint = plain || matchesNumber(POINT_NUMBER, decodeText(cell));
+    boolean grouped = plain && index <= 3 && cell.length() == index + 4 && cell.charAt(0) > '0';
+    if (!grouped && !matchesNumber(COMMA_NUMBER, decodeText(cell))) {
       return fitsPoint ? POINT : inferred;
     }
     if (fitsPoint && cell.charAt(index) == '.' && column.type() == Double.class) {
@@ -100,8 +103,7 @@ record CellParser(Map<String, TimeParser> timeFormats, @Nullable Boolean escapes
           && isPlainNumber(cell, column.type() == Double.class && separator.isPoint())) {
         return cell;
       }
-      Long epochMillis = column.acceptsTimes() ? PlainTime.parseTime(cell) : null;
-      if (epochMillis != null) {
+      if (column.acceptsTimes() && PlainTime.parseTime(cell) instanceof Long epochMillis) {
         return formatTime(Instant.ofEpochMilli(epochMillis), column);
       }
     }
@@ -157,9 +159,15 @@ record CellParser(Map<String, TimeParser> timeFormats, @Nullable Boolean escapes
         default -> throw new MalformedRecordException("is not true or false");
       };
     }
-    Instant time = column.acceptsTimes() ? parseTime(text, column) : null;
-    if (time != null) {
+    TimeParser timeParser = timeFormats.getOrDefault(column.name(), TimeParser.ISO);
+    if (column.acceptsTimes() && timeParser.parseTime(text) instanceof Instant time) {
       return formatTime(time, column);
+    }
+    if (!readsNumbers(column)) {
+      throw new MalformedRecordException(
+          timeFormats.containsKey(column.name())
+              ? "is not a time in the format of withTimeFormat"
+              : "is not a time as year-month-day: set withTimeFormat, also for a number, which has no unit");
     }
     BigDecimal number = parseNumber(text, column, separator);
     return column.type() == Double.class ? number.toString() : formatInteger(text, number);
@@ -203,19 +211,6 @@ record CellParser(Map<String, TimeParser> timeFormats, @Nullable Boolean escapes
 
   private static boolean matchesNumber(Pattern pattern, String text) {
     return text.length() <= MAX_NUMBER_LENGTH && pattern.matcher(text).matches();
-  }
-
-  /** Returns null for a value that may be an integer. */
-  private @Nullable Instant parseTime(String text, CsvColumn column)
-      throws MalformedRecordException {
-    Instant time = timeFormats.getOrDefault(column.name(), TimeParser.ISO).parseTime(text);
-    if (time == null && !readsNumbers(column)) {
-      throw new MalformedRecordException(
-          timeFormats.containsKey(column.name())
-              ? "is not a time in the format of withTimeFormat"
-              : "is not a time as year-month-day: set withTimeFormat, also for a number, which has no unit");
-    }
-    return time;
   }
 
   private static String formatTime(Instant time, CsvColumn column) {

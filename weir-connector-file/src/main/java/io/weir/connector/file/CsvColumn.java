@@ -71,8 +71,13 @@ record CsvColumn(
     return matchedCount == normalizedName.length();
   }
 
-  /** Returns the characters that tell {@code A+} from {@code A-}. */
-  static String extractSigns(String name) {
+  /** Tells {@code A+} from {@code A-}. A name without a sign fits both. */
+  boolean hasOtherSigns(String cell) {
+    String signs = extractSigns(name);
+    return !signs.isEmpty() && !extractSigns(cell).isEmpty() && !signs.equals(extractSigns(cell));
+  }
+
+  private static String extractSigns(String name) {
     return SIGN.matcher(name)
         .results()
         .map(sign -> sign.group().equals("+") ? "+" : "-")

@@ -10,20 +10,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A row of a file, matched against the columns as a header.
  *
  * @param cellIndexes by column, or -1 for a column that the row lacks
- * @param ambiguity why the cells and the columns do not match one to one, or null
  */
 record CsvHeader(
-    char delimiter,
-    CsvRows.Row row,
-    List<CsvColumn> columns,
-    List<Integer> cellIndexes,
-    @Nullable String ambiguity) {
+    char delimiter, CsvRows.Row row, List<CsvColumn> columns, List<Integer> cellIndexes) {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_ROW_COUNT = 100;
 
@@ -47,7 +41,6 @@ record CsvHeader(
       List<CsvRows.Row> rows = CsvRows.splitBlock(head, start, delimiter, MAX_ROW_COUNT).getRows();
       mayFollow &= rows.size() < MAX_ROW_COUNT;
       rows.stream()
-          .filter(row -> mayNameColumn(row.cells(), columns))
           .map(row -> matchColumns(delimiter, row, columns))
           .filter(header -> header.countMatches() > 0)
           .forEach(candidates::add);
@@ -101,13 +94,12 @@ record CsvHeader(
     CsvHeader further = matchColumns(delimiter, other, columns);
     return further.countCells() == countCells()
         && further.cellIndexes.equals(cellIndexes)
-        && further.ambiguity == null
         && further.countMatchesWithDelimiter() <= countMatchesWithDelimiter();
   }
 
   /** Returns true if {@code other} has a column name as a cell, under any delimiter. */
   boolean hasColumnNameIn(CsvRows.Row other, Block block) throws IOException {
-    if (mayNameColumn(other.cells(), columns)
+    if (mayNameColumn(other.cells())
         && matchColumns(delimiter, other, columns).countMatches() > 0) {
       return true;
     }
@@ -116,7 +108,7 @@ record CsvHeader(
     for (char candidate : DELIMITERS) {
       if (candidate != delimiter
           && text.indexOf(candidate) >= 0
-          && mayNameColumn(text.split("\\" + candidate, -1), columns)) {
+          && mayNameColumn(text.split("\\" + candidate, -1))) {
         var line = new Block(text.getBytes(StandardCharsets.ISO_8859_1), text.length(), true);
         CsvRows.Row split = CsvRows.splitBlock(line, 0, candidate, 1).getRows().getFirst();
         if (matchColumns(candidate, split, columns).countMatches() > 0) {
@@ -127,7 +119,7 @@ record CsvHeader(
     return false;
   }
 
-  private static boolean mayNameColumn(String[] cells, List<CsvColumn> columns) {
+  private boolean mayNameColumn(String[] cells) {
     for (CsvColumn column : columns) {
       for (String cell : cells) {
         if (column.mayBeNamedBy(cell)) {
@@ -157,8 +149,19 @@ record CsvHeader(
   /** An absent column may be an unmatched one under another name. */
   private void checkColumns(Set<String> optionalNames) throws IOException {
     checkEncoding();
-    if (ambiguity != null) {
-      throw new IOException(ambiguity);
+    for (int index = 0; index < columns.size(); index++) {
+      int cellIndex = cellIndexes.get(index);
+      if (cellIndex >= 0) {
+        String name = "the header's column=" + CellParser.quoteCell(row.getCell(cellIndex));
+        CsvColumn other = columns.get(cellIndexes.lastIndexOf(cellIndex));
+        if (listCandidates(columns.get(index), columns, row).size() > 1) {
+          throw new IOException(name + " occurs twice");
+        } else if (!other.equals(columns.get(index))) {
+          throw new IOException(
+              "%s fits both %s and %s: spell it like one of them"
+                  .formatted(name, columns.get(index).name(), other.name()));
+        }
+      }
     }
     List<String> absentNames = listAbsentNames(optionalNames);
     List<String> unmatchedCells =
@@ -178,31 +181,11 @@ record CsvHeader(
   }
 
   private static CsvHeader matchColumns(char delimiter, CsvRows.Row row, List<CsvColumn> columns) {
-    List<String> cells = List.of(row.cells());
-    List<String> names = cells.stream().map(CsvRows::decodeCell).toList();
-    List<String> normalizedNames = names.stream().map(CsvColumn::normalizeName).toList();
-    List<List<Integer>> candidates =
-        columns.stream()
-            .map(column -> listCandidates(column, columns, names, normalizedNames))
-            .toList();
     List<Integer> cellIndexes =
-        candidates.stream().map(indexes -> indexes.isEmpty() ? -1 : indexes.getFirst()).toList();
-    String ambiguity = null;
-    for (int index = 0; index < columns.size() && ambiguity == null; index++) {
-      int cellIndex = cellIndexes.get(index);
-      if (candidates.get(index).size() > 1) {
-        ambiguity =
-            "the header has column=" + CellParser.quoteCell(cells.get(cellIndex)) + " twice";
-      } else if (cellIndex >= 0 && cellIndexes.lastIndexOf(cellIndex) != index) {
-        ambiguity =
-            "the header's column=%s fits both %s and %s: spell it like one of them"
-                .formatted(
-                    CellParser.quoteCell(cells.get(cellIndex)),
-                    columns.get(index).name(),
-                    columns.get(cellIndexes.lastIndexOf(cellIndex)).name());
-      }
-    }
-    return new CsvHeader(delimiter, row, columns, cellIndexes, ambiguity);
+        columns.stream()
+            .map(column -> listCandidates(column, columns, row).stream().findFirst().orElse(-1))
+            .toList();
+    return new CsvHeader(delimiter, row, columns, cellIndexes);
   }
 
   /**
@@ -210,28 +193,21 @@ record CsvHeader(
    * that differ in punctuation, unless they name another column or have the opposite sign.
    */
   private static List<Integer> listCandidates(
-      CsvColumn column, List<CsvColumn> columns, List<String> names, List<String> normalizedNames) {
-    List<Integer> similar =
-        IntStream.range(0, names.size())
-            .filter(index -> normalizedNames.get(index).equals(column.normalizedName()))
-            .boxed()
-            .toList();
-    List<Integer> equal =
-        similar.stream().filter(index -> names.get(index).equalsIgnoreCase(column.name())).toList();
-    if (!equal.isEmpty()) {
-      return equal;
+      CsvColumn column, List<CsvColumn> columns, CsvRows.Row row) {
+    var equal = new ArrayList<Integer>();
+    var similar = new ArrayList<Integer>();
+    for (int index = 0; index < row.cells().length; index++) {
+      if (!row.getCell(index).isEmpty() && column.mayBeNamedBy(row.getCell(index))) {
+        String name = CsvRows.decodeCell(row.getCell(index));
+        if (name.equalsIgnoreCase(column.name())) {
+          equal.add(index);
+        } else if (!column.hasOtherSigns(name)
+            && columns.stream().noneMatch(other -> name.equalsIgnoreCase(other.name()))) {
+          similar.add(index);
+        }
+      }
     }
-    String signs = CsvColumn.extractSigns(column.name());
-    return similar.stream()
-        .filter(
-            index -> {
-              String name = names.get(index);
-              String cellSigns = CsvColumn.extractSigns(name);
-              return !name.isEmpty()
-                  && (signs.isEmpty() || cellSigns.isEmpty() || signs.equals(cellSigns))
-                  && columns.stream().noneMatch(other -> name.equalsIgnoreCase(other.name()));
-            })
-        .toList();
+    return equal.isEmpty() ? similar : equal;
   }
 
   private long countMatches() {

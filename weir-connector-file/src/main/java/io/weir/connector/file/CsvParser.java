@@ -1,12 +1,16 @@
 package io.weir.connector.file;
 
+import static io.weir.connector.file.DecimalSeparator.EXPECTED_POINT;
+import static io.weir.connector.file.DecimalSeparator.UNKNOWN;
+import static java.util.Objects.requireNonNullElse;
+
 import io.weir.api.io.Decoder;
 import io.weir.api.io.MalformedRecordException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +25,7 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   private final CellParser cellParser;
 
   /** The columns that the header has. */
-  private final List<Field> fields;
+  private final List<Field> fields = new ArrayList<>();
 
   private final List<Field> numberFields;
   private final boolean infersSeparator;
@@ -37,11 +41,13 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
     this.header = header;
     this.options = options;
     this.cellParser = cellParser;
-    fields =
-        IntStream.range(0, header.columns().size())
-            .filter(index -> header.cellIndexes().get(index) >= 0)
-            .mapToObj(this::createField)
-            .toList();
+    for (int index = 0; index < header.columns().size(); index++) {
+      CsvColumn column = header.columns().get(index);
+      if (header.cellIndexes().get(index) >= 0) {
+        String jsonPrefix = CellParser.quoteJson(CsvRows.encodeCell(column.name())) + ":";
+        fields.add(new Field(column, header.cellIndexes().get(index), jsonPrefix));
+      }
+    }
     numberFields = fields.stream().filter(field -> cellParser.readsNumbers(field.column)).toList();
     infersSeparator = options.decimalSeparator == null && !numberFields.isEmpty();
     namedCellCount = header.row().countUsedCells();
@@ -126,9 +132,9 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
             CellParser.inferSeparator(
                 row.getCell(field.cellIndex), field.column, separator, inferred);
       }
-      if (inferred == DecimalSeparator.COMMA && separator == DecimalSeparator.EXPECTED_POINT) {
+      if (inferred == DecimalSeparator.COMMA && separator == EXPECTED_POINT) {
         // A malformed row proves no separator, but its decimal comma ends the expectation.
-        separator = DecimalSeparator.UNKNOWN;
+        separator = UNKNOWN;
       }
       checkCells(row);
       byte[] json = convertToJson(row, inferred);
@@ -144,8 +150,7 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   /** The sink quotes the first cell of a record without values. */
   private boolean isEmptyRow(CsvRows.Row row, Block block) {
     return row.isBlank()
-        && !(IntStream.range(row.start(), row.end()).anyMatch(index -> block.array()[index] == '"')
-            && mayBeRecord(row));
+        && !(block.getText(row.start(), row.end()).contains("\"") && mayBeRecord(row));
   }
 
   /** Returns true for the header of a concatenated file, and throws for what may be another. */
@@ -158,11 +163,11 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
     }
     if (!header.isRepeatedIn(row)) {
       throw new AmbiguousRowException(
-          "a cell is a column name, so the row may be a header with another layout. If it is the first header, below a title, set withTitleRowCount. If it is a further one, give it and its rows the layout of the first, or in a followed directory move them to a file of their own; if this file gets shorter, then run `weir job repair accept-log` for its partition. If it is no header, set withSingleHeader(), or drop the row with `weir job repair skip-record`");
+          "a cell is a column name, so the row may be a header with another layout. If it is the first header, below a title, set withTitleRowCount. If it is a further header, give it and its rows the layout of the first, or in a followed directory move them to a file of their own; if this file gets shorter, then run `weir job repair accept-log` for its partition. If it is no header, set withSingleHeader(), or drop the row with `weir job repair skip-record`");
     }
     // The next part may come from another locale. After decimal commas, a point is not assumed.
     if (infersSeparator && separator.isProven()) {
-      separator = separator.isPoint() ? findInitialSeparator() : DecimalSeparator.UNKNOWN;
+      separator = separator.isPoint() ? findInitialSeparator() : UNKNOWN;
     }
     if (mayBeRecord(row)) {
       throw new MalformedRecordException(
@@ -183,23 +188,20 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
         && usedCount < cellCount) {
       cellCount--;
     }
-    String advice = null;
-    if (usedCount > header.countCells()) {
-      advice = "quote values that contain the delimiter";
-    } else if (cellCount > header.countCells() && !requiresLastCell) {
-      advice =
-          "quote values that contain the delimiter, or set withTrailingDelimiter() if each row ends in one";
-    } else if (cellCount < header.countCells() && !options.shortRows) {
-      advice = "write each empty cell, or set withShortRows() if rows omit only their last cells";
-    } else if (usedCount > namedCellCount && lacksColumn) {
-      throw new MalformedRecordException(
-          "the row has a value in an unnamed column, and the header lacks columns=%s: name that column, or set withOptionalColumns"
-              .formatted(header.listAbsentNames(options.optionalColumns)));
-    }
-    if (advice != null) {
+    boolean tooShort = cellCount < header.countCells() && !options.shortRows;
+    if (tooShort || (requiresLastCell ? usedCount : cellCount) > header.countCells()) {
       throw new MalformedRecordException(
           "the row has cellCount=%d and the header has %d: %s"
-              .formatted(cellCount, header.countCells(), advice));
+              .formatted(
+                  cellCount,
+                  header.countCells(),
+                  tooShort
+                      ? "write each empty cell, or set withShortRows() if rows omit only their last cells"
+                      : "quote values that contain the delimiter, or set withTrailingDelimiter() if each row ends in one"));
+    }
+    if (usedCount > namedCellCount && lacksColumn) {
+      throw new MalformedRecordException(
+          "the row has a value in an unnamed column, and the header lacks a @Nullable one: name that column, or set withOptionalColumns");
     }
     for (Field field : fields) {
       cellParser.checkEscaping(row.getCell(field.cellIndex), field.column);
@@ -229,19 +231,7 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
 
   /** A file of one column has no delimiter that suggests a locale. */
   private DecimalSeparator findInitialSeparator() {
-    if (options.decimalSeparator != null) {
-      return options.decimalSeparator;
-    }
-    return header.delimiter() == ',' && header.countCells() > 1
-        ? DecimalSeparator.EXPECTED_POINT
-        : DecimalSeparator.UNKNOWN;
-  }
-
-  private Field createField(int columnIndex) {
-    CsvColumn column = header.columns().get(columnIndex);
-    return new Field(
-        column,
-        header.cellIndexes().get(columnIndex),
-        CellParser.quoteJson(CsvRows.encodeCell(column.name())) + ":");
+    boolean expectsPoint = header.delimiter() == ',' && header.countCells() > 1;
+    return requireNonNullElse(options.decimalSeparator, expectsPoint ? EXPECTED_POINT : UNKNOWN);
   }
 }

@@ -2,6 +2,7 @@ package io.weir.connector.kafka;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.TopicConfig;
@@ -13,9 +14,6 @@ final class TombstoneRetention {
   private static final Logger LOGGER = LoggerFactory.getLogger(TombstoneRetention.class);
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** Kafka's default, for a reader without the permission {@code DescribeConfigs}. */
-  private static final String DEFAULT_RETENTION_MILLIS = "86400000";
-
   final String topic;
   final TombstoneRefusals refusals;
   private long retentionMillis = Long.MAX_VALUE;
@@ -26,9 +24,19 @@ final class TombstoneRetention {
     refusals = new TombstoneRefusals(topic, group);
   }
 
+  /** Fails without the permission {@code DescribeConfigs}. */
+  static long fetchSetting(BrokerClient client, String topic) throws IOException {
+    return parseMillis(TopicDefinition.fetchConfiguration(client, topic))
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "cannot read delete.retention.ms of topic=%s, which a source with a key decoder needs to detect expired tombstones: grant the permission DescribeConfigs on the topic"
+                        .formatted(topic)));
+  }
+
   long fetchMillis(BrokerClient client) throws IOException {
     if (System.nanoTime() - refreshNanos >= 0) {
-      retentionMillis = parseMillis(TopicDefinition.fetchConfiguration(client, topic));
+      retentionMillis = fetchSetting(client, topic);
       refreshNanos = System.nanoTime() + REFRESH_INTERVAL_NANOS;
     }
     return retentionMillis;
@@ -39,7 +47,10 @@ final class TombstoneRetention {
     return retentionMillis;
   }
 
-  /** Does not block. A failed request leaves {@link #getCachedMillis} unchanged. */
+  /**
+   * Does not block. A failed request leaves {@link #getCachedMillis} unchanged. Without the
+   * permission {@code DescribeConfigs} it becomes 0, since any tombstone may have expired.
+   */
   void startRefreshIfDue(BrokerClient client, Node broker) {
     if (System.nanoTime() - refreshNanos < 0) {
       return;
@@ -51,16 +62,16 @@ final class TombstoneRetention {
         outcome -> {
           try {
             retentionMillis =
-                parseMillis(TopicDefinition.parseConfiguration(outcome.getResponse(), topic));
+                parseMillis(TopicDefinition.parseConfiguration(outcome.getResponse(), topic))
+                    .orElse(0L);
           } catch (IOException | RuntimeException exception) {
             LOGGER.debug("cannot read delete.retention.ms of topic={}", topic, exception);
           }
         });
   }
 
-  private static long parseMillis(Map<String, String> configuration) {
-    return Long.parseLong(
-        configuration.getOrDefault(
-            TopicConfig.DELETE_RETENTION_MS_CONFIG, DEFAULT_RETENTION_MILLIS));
+  private static Optional<Long> parseMillis(Map<String, String> configuration) {
+    return Optional.ofNullable(configuration.get(TopicConfig.DELETE_RETENTION_MS_CONFIG))
+        .map(Long::valueOf);
   }
 }

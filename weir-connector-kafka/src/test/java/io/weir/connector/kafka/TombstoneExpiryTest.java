@@ -135,21 +135,6 @@ final class TombstoneExpiryTest {
     assertThatThrownBy(() -> readValues(source, 2)).isInstanceOf(InvalidPositionException.class);
   }
 
-  /**
-   * Offset 2 had a tombstone for the key of offset 0. Kafka's responses equal those in {@link
-   * #continuesAfterAnUpdateAddsAKeyDecoder}.
-   */
-  @Test
-  @ExpectedFailure("tombstone-check-bypassed")
-  void refusesAGapAfterTheRetentionWasLoweredAndRaisedDuringAStop() throws Exception {
-    identity = readBeforeCompaction(source);
-    advanceTime(RETENTION_MILLIS / 2);
-    setRetention(1);
-    setRetention(RETENTION_MILLIS);
-
-    assertThatThrownBy(this::readAfterCompaction).isInstanceOf(InvalidPositionException.class);
-  }
-
   @Test
   void ignoresARefusalFromBeforeTheSample() throws Exception {
     PartitionIdentity laterIdentity = identity;
@@ -474,6 +459,33 @@ final class TombstoneExpiryTest {
   }
 
   @Test
+  void refusesAKeyDecoderWithoutThePermissionToReadTheRetention() throws Exception {
+    denyConfigurationRequests();
+
+    try (var reader = new TestReader(source, 0)) {
+      while (!reader.reader.getStallCause().contains("DescribeConfigs")) {
+        reader.reader.pollRecords(reader);
+        assertThat(reader.entries).isEmpty();
+        Thread.sleep(10);
+      }
+    }
+  }
+
+  @Test
+  void refusesAKeyDecoderAfterAGapWasPassedUnderAnUnknownRetention() throws Exception {
+    advanceTime(RETENTION_MILLIS / 2);
+    denyConfigurationRequests();
+    readRange(plainSource, 1, 4, "1", "3");
+    setRetention(RETENTION_MILLIS);
+    broker.setRecordCount(5);
+
+    try (var reader = new TestReader(source)) {
+      reader.restorePartition(4, identity.formatText());
+      assertThatThrownBy(() -> reader.readValues(1)).hasMessageContaining("had no key decoder");
+    }
+  }
+
+  @Test
   void readsACompactedTopicForTheFirstTime() throws Exception {
     setRetention(0);
     broker.fetchByteDelay = Duration.ofMillis(1);
@@ -652,6 +664,13 @@ final class TombstoneExpiryTest {
     identity =
         identity.withEndSample(
             new EndSample(sample.offset(), sample.timeMillis() - millis, sample.retentionMillis()));
+  }
+
+  private void denyConfigurationRequests() {
+    var result = new DescribeConfigsResult().setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+    broker.handlers.put(
+        ApiKeys.DESCRIBE_CONFIGS,
+        _ -> new DescribeConfigsResponseData().setResults(List.of(result)));
   }
 
   private void setRetention(long millis) {

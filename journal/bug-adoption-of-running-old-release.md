@@ -12,6 +12,6 @@
   With a paused worker of 0.1.0, the new job lost its base without this. With it, the output was exact, whether the old worker continued before or after the new job's first commit.
 - **What remains.** If the old job publishes after the new leader has chosen its base and before the new attempt claims the sink, the new job stops with its state and names `reset-sink`, which repeats that output. A run with the destination down until the old worker continued showed this.
   A commit of 0.1.0 reads no object that could fence it, and a longer watch only moves the limit. Claiming the sinks before the choice of the base would keep a job from starting while one is down; that was not built.
-  `StoreAdoptionTest.refusesAdoptionWhileAJobOfTheFirstReleaseIsStalled` is an expected failure.
+  A stalled and a stopped cluster of 0.1.0 write the same, nothing, for any length of the watch. So its stop is [an assumption](../docs/guarantees.md#assumptions).
 - **Tests.** `StoreAdoptionTest.fencesTheCollectorOfTheFirstReleaseUntilTheJobEnds`, `MembershipTest.adoptsAStoreOfTheFirstReleaseOnlyWhileNoReplicaCommits` and `takesOverNoJobThatTheFirstReleaseStartsAfterAnAdoption`.
 - **Cost.** 4 s in each adoption of a store that was once adopted from 0.1.0, one more object, and an empty one for each job.

@@ -19,4 +19,4 @@ The store, the input, the coordinators' committed id and the sink's progress are
 
 So Weir stops, publishes nothing more, and names the repair and its effect. It repeats output only after an operator's command, and loses none.
 
-**Test.** `CheckpointLogSimulationTest.stopsAtALostLogUntilItsSinksAreReset` checks the stop, and `publishesEachRecordOnceAfterTheLossOfALogAndItsWorkers` is the expected failure.
+**Test.** `CheckpointLogSimulationTest.stopsAtALostLogUntilItsSinksAreReset` checks the stop. The log's durability is [an assumption](../docs/guarantees.md#assumptions).

@@ -20,7 +20,7 @@ This assumes that the group is restored from no later time than the log, or [to 
 
 **Rejected.** The signatures of the last few batches would enlarge every checkpoint, and say nothing about a key that was written once, long ago.
 
-**Test.** `CompactedLogTest`. Its expected failure `refusesAReplacedLogWhoseGroupIsFromALaterBackup` shows what remains.
+**Test.** `CompactedLogTest`. What remains is [an assumption](../docs/guarantees.md#assumptions): only a comparison of the whole topic with all read records would detect it.
 
 **Cost.** Two more numbers and the group's name in each partition's identity; an identity without them still opens. Up to seven requests at a restore whose last batch is compacted.
 Such a restore needs `accept-log` if the group's offset has expired, by default after 7 days, or if it lags across a change of the leader.

@@ -13,7 +13,7 @@
 **Cost.** One `DescribeConfigs` request for each partition every 5 s. A setting that is raised during a stop does not count, even in time. After a long stop, a position error names tombstones even if the topic is not compacted.
 After a restore, a partition's first gap waits for one `OffsetFetch` request.
 
-**Still open.** The setting is lowered and raised while the source does not fetch, as during a stop. A refusal that the source may not commit is lost too.
+**Undetectable.** The setting is lowered and raised while the source does not fetch, as during a stop. A refusal that the source may not commit is lost too.
 Compare that with a constant setting, under which compaction removes an overwritten value at the same offset. Kafka keeps no history of a setting and no trace of a removed record, so its responses from the position on are equal.
 The first job must stop, and the second must continue, or no compacted topic could be read after a stop. So no check of the position can be right for both.
 
@@ -22,4 +22,4 @@ That detected the expired tombstone. But it also stopped a job after a short sto
 
 A second read must therefore compare keys: the job may continue only if the log still has each key that it has read and not deleted. The log also gains keys, so this is a subset test, and no digest of a bounded size decides it.
 A checkpoint's identity cannot hold a table's keys. The join's state has them, but a source cannot query it. A protocol for that has not been attempted.
-`refusesAGapAfterTheRetentionWasLoweredAndRaisedDuringAStop` is the expected failure, and `continuesAfterAnUpdateAddsAKeyDecoder` the other case.
+So a setting that is not lowered and raised unobserved is [an assumption](../docs/guarantees.md#assumptions). `continuesAfterAnUpdateAddsAKeyDecoder` tests the case that must continue.

@@ -2,7 +2,6 @@ package io.weir.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.http.JsonFormat;
 import io.weir.testing.server.PostgresServer;
 import io.weir.testing.server.TestPorts;
 import java.io.IOException;
@@ -10,7 +9,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +35,15 @@ final class ReleaseFixtureWriter {
   private static final long COORDINATOR_OUTAGE_MILLIS = 4000;
 
   private static final String STORED_PATHS =
-      "(input|output|savepoint|cluster/store|cluster/nodes)/.*|cluster/(cluster\\.json|secret|token)|job\\.jar|kafka\\.json|postgres\\.sql";
+      "(input|output|savepoint|kafka|cluster/store|cluster/nodes)/.*|cluster/(cluster\\.json|secret|token)|job\\.jar|postgres\\.sql";
+
+  /** The brokers rebuild these, and the indexes are large sparse files. */
+  private static final String OMITTED_PATHS = "kafka/.*(index|/server\\.properties|\\.lock)";
+
+  /**
+   * The records must outlast the default retention, since the tests run long after the recording.
+   */
+  private static final Map<String, String> TOPIC_SETTINGS = Map.of("retention.ms", "-1");
 
   @TempDir Path directory;
   private final Path target = Path.of(System.getProperty("weir.release", ""), "weir-cli/target");
@@ -57,7 +63,7 @@ final class ReleaseFixtureWriter {
       Thread.sleep(COORDINATOR_OUTAGE_MILLIS);
       killNodes("worker-", 2);
       checkLastCheckpoints(postgres);
-      dumpServers(cluster, postgres);
+      dumpDatabase(postgres);
     }
     writeArchive(
         ReleaseWorkload.FIXTURE_DIRECTORY.resolve(System.getProperty("weir.fixture") + ".zip"));
@@ -66,14 +72,15 @@ final class ReleaseFixtureWriter {
   private void startJobs(ReleaseWorkload workload) throws Exception {
     String bootstrapServers = workload.cluster().bootstrapServers;
     workload.writeSettings(RECORD_DELAY_MILLIS);
-    new TopicDump(ReleaseJob.PRICE_TOPIC, 1, Map.of(), List.of()).createTopic(bootstrapServers);
+    new TopicDump(ReleaseJob.PRICE_TOPIC, 1, TOPIC_SETTINGS, List.of())
+        .createTopic(bootstrapServers);
     workload.appendInput(0, STOP_TIME);
     runRelease(
         "cluster start --workers 2 --threads 1 --worker-memory 256m --base-port "
             + TestPorts.reservePorts());
     Path jar = compileJob(ReleaseJob.class, "job.jar");
     for (String name : ReleaseWorkload.JOB_NAMES) {
-      new TopicDump(name, 2, Map.of(), List.of()).createTopic(bootstrapServers);
+      new TopicDump(name, 2, TOPIC_SETTINGS, List.of()).createTopic(bootstrapServers);
       Files.createDirectories(directory.resolve("output").resolve(name));
       workload
           .postgres()
@@ -126,12 +133,7 @@ final class ReleaseFixtureWriter {
     assertThat(postgres.executeSql("SELECT id FROM running WHERE time >= " + STOP_TIME)).isEmpty();
   }
 
-  private void dumpServers(TestCluster cluster, PostgresServer postgres) throws Exception {
-    var topics = new ArrayList<TopicDump>();
-    for (String name : TopicDump.listTopics(cluster.bootstrapServers)) {
-      topics.add(TopicDump.readTopic(cluster.bootstrapServers, name));
-    }
-    JsonFormat.MAPPER.writeValue(directory.resolve("kafka.json").toFile(), topics);
+  private void dumpDatabase(PostgresServer postgres) throws IOException {
     String dump =
         runProgram(
             "pg_dump --rows-per-insert=1000 " + postgres.getUrl().substring("jdbc:".length()));
@@ -147,7 +149,7 @@ final class ReleaseFixtureWriter {
         Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
         String name = directory.relativize(path).toString();
-        if (name.matches(STORED_PATHS)) {
+        if (name.matches(STORED_PATHS) && !name.matches(OMITTED_PATHS)) {
           archive.putNextEntry(new ZipEntry(name));
           Files.copy(path, archive);
         }

@@ -86,7 +86,7 @@ public final class ReleaseJob implements Job {
             .readFrom(
                 "readings",
                 FileSource.followFiles(directory.resolve("input"), FileFormat.ofCsv(Event.class)),
-                EventTime.withBoundedDisorder(Event::time, Duration.ofMillis(100)))
+                createEventTime(Duration.ofMillis(100), parameters))
             .keyBy(String.class, Event::key);
     KeyedStream<String, Event> prices =
         graph
@@ -97,7 +97,7 @@ public final class ReleaseJob implements Job {
                     PRICE_TOPIC,
                     Event.class,
                     Json.createDecoder(Event.class, JsonNaming.SNAKE_CASE)),
-                EventTime.withBoundedDisorder(Event::time, Duration.ZERO))
+                createEventTime(Duration.ZERO, parameters))
             .keyBy(String.class, Event::key);
     DataStream<Row> costs =
         readings.joinTemporal(
@@ -148,6 +148,14 @@ public final class ReleaseJob implements Job {
         PostgresSink.ofAppend(settings.getProperty("url"), destination, Row.class, "series")
             .withShardCount(2));
     return costs;
+  }
+
+  /** The state of release 0.1.0 needs {@code first-release-rules=true}. */
+  private static EventTime<Event> createEventTime(Duration lateness, Parameters parameters) {
+    EventTime<Event> eventTime = EventTime.withBoundedDisorder(Event::time, lateness);
+    return parameters.getString("first-release-rules", "false").equals("true")
+        ? eventTime.withoutJumpConfirmation().withTombstonesAsHeartbeats()
+        : eventTime;
   }
 
   private static Properties readSettings() {

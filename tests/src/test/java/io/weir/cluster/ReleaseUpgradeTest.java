@@ -12,6 +12,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,10 @@ final class ReleaseUpgradeTest {
 
   private static final long REGIONS_START_TIME = 24_000;
   private static final long REGIONS_END_TIME = 29_000;
+
+  private static final String DECLARATION_ADVICE =
+      "add .withoutJumpConfirmation().withTombstonesAsHeartbeats() to the EventTime of source prices";
+  private static final String MISSING_IDENTITY = "was stored without an identity of its log";
 
   @TempDir Path directory;
 
@@ -47,24 +52,29 @@ final class ReleaseUpgradeTest {
       var workload = new ReleaseWorkload(cluster, postgres);
       workload.writeSettings(0);
       postgres.executeSql(Files.readString(directory.resolve("postgres.sql")));
-      for (TopicDump topic :
-          JsonFormat.MAPPER.readValue(
-              directory.resolve("kafka.json").toFile(), TopicDump[].class)) {
-        topic.createTopic(cluster.bootstrapServers);
+      boolean firstRelease = release.equals("0.1.0");
+      if (firstRelease) {
+        copyTopics(cluster);
       }
       workload.appendInput(ReleaseFixtureWriter.INPUT_END_TIME, REGIONS_START_TIME);
       Path regionalJar = JobJars.writeJar(RegionalReleaseJob.class, directory, ReleaseJob.class);
 
       cluster.runWeir("cluster start --base-port " + TestPorts.reservePorts()).requireSuccess();
-      assertThat(cluster.runWeir("job resume stopped --param destination=saved").output())
+      Path jar =
+          firstRelease
+              ? JobJars.writeJar(ReleaseJob.class, directory)
+              : directory.resolve("job.jar");
+      String rules = firstRelease ? " --param first-release-rules=true" : "";
+      assertThat(
+              cluster
+                  .runWeir("job update stopped --param destination=saved --jar " + jar + rules)
+                  .output())
           .contains("destination changed");
-      // The topics are copies, and positions after 0.1.0 name the original's topic id.
-      boolean needsRepair = !release.equals("0.1.0");
-      if (needsRepair) {
-        acceptCopiedTopic(cluster, "running");
-        acceptCopiedTopic(cluster, "stopped");
+      if (firstRelease) {
+        continueRefusedJobs(cluster, "--jar " + jar + rules);
+      } else {
+        cluster.runWeir("job resume stopped").requireSuccess();
       }
-      cluster.runWeir("job resume stopped").requireSuccess();
       String previousCode =
           " --previous-jar %s --previous-param destination=saved --previous-param costs-directory=%s/costs"
               .formatted(
@@ -72,17 +82,17 @@ final class ReleaseUpgradeTest {
                       ? regionalJar
                       : directory.resolve("job.jar"),
                   directory);
-      TestCluster.Result submission =
-          cluster.runWeir(
-              "job submit %s --name saved --savepoint %s/savepoint --parallelism 3 --param destination=saved --param costs-directory=%2$s/costs/saved"
-                      .formatted(
-                          usesRegions ? regionalJar : directory.resolve("job.jar"), directory)
-                  + previousCode);
-      if (needsRepair) {
-        assertCopiedTopicIsRefused(cluster, submission);
-        acceptCopiedTopic(cluster, "saved");
+      String restoreOptions =
+          " --name saved --savepoint %s/savepoint --parallelism 3 --param destination=saved --param costs-directory=%1$s/costs/saved"
+                  .formatted(directory)
+              + previousCode;
+      String restore = "job submit " + (usesRegions ? regionalJar : jar) + restoreOptions;
+      if (firstRelease) {
+        assertThat(cluster.runWeir(restore).output()).contains(DECLARATION_ADVICE);
+        assertUnidentifiedLog("saved", cluster.runWeir(restore + rules));
+        acceptLogs(cluster, "saved");
       } else {
-        submission.requireSuccess();
+        cluster.runWeir(restore).requireSuccess();
       }
 
       if (usesRegions) {
@@ -102,17 +112,19 @@ final class ReleaseUpgradeTest {
             .allMatch(
                 message ->
                     message.matches(".*worker-[12].*")
-                        || (needsRepair && message.contains("belongs to topicId")),
-                "names a lost worker or a copied topic");
+                        || (firstRelease && message.contains(MISSING_IDENTITY)),
+                "names a lost worker or a missing log identity");
         workload.waitForOutput(name, VERIFIED_END_TIME);
         cluster.runWeir("job stop " + name).requireSuccess();
         workload.verifyOutput(name, VERIFIED_END_TIME);
       }
       var secondRestore =
           cluster.runWeir(
-              "job submit %1$s/job.jar --name second --savepoint %1$s/savepoint --param destination=saved%2$s"
+              "job submit %s --name second --savepoint %s/savepoint --param destination=saved%s%s"
                       .formatted(
+                          jar,
                           directory,
+                          rules,
                           release.endsWith(ReleaseFixtureWriter.REGIONS_SUFFIX)
                               ? " --allow-dropped-state=costs"
                               : "")
@@ -125,33 +137,42 @@ final class ReleaseUpgradeTest {
     assertPrivateFiles(directory.resolve("cluster/nodes/coordinator-1"));
   }
 
-  /** The command returns once all tasks run, which can precede the broker's first response. */
-  private static void assertCopiedTopicIsRefused(TestCluster cluster, TestCluster.Result submission)
-      throws IOException {
-    if (submission.exitCode() == 0) {
-      assertThat(submission.output()).contains("job saved is RUNNING");
-    } else {
-      assertThat(submission.exitCode()).as("%s", submission).isEqualTo(1);
-      assertThat(submission.output()).contains("keeps restarting", "belongs to topicId");
+  /** The fixture of 0.1.0 has the topics' records, and the others have the brokers' directories. */
+  private void copyTopics(TestCluster cluster) throws Exception {
+    for (TopicDump topic :
+        JsonFormat.MAPPER.readValue(directory.resolve("kafka.json").toFile(), TopicDump[].class)) {
+      topic.createTopic(cluster.bootstrapServers);
     }
-    Polling.waitUntil(
-        TestCluster.TIMEOUT,
-        "the topic id has not failed two attempts of job=saved",
-        () ->
-            cluster
-                    .getJobStatus("saved")
-                    .path("errors")
-                    .valueStream()
-                    .filter(error -> error.path("caused_by_job").asBoolean())
-                    .filter(error -> error.path("message").asText().contains("belongs to topicId"))
-                    .map(error -> error.path("attempt").asInt())
-                    .distinct()
-                    .count()
-                > 1);
   }
 
-  private static void acceptCopiedTopic(TestCluster cluster, String jobName) throws IOException {
-    cluster.runWeir("job repair accept-log " + jobName + " --operator prices").requireSuccess();
+  /** Takes the steps that the jobs of 0.1.0 need, in both possible orders. */
+  private static void continueRefusedJobs(TestCluster cluster, String updateOptions)
+      throws IOException {
+    Polling.waitUntil(
+        TestCluster.TIMEOUT,
+        "job=running has not stopped",
+        () -> cluster.getJobStatus("running").path("state").asText().equals("STOPPED"));
+    assertThat(cluster.runWeir("job status running").output())
+        .contains(DECLARATION_ADVICE, "weir job update running --jar");
+    assertUnidentifiedLog("running", cluster.runWeir("job update running " + updateOptions));
+    acceptLogs(cluster, "running");
+
+    assertThat(cluster.runWeir("job resume stopped").output()).contains(DECLARATION_ADVICE);
+    acceptLogs(cluster, "stopped");
+    cluster.runWeir("job update stopped " + updateOptions).requireSuccess();
+  }
+
+  private static void assertUnidentifiedLog(String jobName, TestCluster.Result start) {
+    assertThat(start.exitCode()).as("%s", start).isEqualTo(1);
+    assertThat(start.output()).contains(MISSING_IDENTITY, "weir job repair accept-log " + jobName);
+  }
+
+  private static void acceptLogs(TestCluster cluster, String jobName) throws IOException {
+    for (String sourceId : List.of("prices", "readings")) {
+      cluster
+          .runWeir("job repair accept-log %s --operator %s".formatted(jobName, sourceId))
+          .requireSuccess();
+    }
   }
 
   private void updateJobs(TestCluster cluster, String arguments) throws IOException {

@@ -6,17 +6,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -24,25 +19,6 @@ import org.apache.kafka.common.serialization.StringSerializer;
 record TopicDump(
     String name, int partitionCount, Map<String, String> settings, List<Entry> entries) {
   record Entry(int partition, String key, String value) {}
-
-  static Set<String> listTopics(String bootstrapServers) throws Exception {
-    try (Admin admin = Admin.create(createClientSettings(bootstrapServers))) {
-      return new TreeSet<>(admin.listTopics().names().get());
-    }
-  }
-
-  static TopicDump readTopic(String bootstrapServers, String name) throws Exception {
-    try (Admin admin = Admin.create(createClientSettings(bootstrapServers))) {
-      var resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
-      return new TopicDump(
-          name,
-          admin.describeTopics(List.of(name)).allTopicNames().get().get(name).partitions().size(),
-          admin.describeConfigs(List.of(resource)).all().get().get(resource).entries().stream()
-              .filter(entry -> entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
-              .collect(Collectors.toMap(ConfigEntry::name, ConfigEntry::value)),
-          readEntries(bootstrapServers, name));
-    }
-  }
 
   static List<Entry> readEntries(String bootstrapServers, String name) {
     Map<String, Object> settings = createClientSettings(bootstrapServers);

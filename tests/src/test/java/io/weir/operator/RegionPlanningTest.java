@@ -15,7 +15,6 @@ import io.weir.connector.file.FileFormat;
 import io.weir.connector.file.FileSink;
 import io.weir.connector.kafka.KafkaSettings;
 import io.weir.connector.kafka.KafkaSource;
-import io.weir.protocol.job.InputRules;
 import io.weir.protocol.job.RegionRole;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.SourceRules;
@@ -85,8 +84,7 @@ final class RegionPlanningTest {
                 })
             .getLast();
 
-    SourceRules rules =
-        SourceRules.deriveRules(region, region.getVertices().getFirst().head(), InputRules.DEFAULT);
+    SourceRules rules = SourceRules.deriveRules(region, region.getVertices().getFirst().head());
 
     assertThat(rules.holdsJumpRecords()).isTrue();
     assertThat(rules.deletesKeys()).isTrue();

@@ -8,9 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.api.EventTime;
 import io.weir.api.Job;
 import io.weir.operator.TimeJobs.Event;
-import io.weir.store.MemoryStore;
 import io.weir.testing.job.JobTestDriver;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -177,20 +175,6 @@ final class TimeJumpTest {
               expected.stream().mapToLong(line -> Long.parseLong(line.split("=", 2)[0])).toArray())
           .isEqualTo(eventTimes);
       assertThat(runJoin(job, versionTimes, eventTimes, 11)).as("seed=" + seed).isEqualTo(expected);
-    }
-  }
-
-  @Test
-  void keepsTheRuleOfAJobInUpdatesAndSavepoints() throws IOException {
-    var savepoint = new MemoryStore(() -> {});
-    try (var driver = new JobTestDriver(COUNT_JOB, Map.of("weir.confirm-time-jumps", "false"))) {
-      driver.updateJob(COUNT_JOB, Map.of());
-      driver.stopWithSavepoint(savepoint);
-    }
-    try (var driver = new JobTestDriver(COUNT_JOB, Map.of(), Map.of(), savepoint)) {
-      pipeTimes(driver, "events", 0, HOUR, 1);
-      assertThat(readResults(driver)).containsExactly("0:1");
-      assertThat(driver.readOutput("rejects", String.class)).containsExactly("2:LATE");
     }
   }
 

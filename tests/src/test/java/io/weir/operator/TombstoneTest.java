@@ -59,29 +59,21 @@ final class TombstoneTest {
 
   @Test
   void rejectsATombstoneWithoutAKeyDecoder() {
-    assertThat(
-            joinAfterTombstone(createJoinJob(false, SOURCE, EventTime.ofLogTime()), Map.of(), "a"))
+    assertThat(joinAfterTombstone(createJoinJob(false, SOURCE, EventTime.ofLogTime()), "a"))
         .containsExactly("event=version", "1:MALFORMED");
   }
 
   @Test
   void rejectsATombstoneWithAMalformedKey() {
     Job job = createJoinJob(false, SOURCE_WITH_KEYS, EventTime.ofLogTime());
-    assertThat(joinAfterTombstone(job, Map.of(), ""))
-        .containsExactly("event=version", "1:MALFORMED");
+    assertThat(joinAfterTombstone(job, "")).containsExactly("event=version", "1:MALFORMED");
   }
 
   @Test
-  void treatsATombstoneAsAHeartbeatIfTheSourceOrTheJobRequestsIt() {
+  void treatsATombstoneAsAHeartbeatIfTheSourceRequestsIt() {
     Job job =
         createJoinJob(false, SOURCE, EventTime.<Event>ofLogTime().withTombstonesAsHeartbeats());
-    assertThat(joinAfterTombstone(job, Map.of(), "a")).containsExactly("event=version");
-    assertThat(
-            joinAfterTombstone(
-                createJoinJob(false, SOURCE, EventTime.ofLogTime()),
-                Map.of("weir.detect-tombstones", "false"),
-                "a"))
-        .containsExactly("event=version");
+    assertThat(joinAfterTombstone(job, "a")).containsExactly("event=version");
   }
 
   @Test
@@ -95,9 +87,8 @@ final class TombstoneTest {
   }
 
   /** Returns the results, followed by the rejects. */
-  private static List<String> joinAfterTombstone(
-      Job job, Map<String, String> parameters, String deletedKey) {
-    try (var driver = new JobTestDriver(job, parameters)) {
+  private static List<String> joinAfterTombstone(Job job, String deletedKey) {
+    try (var driver = new JobTestDriver(job, Map.of())) {
       driver.pipeInputAt("versions", 0, 1, new Event("a", 1, "version"));
       driver.pipeTombstone("versions", 0, 2, deletedKey.getBytes(UTF_8));
       driver.pipeInputAt("events", 0, 3, new Event("a", 3, "event"));

@@ -14,7 +14,6 @@ import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.simulation.SimulatedCheckpointLogs.Loss;
 import io.weir.state.checkpoint.CheckpointReferences;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -108,18 +107,6 @@ final class CheckpointLogSimulationTest {
             "weir job repair reset-sink job");
 
     resetSinks();
-  }
-
-  @SeededTest(seedCount = 6)
-  @ExpectedFailure(value = "lost-checkpoint-log-repeats-output", timingDependent = true)
-  void publishesEachRecordOnceAfterTheLossOfALogAndItsWorkers(long seed) {
-    startJob(seed);
-    cluster.checkpointLogs.loseRecords(Loss.DELETION);
-    restartWorkers();
-    queue.runUntil(10_000, () -> false);
-
-    resetSinks();
-    finishJob();
   }
 
   /** A logged checkpoint that needs no object after the backup is a valid base. */

@@ -1,5 +1,6 @@
 package io.weir.simulation;
 
+import io.weir.protocol.job.InputRules;
 import io.weir.protocol.job.JobHost;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.PlannedJob;
@@ -18,6 +19,9 @@ final class DelayedPlanning {
 
   /** True for plans as format version 1 had them. */
   boolean omitsDescriptions;
+
+  /** Not null for plans as a release before 0.4.0 made them. */
+  InputRules earlierRules;
 
   JobHost wrapHost(JobHost host, SimulatedNode node) {
     return (JobHost)
@@ -42,9 +46,18 @@ final class DelayedPlanning {
               boolean omitting = omitsDescriptions;
               return delay
                   .thenCompose(_ -> (CompletableFuture<?>) result)
-                  .thenApply(
-                      planned -> omitting ? removeDescriptions((PlannedJob) planned) : planned);
+                  .thenApply(planned -> (PlannedJob) planned)
+                  .thenApply(planned -> omitting ? removeDescriptions(planned) : planned)
+                  .thenApply(planned -> earlierRules == null ? planned : addEarlierRules(planned));
             });
+  }
+
+  private PlannedJob addEarlierRules(PlannedJob planned) {
+    return new PlannedJob(
+        planned.jobId(),
+        planned.plan().withInputRules(earlierRules),
+        planned.readParameterNames(),
+        planned.declaredRegionNames());
   }
 
   private static PlannedJob removeDescriptions(PlannedJob planned) {

@@ -163,6 +163,11 @@ final class ScriptedWorker implements JobHost {
   }
 
   @Override
+  public CompletableFuture<String> findRefusal(JobSpec job, JobPlan plan) {
+    return CompletableFuture.completedFuture("");
+  }
+
+  @Override
   public CompletableFuture<?> checkRestore(Deployment next) {
     return CompletableFuture.completedFuture(null);
   }

@@ -76,6 +76,7 @@ public record JobRequest(
               .formatted(name, spec.name()));
     }
     var merged = new TreeMap<>(spec.parameters());
+    RuntimeParameters.REMOVED_NAMES.forEach(merged::remove);
     merged.remove(RuntimeParameters.ALLOW_DROPPED_STATE);
     merged.remove(RuntimeParameters.ALLOW_DROPPED_OUTPUT);
     merged.remove(RuntimeParameters.ALLOW_UNEQUAL_OFFSETS);

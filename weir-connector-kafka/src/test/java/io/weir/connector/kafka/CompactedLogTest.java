@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.connector.InvalidPositionException;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -217,15 +216,6 @@ final class CompactedLogTest {
 
   @Test
   void refusesALogWithAnotherEarlierRecordBeforeThePosition() {
-    broker.batches = offset -> offset == 3 ? null : createBatch(offset, offset < 2 ? offset : 7);
-
-    assertThatThrownBy(this::readNextValue).isInstanceOf(InvalidPositionException.class);
-  }
-
-  @Test
-  @ExpectedFailure("replaced-log-compacted")
-  void refusesAReplacedLogWhoseGroupIsFromALaterBackup() {
-    storedOffset = POSITION;
     broker.batches = offset -> offset == 3 ? null : createBatch(offset, offset < 2 ? offset : 7);
 
     assertThatThrownBy(this::readNextValue).isInstanceOf(InvalidPositionException.class);

@@ -56,6 +56,15 @@ final class JobPlanning {
     }
   }
 
+  /** The worker has answered a {@link ControlMessage.RefusalRequest} with a refusal. */
+  private static final class RefusedCodeException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    RefusedCodeException(String message) {
+      super(message);
+    }
+  }
+
   private final LeaderContext context;
   private final Map<Long, Request> requests = new LinkedHashMap<>();
 
@@ -99,6 +108,21 @@ final class JobPlanning {
             PLAN_TIMEOUT_SECONDS,
             MAX_WORKER_COUNT)
         .thenApply(PlannedJob::plan);
+  }
+
+  /** The result is why this release refuses the code of an earlier one's deployment, or "". */
+  CompletableFuture<String> findRefusal(Deployment stored) {
+    return callAnyWorker(
+            stored.job(),
+            requestId -> new ControlMessage.RefusalRequest(requestId, stored.job(), stored.plan()),
+            PLAN_TIMEOUT_SECONDS,
+            MAX_WORKER_COUNT)
+        .thenApply(_ -> "")
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof RefusedCodeException refused
+                    ? CompletableFuture.completedFuture(refused.getMessage())
+                    : CompletableFuture.failedFuture(failure));
   }
 
   CompletableFuture<PlannedJob> planJob(JobSpec spec, @Nullable JobPlan previousPlan) {
@@ -182,11 +206,15 @@ final class JobPlanning {
 
   void handleResponse(ControlMessage.PlanResponse response) {
     Request request = requests.remove(response.requestId());
-    if (request != null) {
-      var _ =
-          response.job() == null
-              ? request.result().completeExceptionally(new WorkerErrorException(response.error()))
-              : request.result().complete(response.job());
+    if (request == null) {
+      return;
+    }
+    if (response.job() == null) {
+      request.result().completeExceptionally(new WorkerErrorException(response.error()));
+    } else if (!response.refusal().isEmpty()) {
+      request.result().completeExceptionally(new RefusedCodeException(response.refusal()));
+    } else {
+      request.result().complete(response.job());
     }
   }
 

@@ -143,7 +143,6 @@ final class JobSupervisor {
     Deployment deployment = record.deployment();
     var reports =
         new TaskReports(deployment.plan(), context.workers.listCurrentReports(deployment));
-    JobError stopError = readHistory().findStopError();
     return new JobView(
         createCurrentRecord(),
         failure == null
@@ -152,9 +151,7 @@ final class JobSupervisor {
             && deployer.isRunningOnAllMembers(),
         context.reported.selectId(readHistory()),
         progress.findExactCommitAgeMillis(context.workers.getMillis()),
-        record.state() == JobRecord.State.RUNNING
-            ? findStallCause(reports)
-            : stopError == null ? null : stopError.message(),
+        findCause(reports),
         reports.reports());
   }
 
@@ -226,6 +223,10 @@ final class JobSupervisor {
   void trackUpdate(CompletableFuture<?> update) {
     updateCount++;
     var _ = update.whenComplete((_, _) -> updateCount--);
+  }
+
+  boolean isBeingUpdated() {
+    return updateCount > 0;
   }
 
   /**
@@ -311,6 +312,18 @@ final class JobSupervisor {
 
   Deployment.@Nullable Base findLastCheckpoint() {
     return readHistory().findLastCheckpoint();
+  }
+
+  /** Returns why the region makes no progress, unless an operator has stopped it. */
+  private @Nullable String findCause(TaskReports reports) {
+    if (group.findRefusal() != null) {
+      return group.findRefusal();
+    }
+    if (record.state() == JobRecord.State.RUNNING) {
+      return findStallCause(reports);
+    }
+    JobError stopError = readHistory().findStopError();
+    return stopError == null ? null : stopError.message();
   }
 
   private @Nullable String findStallCause(TaskReports reports) {

@@ -146,7 +146,8 @@ final class JobUpdate {
                     planned.findRegion(region.getRole().name()),
                     new JobChange(
                         spec, RegionPlans.EMPTY_PLAN, previous.findPlan(region.getRole().name())))),
-        changesResults() ? selectCut(spec) : JointRequest.Cut.UNUSED,
+        // A refused job reads nothing, so its regions cannot reach equal offsets.
+        changesResults() && job.findRefusal() == null ? selectCut(spec) : JointRequest.Cut.UNUSED,
         (outcomes, attempt) -> createRecords(previous, planned, outcomes, attempt));
   }
 

@@ -31,7 +31,7 @@ public final class Leader {
   private final LargeWriteProber largeWriteProber;
   private final JobTable jobs;
   private final JobLauncher launcher;
-  private final RoutingUpgrade routingUpgrade;
+  private final ReleaseUpgrade releaseUpgrade;
   private final CrashPolicy crashPolicy;
   private boolean ready;
 
@@ -43,7 +43,7 @@ public final class Leader {
     largeWriteProber = new LargeWriteProber(context);
     jobs = new JobTable(context, planning);
     launcher = new JobLauncher(context, planning, savepoints, jobs);
-    routingUpgrade = new RoutingUpgrade(context, planning);
+    releaseUpgrade = new ReleaseUpgrade(context, planning);
     crashPolicy = new CrashPolicy(context, planning, jobs);
     RecordAdoption.adoptRecords(context, this::startLeading);
   }
@@ -124,13 +124,9 @@ public final class Leader {
   public CompletableFuture<PlannedJob> updateJob(
       String nameOrId, UnaryOperator<JobSpec> update, @Nullable PreviousCode previousCode) {
     RegionGroup job = jobs.findJob(nameOrId);
-    return new JobUpdate(
-            context,
-            planning,
-            job,
-            planning.resolveParallelism(update.apply(job.getSpec())),
-            previousCode)
-        .runUpdate();
+    JobSpec spec = planning.resolveParallelism(update.apply(job.getSpec()));
+    var request = new JobUpdate(context, planning, job, spec, previousCode);
+    return releaseUpgrade.prepareUpdate(job, spec).thenCompose(_ -> request.runUpdate());
   }
 
   /** Stops a job. It keeps its state, with the records and output that it could not drain. */
@@ -201,7 +197,7 @@ public final class Leader {
                         region -> region.isStalled() || region.readReports().findStall() != null));
     largeWriteProber.advanceRound();
     jobs.listJobs().forEach(RegionGroup::reconcileRegions);
-    jobs.listJobs().forEach(routingUpgrade::checkJob);
+    jobs.listJobs().forEach(releaseUpgrade::advanceJob);
   }
 
   void handleHeartbeat(NodeAddress sender, ControlMessage.Heartbeat heartbeat) {

@@ -41,6 +41,8 @@ final class RegionGroup {
   /** See {@link #findStopError}. */
   private @Nullable JobError stopError;
 
+  private @Nullable String refusal;
+
   RegionGroup(LeaderContext context, JobPlanning planning) {
     this.context = context;
     this.planning = planning;
@@ -88,6 +90,17 @@ final class RegionGroup {
 
   JobView createView() {
     return JobView.combineRegions(listRegions().stream().map(JobSupervisor::createView).toList());
+  }
+
+  /** Records why this release refuses the code that an earlier one has planned. */
+  void setRefusal(String message) {
+    refusal = message;
+  }
+
+  /** Returns the message of {@link #setRefusal} until an update or the job's end, or null. */
+  @Nullable String findRefusal() {
+    JobRecord main = getMainRegion().getRecord();
+    return main.isActive() && main.deployment().plan().isOfEarlierRelease() ? refusal : null;
   }
 
   /** Stops all regions at their last checkpoints, without running any further code of the job. */

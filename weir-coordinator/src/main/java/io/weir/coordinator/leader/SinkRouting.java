@@ -72,7 +72,7 @@ final class SinkRouting {
       return limited;
     }
     // A job of format version 1 has always used all shards, and could otherwise never be repaired.
-    // Its plan stays in that format, so RoutingUpgrade changes the routing once the job runs.
+    // Its plan stays in that format, so ReleaseUpgrade changes the routing once the job runs.
     JobPlan sharded = replaceRouting(limited, sinkIds, Routing.SHARDED);
     if (!sharded.operators().equals(statePlan.operators())
         || !sharded.hasSameTasks(statePlan)

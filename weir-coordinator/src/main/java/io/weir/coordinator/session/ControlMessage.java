@@ -41,7 +41,8 @@ public sealed interface ControlMessage {
       List<AttemptReport> reports)
       implements ControlMessage {}
 
-  record PlanResponse(long requestId, @Nullable PlannedJob job, String error)
+  /** {@code job} is null after an {@code error}. See {@link RefusalRequest} for {@code refusal}. */
+  record PlanResponse(long requestId, @Nullable PlannedJob job, String error, String refusal)
       implements ControlMessage {}
 
   record PlanRequest(long requestId, JobSpec job, int threadCount, @Nullable JobPlan previousPlan)
@@ -52,6 +53,9 @@ public sealed interface ControlMessage {
 
   /** Answered with a {@link PlanResponse}. */
   record DescribeRequest(long requestId, JobSpec job, JobPlan plan) implements ControlMessage {}
+
+  /** Answered with a {@link PlanResponse}, whose {@code refusal} is the result. */
+  record RefusalRequest(long requestId, JobSpec job, JobPlan plan) implements ControlMessage {}
 
   /** Answered with a {@link PlanResponse}. */
   record RestoreCheckRequest(long requestId, Deployment deployment) implements ControlMessage {}

@@ -268,6 +268,16 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
               jobHost
                   .describePlan(job, plan)
                   .thenApply(described -> new PlannedJob(job.id(), described, List.of())));
+      case ControlMessage.RefusalRequest(long requestId, JobSpec job, JobPlan plan) ->
+          sendResponse(
+              sender,
+              requestId,
+              jobHost
+                  .findRefusal(job, plan)
+                  .thenApply(
+                      refusal ->
+                          new ControlMessage.PlanResponse(
+                              requestId, new PlannedJob(job.id(), plan, List.of()), "", refusal)));
       case ControlMessage.WarmUpRequest(long requestId, Deployment deployment) ->
           sendPlan(
               sender,
@@ -317,18 +327,25 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
   }
 
   private void sendPlan(NodeAddress leader, long requestId, CompletableFuture<PlannedJob> result) {
+    sendResponse(
+        leader,
+        requestId,
+        result.thenApply(plan -> new ControlMessage.PlanResponse(requestId, plan, "", "")));
+  }
+
+  private void sendResponse(
+      NodeAddress leader, long requestId, CompletableFuture<ControlMessage.PlanResponse> result) {
     var _ =
-        result.whenComplete(
-            (plan, failure) ->
-                sendReply(
-                    leader,
+        result
+            .exceptionally(
+                failure ->
                     new ControlMessage.PlanResponse(
                         requestId,
-                        plan,
+                        null,
                         describeFailure(
-                            failure instanceof CompletionException
-                                ? failure.getCause()
-                                : failure))));
+                            failure instanceof CompletionException ? failure.getCause() : failure),
+                        ""))
+            .thenAccept(response -> sendReply(leader, response));
   }
 
   private void probeStore(NodeAddress leader) {

@@ -25,6 +25,12 @@ public interface JobHost {
   CompletableFuture<JobPlan> describePlan(JobSpec job, JobPlan plan);
 
   /**
+   * Returns why this release refuses the {@code job} for which an earlier one made {@code plan}, or
+   * "". It contacts no source or sink. The sources of a refused job read nothing.
+   */
+  CompletableFuture<String> findRefusal(JobSpec job, JobPlan plan);
+
+  /**
    * Fails with a message for the user if a sink of {@code deployment}, which starts from a
    * savepoint, would repeat output. Changes no destination's progress.
    */

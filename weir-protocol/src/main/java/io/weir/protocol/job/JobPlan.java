@@ -15,18 +15,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param vertices in topological order; a source with a broadcast join also has incoming edges
  * @param operators empty in a plan of format version 1, and in that of a built savepoint
+ * @param inputRules null unless a release before 0.4.0 made the plan
  */
 public record JobPlan(
     List<Vertex> vertices,
     List<Edge> edges,
     long checkpointIntervalMillis,
     List<OperatorDescription> operators,
-    InputRules inputRules) {
+    @Nullable InputRules inputRules) {
   @DefaultFor("inputRules")
   static final InputRules VERSION_1_INPUT_RULES = new InputRules(false, false);
 
   public JobPlan(List<Vertex> vertices, List<Edge> edges, long checkpointIntervalMillis) {
-    this(vertices, edges, checkpointIntervalMillis, List.of(), InputRules.DEFAULT);
+    this(vertices, edges, checkpointIntervalMillis, List.of(), null);
   }
 
   public JobPlan withOperators(List<OperatorDescription> descriptions) {
@@ -37,8 +38,13 @@ public record JobPlan(
     return new JobPlan(replacement, edges, checkpointIntervalMillis, operators, inputRules);
   }
 
-  public JobPlan withInputRules(InputRules rules) {
+  public JobPlan withInputRules(@Nullable InputRules rules) {
     return new JobPlan(vertices, edges, checkpointIntervalMillis, operators, rules);
+  }
+
+  /** Returns true if the plan's graph has not passed the checks of this release's planner. */
+  public boolean isOfEarlierRelease() {
+    return inputRules != null;
   }
 
   public boolean isDescribed() {

@@ -78,6 +78,10 @@ public final class RuntimeParameters {
    */
   public static final String SAVED_DESTINATION_PREFIX = "weir.saved-destination.";
 
+  /** The former parameters of {@link InputRules}, which an update removes from a stored job. */
+  public static final List<String> REMOVED_NAMES =
+      List.of("weir.confirm-time-jumps", "weir.detect-tombstones");
+
   private static final List<String> NAMES =
       List.of(
           ALLOW_DROPPED_OUTPUT,
@@ -87,8 +91,6 @@ public final class RuntimeParameters {
           ALLOW_UNEQUAL_OFFSETS,
           CHECKPOINT_LOG,
           CONSOLIDATION_INTERVAL,
-          InputRules.CONFIRM_TIME_JUMPS,
-          InputRules.DETECT_TOMBSTONES,
           LINK_SAVEPOINT,
           NARROW_PARALLELISM,
           PREVIOUS_LATENESS,
@@ -105,6 +107,11 @@ public final class RuntimeParameters {
   /** Throws IllegalArgumentException for an unknown name with the prefix {@code weir.}. */
   public static void checkNames(Collection<String> givenNames) {
     for (String name : givenNames) {
+      if (REMOVED_NAMES.contains(name)) {
+        throw new IllegalArgumentException(
+            "parameter %s no longer exists: declare withoutJumpConfirmation() or withTombstonesAsHeartbeats() in each source's EventTime"
+                .formatted(name));
+      }
       if (name.startsWith("weir.") && !NAMES.contains(name)) {
         throw new IllegalArgumentException(
             "parameter " + name + " is unknown" + suggestName(name, NAMES));
@@ -136,9 +143,7 @@ public final class RuntimeParameters {
   }
 
   static boolean affectsResults(String name) {
-    return !name.startsWith("weir.")
-        || name.equals(InputRules.CONFIRM_TIME_JUMPS)
-        || name.equals(InputRules.DETECT_TOMBSTONES);
+    return !name.startsWith("weir.");
   }
 
   private static String suggestName(String name, Collection<String> knownNames) {

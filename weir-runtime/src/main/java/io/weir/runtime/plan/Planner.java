@@ -9,7 +9,6 @@ import io.weir.api.graph.Operation;
 import io.weir.api.graph.RegionDeclaration;
 import io.weir.protocol.job.DestinationEntry;
 import io.weir.protocol.job.InitialIdentities;
-import io.weir.protocol.job.InputRules;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.OperatorDescription;
@@ -79,15 +78,16 @@ public final class Planner {
     var _ = StoreReadLimit.parseLimit(job);
     var _ = UnknownLateness.parseDeclarations(job.parameters());
     List<PhysicalGraph> regions = graph.listRegionGraphs();
-    regions.forEach(EventTimeCheck::checkSources);
-    regions.forEach(VersionOrder::checkEdges);
+    GraphChecks.checkRegions(regions, previousPlan);
     List<OperatorDescription> jobOperators =
         regions.stream()
             .flatMap(region -> OperatorDescriptions.describeOperators(region).stream())
             .distinct()
             .toList();
     var operators = new ArrayList<>(OperatorDescriptions.describeOperators(graph));
-    OperatorRules.continueOperators(jobOperators, previousPlan, refusals).stream()
+    OperatorRules.continueOperators(
+            jobOperators, listUntimedSources(regions), previousPlan, refusals)
+        .stream()
         .filter(operator -> !jobOperators.contains(operator))
         .forEach(operators::add);
     var vertices = new JobPlan.Vertex[graph.getVertices().size()];
@@ -116,13 +116,24 @@ public final class Planner {
     }
     Duration interval = graph.getLogicalGraph().checkpointInterval();
     long intervalMillis = interval != null ? interval.toMillis() : DEFAULT_INTERVAL_MILLIS;
-    var plan = new JobPlan(List.of(vertices), edges, intervalMillis, operators, planInputRules());
+    var plan = new JobPlan(List.of(vertices), edges, intervalMillis).withOperators(operators);
     plan = RetentionCatalog.addEntries(graph, plan, previousPlan, refusals);
     if (previousPlan != null) {
       JoinPathRules.checkConsumers(previousPlan, InputCatalog.describeInputs(regions), refusals);
     }
     refusals.throwIfRefused();
     return identifyDestinations(identifyLogs(plan));
+  }
+
+  private static List<String> listUntimedSources(List<PhysicalGraph> regions) {
+    return regions.stream()
+        .flatMap(region -> region.getLogicalGraph().nodes().stream())
+        .filter(
+            node ->
+                node.operation() instanceof Operation.Read<?> read
+                    && !read.source().hasTimestamps())
+        .map(Node::name)
+        .toList();
   }
 
   private JobPlan identifyLogs(JobPlan plan) throws IOException {
@@ -151,18 +162,6 @@ public final class Planner {
       }
     }
     return plan.withVertices(vertices);
-  }
-
-  private InputRules planInputRules() {
-    InputRules rules =
-        (previousPlan == null ? InputRules.DEFAULT : previousPlan.inputRules())
-            .applyParameters(job.parameters());
-    for (PhysicalGraph.Vertex vertex : graph.getVertices()) {
-      if (vertex.head().operation() instanceof Operation.Read) {
-        var _ = SourceRules.deriveRules(graph, vertex.head(), rules);
-      }
-    }
-    return rules;
   }
 
   /** Plans a sink after its producers, and any other vertex after the operators that it feeds. */

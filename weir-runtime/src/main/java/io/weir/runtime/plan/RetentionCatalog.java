@@ -63,8 +63,7 @@ public final class RetentionCatalog {
     }
     Node head = vertex.head();
     if (head.operation() instanceof Operation.Read<?> read) {
-      boolean holdsRecords =
-          SourceRules.deriveRules(graph, head, plan.inputRules()).holdsJumpRecords();
+      boolean holdsRecords = SourceRules.deriveRules(graph, head).holdsJumpRecords();
       states.add(
           rules.continueHeldRecords(planned.id(), read.source().getRecordType(), holdsRecords));
     } else if (head.operation() instanceof Operation.Write<?> write) {

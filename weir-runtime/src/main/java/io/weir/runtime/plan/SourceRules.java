@@ -7,7 +7,6 @@ import io.weir.api.graph.Input;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.codec.Codecs;
-import io.weir.protocol.job.InputRules;
 import io.weir.runtime.record.Origins;
 import java.util.List;
 import java.util.Set;
@@ -18,8 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How one source treats time jumps, tombstones and backlogs, given the job's rules and its
- * consumers.
+ * How one source treats time jumps, tombstones and backlogs, given its consumers.
  *
  * @param holdsJumpRecords true if the records of a time jump wait for its decision. A temporal join
  *     needs their final log time; other operators use only their timestamps.
@@ -39,22 +37,16 @@ public record SourceRules(
     int alignmentGroup) {
 
   /** Throws an IllegalArgumentException if {@code source} cannot follow the rules. */
-  public static SourceRules deriveRules(PhysicalGraph graph, Node source, InputRules jobRules) {
+  public static SourceRules deriveRules(PhysicalGraph graph, Node source) {
     var read = (Operation.Read<?>) source.operation();
     EventTime<?> eventTime = read.eventTime();
-    long maxJumpMillis = eventTime.maxJumpMillis();
-    if (maxJumpMillis == 0) {
-      maxJumpMillis =
-          jobRules.confirmsTimeJumps() ? EventTime.DEFAULT_MAX_JUMP.toMillis() : Long.MAX_VALUE;
-    }
+    long maxJumpMillis =
+        eventTime.maxJumpMillis() == 0
+            ? EventTime.DEFAULT_MAX_JUMP.toMillis()
+            : eventTime.maxJumpMillis();
     List<PhysicalGraph> regions =
         maxJumpMillis == Long.MAX_VALUE ? List.of() : graph.listRegionGraphs();
     String typeError = regions.isEmpty() ? null : findTypeError(read.source().getRecordType());
-    if (typeError != null && regions.stream().anyMatch(region -> feedsJoin(region, source))) {
-      throw new IllegalArgumentException(
-          "source %s feeds a temporal join, so checkpoints store its records during a time jump: %s. Decode to a supported type, or use EventTime.withoutJumpConfirmation()"
-              .formatted(source.name(), typeError));
-    }
     boolean holdsJumpRecords =
         typeError == null
             && regions.stream().anyMatch(region -> feedsWaitingOperator(region, source, _ -> true));
@@ -73,12 +65,26 @@ public record SourceRules(
         maxJumpMillis,
         holdsJumpRecords,
         keepsLogTimeOrder,
-        keyDecoder != null || (jobRules.detectsTombstones() && !eventTime.tombstonesAsHeartbeats()),
+        !eventTime.tombstonesAsHeartbeats(),
         keyDecoder == null ? List.of() : findDeletionEdges(graph, source, keyDecoder),
         keyDecoder != null
             && graph.listRegionGraphs().stream()
                 .anyMatch(region -> !findDeletionEdges(region, source, keyDecoder).isEmpty()),
         SourceGroups.findGroup(graph, source));
+  }
+
+  /** Refuses a source whose records a checkpoint would have to store, and cannot. */
+  static void checkRecordTypes(PhysicalGraph graph) {
+    for (Node source : graph.getLogicalGraph().nodes()) {
+      if (source.operation() instanceof Operation.Read<?> read
+          && read.eventTime().maxJumpMillis() != Long.MAX_VALUE
+          && feedsJoin(graph, source)
+          && findTypeError(read.source().getRecordType()) instanceof String typeError) {
+        throw new IllegalArgumentException(
+            "source %s feeds a temporal join, so checkpoints store its records during a time jump: %s. Decode to a supported type, or use EventTime.withoutJumpConfirmation()"
+                .formatted(source.name(), typeError));
+      }
+    }
   }
 
   /**

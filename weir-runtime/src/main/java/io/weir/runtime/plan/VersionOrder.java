@@ -132,8 +132,4 @@ public final class VersionOrder {
         .filter(upstream -> upstream.operation() instanceof Operation.IntervalJoin)
         .findFirst();
   }
-
-  static void checkEdges(PhysicalGraph graph) {
-    OrderCheck.checkGraph(graph);
-  }
 }

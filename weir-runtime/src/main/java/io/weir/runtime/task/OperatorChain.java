@@ -32,6 +32,7 @@ import io.weir.runtime.operator.sink.SinkOperator;
 import io.weir.runtime.operator.source.SourceOperator;
 import io.weir.runtime.operator.source.SourceSetup;
 import io.weir.runtime.operator.window.WindowOperators;
+import io.weir.runtime.plan.GraphChecks;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.SourceRules;
 import io.weir.runtime.plan.StreamProperties;
@@ -246,7 +247,7 @@ final class OperatorChain {
 
   private SourceOperator createSource(
       Node node, Operation.Read<Object> read, Emitter.Targets targets) {
-    var rules = SourceRules.deriveRules(setup.graph(), node, setup.getPlan().inputRules());
+    var rules = SourceRules.deriveRules(setup.graph(), node);
     List<KeyedEdge> deletionEdges =
         rules.deletionEdges().stream().map(index -> (KeyedEdge) outputEdges.get(index)).toList();
     return new SourceOperator(
@@ -255,7 +256,8 @@ final class OperatorChain {
             read,
             rules,
             targets,
-            key -> deletionEdges.forEach(edge -> edge.writeDeletion(key))));
+            key -> deletionEdges.forEach(edge -> edge.writeDeletion(key))),
+        GraphChecks.findRefusal(setup.graph(), setup.getPlan()).isEmpty());
   }
 
   private KeyedSetup createKeyedSetup(Node node, Emitter.Targets targets) {

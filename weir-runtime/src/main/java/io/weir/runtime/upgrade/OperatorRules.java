@@ -21,11 +21,16 @@ public final class OperatorRules {
   private final JobPlan previous;
 
   private final List<OperatorDescription> operators;
+  private final List<String> untimedSourceIds;
   private final List<String> newKeyedIds;
   private final UpdateRefusals refusals;
 
   private OperatorRules(
-      JobPlan previous, List<OperatorDescription> operators, UpdateRefusals refusals) {
+      JobPlan previous,
+      List<OperatorDescription> operators,
+      List<String> untimedSourceIds,
+      UpdateRefusals refusals) {
+    this.untimedSourceIds = untimedSourceIds;
     this.previous = previous;
     this.operators = operators;
     this.refusals = refusals;
@@ -38,13 +43,21 @@ public final class OperatorRules {
             .toList();
   }
 
-  /** Checks {@code operators}, and returns them with the ids that must stay reserved. */
+  /**
+   * Checks {@code operators}, and returns them with the ids that must stay reserved.
+   *
+   * @param untimedSourceIds the sources whose logs store no timestamps
+   */
   public static List<OperatorDescription> continueOperators(
-      List<OperatorDescription> operators, @Nullable JobPlan previous, UpdateRefusals refusals) {
+      List<OperatorDescription> operators,
+      List<String> untimedSourceIds,
+      @Nullable JobPlan previous,
+      UpdateRefusals refusals) {
     if (previous == null || !previous.isDescribed()) {
       return operators;
     }
-    operators.forEach(new OperatorRules(previous, operators, refusals)::checkOperator);
+    operators.forEach(
+        new OperatorRules(previous, operators, untimedSourceIds, refusals)::checkOperator);
     var result = new ArrayList<>(operators);
     previous.operators().stream()
         .filter(old -> old instanceof Source || old instanceof RemovedSource)
@@ -76,14 +89,16 @@ public final class OperatorRules {
     }
   }
 
-  private static void checkSource(Source old, Source source) {
+  private void checkSource(Source old, Source source) {
     if (old.bounded() && !source.bounded()) {
       throw createRefusal(
           source,
           "it was bounded, and would skip the further records of each partition that has finished",
           "keep it bounded, or " + adviseNewId(source));
     }
-    if (old.logTimeFromValues() != source.logTimeFromValues()) {
+    // Without timestamps, the stored log time is 0, from which the records' own times can continue.
+    boolean gainsTime = source.logTimeFromValues() && untimedSourceIds.contains(source.id());
+    if (old.logTimeFromValues() != source.logTimeFromValues() && !gainsTime) {
       throw createRefusal(
           source,
           "its stored log times come from the timestamps of "

@@ -25,6 +25,7 @@ import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.checkpoint.CheckpointRoot;
 import io.weir.runtime.plan.ConnectionCheck;
+import io.weir.runtime.plan.GraphChecks;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.Planner;
 import io.weir.runtime.plan.StoredPlans;
@@ -181,6 +182,20 @@ public final class WorkerRuntime implements JobHost {
                         failure instanceof IllegalArgumentException
                             ? failure.getMessage()
                             : failure));
+          }
+        },
+        scoped.scheduler()::executeBlocking);
+  }
+
+  @Override
+  public CompletableFuture<String> findRefusal(JobSpec job, JobPlan plan) {
+    WorkerServices scoped = services.withScope(job);
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return GraphChecks.findRefusal(scoped.buildGraph(job), plan).orElse("");
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception.getMessage(), exception);
           }
         },
         scoped.scheduler()::executeBlocking);

@@ -38,7 +38,9 @@ record IntervalJob(Source<Long> source, long latenessMillis) implements Job {
             id,
             source,
             EventTime.withinLogTime(
-                Long::longValue, Duration.ofMillis(latenessMillis), Duration.ZERO));
+                    Long::longValue, Duration.ofMillis(latenessMillis), Duration.ZERO)
+                .withoutJumpConfirmation()
+                .withTombstonesAsHeartbeats());
     stream
         .getRejects()
         .map(String.class, reject -> reject.reason() + " " + reject.offset())

@@ -78,7 +78,9 @@ final class LatenessJob implements Job {
         graph.readFrom(
             id,
             new InputLog(1).createSource(Long.class),
-            EventTime.withinLogTime(Long::longValue, lateness, Duration.ZERO));
+            EventTime.withinLogTime(Long::longValue, lateness, Duration.ZERO)
+                .withoutJumpConfirmation()
+                .withTombstonesAsHeartbeats());
     source
         .getRejects()
         .map(String.class, reject -> reject.reason() + " " + reject.offset())

@@ -24,6 +24,9 @@ import java.util.TreeMap;
  * ids, types and results, so these must not change.
  */
 class StatefulJob implements Job, Bootstrap {
+  /** The parameter that a state of release 0.1.0 needs. */
+  static final String FIRST_RELEASE_RULES = "first-release-rules";
+
   static final int KEY_COUNT = 300;
   static final List<String> SINK_IDS =
       List.of(
@@ -60,8 +63,8 @@ class StatefulJob implements Job, Bootstrap {
 
   @Override
   public void buildGraph(Graph graph, Parameters parameters) {
-    KeyedStream<String, Event> left = readEvents(graph, "left");
-    KeyedStream<String, Event> right = readEvents(graph, "right");
+    KeyedStream<String, Event> left = readEvents(graph, "left", parameters);
+    KeyedStream<String, Event> right = readEvents(graph, "right", parameters);
     writeLines(
         "profile",
         left.inSourceOrder()
@@ -96,9 +99,14 @@ class StatefulJob implements Job, Bootstrap {
             (first, second, output) -> output.emit(first + " " + second)));
   }
 
-  private static KeyedStream<String, Event> readEvents(Graph graph, String id) {
+  private static KeyedStream<String, Event> readEvents(
+      Graph graph, String id, Parameters parameters) {
+    EventTime<Event> eventTime = EventTime.ofLogTime();
+    if (parameters.asMap().containsKey(FIRST_RELEASE_RULES)) {
+      eventTime = eventTime.withoutJumpConfirmation().withTombstonesAsHeartbeats();
+    }
     return graph
-        .readFrom(id, new InputLog(1).createSource(Event.class), EventTime.ofLogTime())
+        .readFrom(id, new InputLog(1).createSource(Event.class), eventTime)
         .keyBy(String.class, Event::key);
   }
 

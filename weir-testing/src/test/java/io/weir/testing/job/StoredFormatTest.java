@@ -1,6 +1,7 @@
 package io.weir.testing.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
@@ -47,7 +48,19 @@ final class StoredFormatTest {
   @ParameterizedTest
   @MethodSource("listFixtures")
   void continuesFromAStoredSavepoint(Path fixture) throws IOException {
-    checkContinuation(readFixture(fixture));
+    checkContinuation(
+        readFixture(fixture),
+        fixture.endsWith("0.1.0.zip") ? Map.of(StatefulJob.FIRST_RELEASE_RULES, "") : Map.of());
+  }
+
+  @Test
+  void refusesAGraphThatDoesNotDeclareTheRulesOfTheFirstRelease() throws IOException {
+    ObjectStore savepoint = readFixture(FIXTURE_DIRECTORY.resolve("0.1.0.zip"));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> checkContinuation(savepoint, Map.of()))
+        .withMessageContaining(
+            "add .withoutJumpConfirmation().withTombstonesAsHeartbeats() to the EventTime of source left");
   }
 
   static ObjectStore readFixture(Path fixture) throws IOException {
@@ -75,15 +88,16 @@ final class StoredFormatTest {
         }
       }
     }
-    checkContinuation(savepoint);
+    checkContinuation(savepoint, Map.of());
   }
 
   /** Compares with a run that is never stopped. */
-  private void checkContinuation(ObjectStore savepoint) throws IOException {
+  private void checkContinuation(ObjectStore savepoint, Map<String, String> parameters)
+      throws IOException {
     try (JobTestDriver uninterrupted = startFirstPart();
         var restored =
             new JobTestDriver(
-                new StatefulJob(), Map.of(), Map.of(), savepoint, new StatefulJob(), Map.of())) {
+                new StatefulJob(), parameters, Map.of(), savepoint, new StatefulJob(), Map.of())) {
       readOutputs(uninterrupted);
       pipeSteps(uninterrupted, SAVED_STEP_COUNT, STEP_COUNT);
       uninterrupted.finishInput();

@@ -39,6 +39,15 @@ final class PositionErrors {
         invalid);
   }
 
+  static IllegalStateException createUnidentifiedFailure(OperatorContext context, int partition) {
+    return new IllegalStateException(
+        "source=%s: the position of partition=%d was stored without an identity of its log, as by release 0.1.0. If the source's logs have not been replaced or truncated since, run `%s`. Otherwise choose their offsets with set-position"
+            .formatted(
+                context.vertex().id(),
+                partition,
+                formatCommand(context, Repair.Action.ACCEPT_LOG, null, null)));
+  }
+
   private static String describeRepairs(OperatorContext context, InvalidPositionException invalid) {
     int partition = invalid.getPartition();
     return switch (invalid.getReason()) {

@@ -47,6 +47,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final BacklogAlignment alignment;
   private final RecordDeferral deferral;
   private final int parallelism;
+  private final boolean readsInput;
   private final List<SourcePartition> partitions = new ArrayList<>();
   private final SourcePositions positions;
   private SourcePartition lastPartition;
@@ -58,7 +59,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
 
   private boolean partitionAwaitsSnapshot;
 
-  public SourceOperator(SourceSetup setup) {
+  /** Unless {@code readsInput}, it only passes on the records and the time that it has restored. */
+  public SourceOperator(SourceSetup setup, boolean readsInput) {
+    this.readsInput = readsInput;
     Operation.Read<Object> read = setup.read();
     this.context = setup.context();
     this.current = context.record();
@@ -95,6 +98,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     this.positions = new SourcePositions(context, reader, shared, jumpSettings, partitions);
     time = positions.readStartTime();
     positions.restorePartitions(read.source(), time, this::removeHeldRecord);
+    if (readsInput) {
+      positions.checkIdentified();
+    }
     storedJumps.restoreHistories(this::getPartition);
     FinishedPartitions.checkRestore(context, partitions, read.source());
     floor = TimestampFloor.restoreFloor(context, time, eventTime.latenessMillis());
@@ -122,6 +128,10 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
       emitter.emitSpilledRecord(this::getPartition);
       updateTime();
       return true;
+    }
+    if (!readsInput) {
+      updateTime();
+      return false;
     }
     if (fusedOperator != null && !eventTime.logTimeFromValues()) {
       deferral.startPoll(fusedOperator.getReleasedTime());

@@ -15,8 +15,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,12 @@ final class SourcePositions {
 
   /** The log identities of the partitions that had finished before the restore. */
   private final Map<Integer, String> finishedIdentities = new HashMap<>();
+
+  /**
+   * The partitions whose stored position lacks the log identity that their reader has, as in
+   * release 0.1.0. Only a repair gives them one.
+   */
+  private final NavigableSet<Integer> unidentifiedPartitions = new TreeSet<>();
 
   /** The log identity of a partition that was added after the source's first planning. */
   private String addedIdentity = "";
@@ -121,6 +129,11 @@ final class SourcePositions {
             identity = FinishedPartitions.checkLog(reader, index, identity);
           }
           finishedIdentities.put(index, identity);
+        } else if (partition.nextOffset > 0
+            && !logIdentities.containsKey(partition.index)
+            && !repairs.acceptsOtherLog(partition.index)
+            && !reader.getLogIdentity(partition.index).isEmpty()) {
+          unidentifiedPartitions.add(partition.index);
         }
       }
     } catch (IOException exception) {
@@ -139,6 +152,13 @@ final class SourcePositions {
     // No checkpoint covers a repaired position yet, and another task may still refuse the repair.
     if (context.listRepairs().isEmpty()) {
       acknowledgePositions(getPositions());
+    }
+  }
+
+  /** Throws unless each restored position can be compared with its log. */
+  void checkIdentified() {
+    if (!unidentifiedPartitions.isEmpty()) {
+      throw PositionErrors.createUnidentifiedFailure(context, unidentifiedPartitions.first());
     }
   }
 
@@ -172,7 +192,13 @@ final class SourcePositions {
     FinishedPartitions.writeDigest(context, partitions, snapshot);
     PartitionNames.writeNames(reader, partitions, snapshot);
     try {
-      LogIdentities.writeIdentities(reader, partitions, finishedIdentities, snapshot);
+      LogIdentities.writeIdentities(
+          reader,
+          partitions.stream()
+              .filter(partition -> !unidentifiedPartitions.contains(partition.index))
+              .toList(),
+          finishedIdentities,
+          snapshot);
     } catch (IOException exception) {
       throw PositionErrors.createFailure(context, exception);
     }

@@ -3,13 +3,13 @@ package io.weir.runtime.operator.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.weir.api.EventTime;
 import io.weir.api.connector.SourceRecord;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.api.io.Decoder;
 import io.weir.api.io.MalformedRecordException;
 import io.weir.protocol.concurrent.Scheduler;
-import io.weir.protocol.job.InputRules;
 import io.weir.runtime.TestTasks;
 import io.weir.runtime.operator.Emitter;
 import io.weir.runtime.plan.SourceRules;
@@ -29,24 +29,32 @@ final class EmptyValueTest {
 
   @Test
   void decodesAnEmptyValueWithAKey() {
-    assertThat(emitEmptyValue(InputRules.DEFAULT, 1, ACCEPTING)).containsExactly("length=0");
+    assertThat(emitEmptyValue(false, 1, ACCEPTING)).containsExactly("length=0");
     assertThatIllegalStateException()
-        .isThrownBy(() -> emitEmptyValue(InputRules.DEFAULT, 1, REFUSING))
+        .isThrownBy(() -> emitEmptyValue(false, 1, REFUSING))
         .withMessageContainingAll("malformed: no content", "withTombstonesAsHeartbeats()");
   }
 
   @Test
-  void treatsItAsAHeartbeatWithoutAKeyOrUnderTheEarlierRules() {
-    assertThat(emitEmptyValue(InputRules.DEFAULT, -1, ACCEPTING)).isEmpty();
-    assertThat(emitEmptyValue(new InputRules(true, false), 1, ACCEPTING)).isEmpty();
+  void treatsItAsAHeartbeatWithoutAKeyOrIfTheSourceRequestsIt() {
+    assertThat(emitEmptyValue(false, -1, ACCEPTING)).isEmpty();
+    assertThat(emitEmptyValue(true, 1, ACCEPTING)).isEmpty();
   }
 
   @SuppressWarnings("unchecked")
   private static List<Object> emitEmptyValue(
-      InputRules rules, int keyLength, Decoder<Object> decoder) {
+      boolean tombstonesAsHeartbeats, int keyLength, Decoder<Object> decoder) {
     TaskSetup task =
         TestTasks.createSetup(
-            TestTasks.createKeyedJob(),
+            (graph, _) ->
+                graph
+                    .readFrom(
+                        "source",
+                        TestTasks.createSource(),
+                        tombstonesAsHeartbeats
+                            ? EventTime.<String>ofLogTime().withTombstonesAsHeartbeats()
+                            : EventTime.ofLogTime())
+                    .writeTo("sink", TestTasks.createSink()),
             0,
             null,
             TestTasks.createStub(Scheduler.class, Map.of()),
@@ -57,7 +65,7 @@ final class EmptyValueTest {
         new SourceSetup(
             task.context(),
             (Operation.Read<Object>) source.operation(),
-            SourceRules.deriveRules(task.graph(), source, rules),
+            SourceRules.deriveRules(task.graph(), source),
             new Emitter.Targets("source", values::add, Map.of()),
             _ -> {});
     SourceEmitter emitter = SourceEmitter.createEmitter(setup);

@@ -1,0 +1,180 @@
+package io.weir.coordinator.leader;
+
+import io.weir.coordinator.state.JobRecord;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.PlannedJob;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks the jobs that an earlier release has planned, once in each leadership period.
+ *
+ * <p>The sources of a job that this release refuses read nothing, whatever the leader does. This
+ * class only stops such a job, which empties its channels for the update that corrects it. It also
+ * updates a job of format version 1 whose sink needs all records in its first shard. See
+ * journal/release-upgrade.md.
+ */
+final class ReleaseUpgrade {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReleaseUpgrade.class);
+  private static final long RETRY_INTERVAL_MILLIS = 30_000;
+  private static final CompletableFuture<?> COMPLETED = CompletableFuture.completedFuture(null);
+
+  /** The progress of one job. Each future completes normally, in the mailbox. */
+  private static final class Progress {
+    CompletableFuture<?> step = COMPLETED;
+    long retryMillis;
+    boolean graphChecked;
+    boolean routingChecked;
+  }
+
+  private final LeaderContext context;
+  private final JobPlanning planning;
+  private final Map<RegionGroup, Progress> progressByJob = new HashMap<>();
+
+  ReleaseUpgrade(LeaderContext context, JobPlanning planning) {
+    this.context = context;
+    this.planning = planning;
+  }
+
+  /** Starts the next step, unless one is in progress. */
+  void advanceJob(RegionGroup job) {
+    JobRecord record = job.getMainRegion().getRecord();
+    JobPlan plan = record.deployment().plan();
+    if (!record.isActive() || (plan.isDescribed() && !plan.isOfEarlierRelease())) {
+      progressByJob.remove(job);
+      return;
+    }
+    Progress progress = progressByJob.computeIfAbsent(job, _ -> new Progress());
+    if (!progress.step.isDone()
+        || context.workers.getMillis() < progress.retryMillis
+        || job.findRequest() != null
+        || job.getMainRegion().isBeingUpdated()) {
+      return;
+    }
+    if (plan.isOfEarlierRelease() && !progress.graphChecked) {
+      // The code of a job that has kept ending workers must not run.
+      if (!context.listAvailableWorkers().isEmpty()
+          && job.getMainRegion().readHistory().findStopError() == null) {
+        trackStep(job, progress, checkGraph(job, progress));
+      }
+    } else if (record.getTargetState() != JobRecord.State.RUNNING) {
+      return;
+    } else if (job.findRefusal() != null) {
+      if (job.listRegions().stream()
+          .allMatch(region -> region.hasProposed() || region.isStoppedOrFailing())) {
+        trackStep(job, progress, job.requestHalt(new HaltRequest.Stop(), JointRequest.Cut.UNUSED));
+      }
+    } else if (!plan.isDescribed()
+        && !progress.routingChecked
+        && context.listAvailableWorkers().containsAll(record.deployment().placement().workers())) {
+      // A user's update need not wait for this step, which it makes obsolete.
+      progress.routingChecked = true;
+      upgradeRouting(job, progress);
+    }
+  }
+
+  /**
+   * Returns what an update to {@code spec} must wait for. The result fails if the update only
+   * resumes a refused job, which then runs until it has emptied its channels and published.
+   */
+  CompletableFuture<?> prepareUpdate(RegionGroup job, JobSpec spec) {
+    advanceJob(job);
+    Progress progress = progressByJob.get(job);
+    return (progress == null ? COMPLETED : progress.step)
+        .thenCompose(
+            _ -> {
+              String refusal = job.findRefusal();
+              if (refusal == null
+                  || !spec.computeCodeDigest().equals(job.getSpec().computeCodeDigest())) {
+                return CompletableFuture.completedFuture(null);
+              }
+              return (needsDrain(job) ? resumeUnplanned(job) : COMPLETED)
+                  .thenCompose(_ -> CompletableFuture.failedFuture(new RefusalException(refusal)));
+            });
+  }
+
+  private CompletableFuture<?> checkGraph(RegionGroup job, Progress progress) {
+    return planning
+        .findRefusal(job.getMainRegion().getRecord().deployment())
+        .thenAccept(
+            cause -> {
+              progress.graphChecked = true;
+              if (!cause.isEmpty()) {
+                LOGGER.error("job={} is refused by this release: {}", job.getName(), cause);
+                job.setRefusal(
+                    "this release refuses the job's code, so the job keeps its state and reads no input: %s. Then run `weir job update %s --jar JAR`"
+                        .formatted(cause, job.getName()));
+              }
+            });
+  }
+
+  private static boolean needsDrain(RegionGroup job) {
+    return job.getMainRegion().getRecord().state() == JobRecord.State.STOPPED
+        && job.listRegions().stream()
+            .map(JobSupervisor::findLastCheckpoint)
+            .anyMatch(base -> base != null && (base.unaligned() || base.unpublished()));
+  }
+
+  private static CompletableFuture<?> resumeUnplanned(RegionGroup job) {
+    return job.requestHalt(
+        job.listRegions(),
+        region -> new HaltRequest.Update(JobChange.keepDeployment(region.getRecord().deployment())),
+        JointRequest.Cut.UNUSED,
+        JointRequest.RecordFactory.UNCHANGED_REGIONS);
+  }
+
+  /** Format version 1 lacks the routing to the first shard, which needs empty channels. */
+  private void upgradeRouting(RegionGroup job, Progress progress) {
+    Deployment deployment = job.getMainRegion().getRecord().deployment();
+    var _ =
+        planning
+            .planJob(deployment.job(), deployment.plan())
+            .thenCompose(
+                planned ->
+                    usesFirstShard(planned)
+                        ? new JobUpdate(
+                                context, planning, job, planning.resolveParallelism(job.getSpec()))
+                            .updateRunningJob()
+                            .thenApply(_ -> true)
+                        : CompletableFuture.completedFuture(false))
+            .whenComplete(
+                (updated, failure) -> {
+                  if (failure != null) {
+                    logFailure(job, failure);
+                  }
+                  // The update of a failing job keeps the routing and the format.
+                  if (failure != null || updated) {
+                    progress.routingChecked = false;
+                    deferRetry(progress);
+                  }
+                });
+  }
+
+  private void trackStep(RegionGroup job, Progress progress, CompletableFuture<?> step) {
+    progress.step =
+        step.exceptionally(
+            failure -> {
+              logFailure(job, failure);
+              deferRetry(progress);
+              return null;
+            });
+  }
+
+  private void deferRetry(Progress progress) {
+    progress.retryMillis = context.workers.getMillis() + RETRY_INTERVAL_MILLIS;
+  }
+
+  private static void logFailure(RegionGroup job, Throwable failure) {
+    LOGGER.warn("the upgrade of job={} is retried: {}", job.getName(), failure.getMessage());
+  }
+
+  private static boolean usesFirstShard(PlannedJob planned) {
+    return planned.plan().edges().stream()
+        .anyMatch(edge -> edge.routing() == JobPlan.Routing.FIRST_SHARD);
+  }
+}

@@ -12,7 +12,11 @@ public final class ContextClassLoader implements AutoCloseable {
 
   /** Sets the loader of {@code owner}. */
   public ContextClassLoader(Class<?> owner) {
-    Thread.currentThread().setContextClassLoader(owner.getClassLoader());
+    this(owner.getClassLoader());
+  }
+
+  public ContextClassLoader(@Nullable ClassLoader loader) {
+    Thread.currentThread().setContextClassLoader(loader);
   }
 
   @Override

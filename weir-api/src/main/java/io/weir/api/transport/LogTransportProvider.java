@@ -18,6 +18,11 @@ public interface LogTransportProvider {
   /** Checks the log's servers, like {@code Source.checkConnection}. */
   default void checkConnection(Map<String, String> jobParameters) throws IOException {}
 
+  /** Like {@link io.weir.api.connector.ServerIdProvider#fetchServerIds}, for a job that uses it. */
+  default Map<String, String> fetchServerIds(Map<String, String> jobParameters) throws IOException {
+    return Map.of();
+  }
+
   /** Opens one worker's access to the edge's log, without blocking. */
   EdgeLog openLog(LogEdge edge);
 

@@ -7,12 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedSet;
-import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.utils.Utils;
 
@@ -23,7 +20,6 @@ import org.apache.kafka.common.utils.Utils;
 final class BrokerAddresses {
   private final List<InetSocketAddress> bootstrapAddresses;
   private final SequencedSet<InetSocketAddress> addresses = new LinkedHashSet<>();
-  private final Map<InetAddress, Long> failureMillis = new ConcurrentHashMap<>();
 
   BrokerAddresses(String parameterName, String servers) {
     bootstrapAddresses =
@@ -65,20 +61,6 @@ final class BrokerAddresses {
       }
     }
     return resolved;
-  }
-
-  /** Returns the IP address of {@code name} whose last connection failure is the oldest. */
-  InetAddress resolveHost(String name) throws UnknownHostException {
-    InetAddress[] hosts = InetAddress.getAllByName(name);
-    // Like Kafka's own clients, this uses only the protocol version of the first address.
-    return Arrays.stream(hosts)
-        .filter(host -> host.getClass() == hosts[0].getClass())
-        .min(Comparator.comparingLong(host -> failureMillis.getOrDefault(host, 0L)))
-        .orElseThrow();
-  }
-
-  void reportFailure(InetAddress host) {
-    failureMillis.put(host, System.currentTimeMillis());
   }
 
   synchronized void reportResponse(InetSocketAddress address) {

@@ -1,5 +1,7 @@
 package io.weir.connector.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,6 +46,7 @@ final class BrokerClient implements AutoCloseable {
   private record Completion(PendingRequest request, ResponseHandler<PendingRequest> handler) {}
 
   private final BrokerAddresses addresses;
+  private final ClusterIdentity identity;
   private final BrokerConnections connections;
   private final int requestTimeoutMillis;
   private final List<Completion> completions = new ArrayList<>();
@@ -56,6 +59,7 @@ final class BrokerClient implements AutoCloseable {
 
   BrokerClient(KafkaSettings settings, MemoryPool responseBuffers) {
     addresses = settings.getAddresses();
+    identity = settings.getClusterIdentity();
     connections = new BrokerConnections(settings, responseBuffers);
     requestTimeoutMillis = connections.getRequestTimeoutMillis();
   }
@@ -90,6 +94,14 @@ final class BrokerClient implements AutoCloseable {
     }
   }
 
+  /** Returns the id of the only cluster that this client may use. */
+  String fetchClusterId() throws IOException {
+    if (identity.findId() == null) {
+      identity.adoptId(new MetadataQuery(connections, addresses, List.of()).fetchBootstrapViews());
+    }
+    return requireNonNull(identity.findId());
+  }
+
   /** Starts a request. A later {@link #pollResponses} calls its handler, or throws its failure. */
   <R extends AbstractResponse> void startRequest(
       Node node, AbstractRequest.Builder<?> request, ResponseHandler<R> handler) {
@@ -99,7 +111,15 @@ final class BrokerClient implements AutoCloseable {
   /** Starts a request whose handler also receives its failure. */
   void startFallibleRequest(
       Node node, AbstractRequest.Builder<?> request, ResponseHandler<PendingRequest> handler) {
-    completions.add(new Completion(connections.startRequest(node, request), handler));
+    startFallibleRequest(node, Route.selectDefault(request), request, handler);
+  }
+
+  void startFallibleRequest(
+      Node node,
+      Route route,
+      AbstractRequest.Builder<?> request,
+      ResponseHandler<PendingRequest> handler) {
+    completions.add(new Completion(connections.startRequest(node, route, request), handler));
   }
 
   /** Waits up to {@code timeoutMillis} for responses, or for {@link #wakeUp}. */
@@ -134,7 +154,7 @@ final class BrokerClient implements AutoCloseable {
   <R extends AbstractResponse> List<R> sendRequests(Map<Node, AbstractRequest.Builder<?>> requests)
       throws IOException {
     var started = new ArrayList<PendingRequest>();
-    requests.forEach((node, request) -> started.add(connections.startRequest(node, request)));
+    requests.forEach((node, request) -> started.add(connections.startRequest(node, Route.selectDefault(request), request)));
     var responses = new ArrayList<R>();
     for (PendingRequest pending : started) {
       while (!pending.isDone()) {
@@ -145,17 +165,19 @@ final class BrokerClient implements AutoCloseable {
     return responses;
   }
 
-  @SuppressWarnings("TypeParameterUnusedInFormals")
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
   <R extends AbstractResponse> R sendToAnyBroker(AbstractRequest.Builder<?> request)
       throws IOException {
-    return connections.<R>sendToAnyBroker(request).getValue();
+    var _ = fetchClusterId();
+    return (R) HedgedQuery.sendToAnyBroker(connections, addresses, request).getFirst();
   }
 
   /**
-   * Returns a broker that has just reached the controller. Only the controller answers the request,
+   * Returns the metadata of a broker that has just reached the controller. Only the controller answers the first request,
    * also if it denies the permission.
    */
-  Node findConnectedBroker(String topic) throws IOException {
+  MetadataResponse fetchCurrentMetadata(String topic) throws IOException {
+    var _ = fetchClusterId();
     var request =
         new ListPartitionReassignmentsRequestData()
             .setTimeoutMs(requestTimeoutMillis)
@@ -163,13 +185,17 @@ final class BrokerClient implements AutoCloseable {
                 List.of(
                     new ListPartitionReassignmentsRequestData.ListPartitionReassignmentsTopics()
                         .setName(topic)));
-    Map.Entry<Node, ListPartitionReassignmentsResponse> result =
-        connections.sendToAnyBroker(new ListPartitionReassignmentsRequest.Builder(request));
-    short errorCode = result.getValue().data().errorCode();
+    List<AbstractResponse> responses =
+        HedgedQuery.sendToAnyBroker(
+            connections,
+            addresses,
+            new ListPartitionReassignmentsRequest.Builder(request),
+            new MetadataRequest.Builder(List.of(topic), false));
+    short errorCode = ((ListPartitionReassignmentsResponse) responses.getFirst()).data().errorCode();
     if (errorCode != Errors.CLUSTER_AUTHORIZATION_FAILED.code()) {
       checkError(errorCode, "reach the controller");
     }
-    return result.getKey();
+    return (MetadataResponse) responses.getLast();
   }
 
   long getThrottleMillis() {
@@ -234,7 +260,7 @@ final class BrokerClient implements AutoCloseable {
 
   /** Returns metadata that may be stale, so it suits only requests that a former leader refuses. */
   MetadataResponse fetchMetadata(String topic) throws IOException {
-    return new MetadataQuery(connections, addresses, topic).fetchNewestView();
+    return createQuery(topic).fetchNewestView();
   }
 
   /**
@@ -243,8 +269,12 @@ final class BrokerClient implements AutoCloseable {
    */
   MetadataResponse fetchConfirmedMetadata(
       String topic, Collection<Integer> partitions, int minAckCount) throws IOException {
-    return new MetadataQuery(connections, addresses, topic)
-        .fetchConfirmedView(partitions, minAckCount);
+    return createQuery(topic).fetchConfirmedView(partitions, minAckCount);
+  }
+
+  private MetadataQuery createQuery(String topic) throws IOException {
+    var _ = fetchClusterId();
+    return new MetadataQuery(connections, addresses, List.of(topic));
   }
 
   static List<Node> getLeaders(MetadataResponse response, String topic) throws IOException {
@@ -256,9 +286,6 @@ final class BrokerClient implements AutoCloseable {
         .toList();
   }
 
-  /**
-   * Returns a coordinator under its own node id, so that its requests never queue behind a fetch.
-   */
   Node findCoordinator(FindCoordinatorRequest.CoordinatorType type, String key) throws IOException {
     return findCoordinators(type, List.of(key)).getFirst();
   }
@@ -269,7 +296,7 @@ final class BrokerClient implements AutoCloseable {
     return parseCoordinators(sendToAnyBroker(createCoordinatorRequest(type, keys)), keys);
   }
 
-  /** Returns true if {@code broker} names {@code coordinator}, which may be an alias. */
+  /** Returns true if {@code broker} names {@code coordinator}. */
   boolean confirmsCoordinator(Node broker, String transactionalId, Node coordinator)
       throws IOException {
     List<String> keys = List.of(transactionalId);
@@ -291,16 +318,14 @@ final class BrokerClient implements AutoCloseable {
     for (String key : keys) {
       var coordinator = response.coordinatorByKey(key).orElseThrow();
       checkError(coordinator.errorCode(), "find the coordinator of " + key);
-      nodes.add(
-          BrokerConnections.createAlias(
-              new Node(coordinator.nodeId(), coordinator.host(), coordinator.port()), 1));
+      nodes.add(new Node(coordinator.nodeId(), coordinator.host(), coordinator.port()));
     }
     return nodes;
   }
 
-  /** Connects during the next polls. A failure is left for the first request to report. */
+  /** Opens {@link Route#DATA} during the next polls. A failure is left for the first request to report. */
   void startConnection(Node node) {
-    var _ = connections.startRequest(node, new ApiVersionsRequest.Builder());
+    var _ = connections.startRequest(node, Route.DATA, new ApiVersionsRequest.Builder());
   }
 
   private void createTopic(

@@ -1,11 +1,15 @@
 package io.weir.connector.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.Parameters;
-import io.weir.api.io.ContextClassLoader;
+import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.ServerIdProvider;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.compress.Compression;
 
@@ -29,6 +33,7 @@ public final class KafkaSettings {
           AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG,
           AdminClientConfig.SEND_BUFFER_CONFIG,
           AdminClientConfig.RECEIVE_BUFFER_CONFIG,
+          ClusterIdentity.SETTING,
           COMPRESSION,
           TRANSACTION_TIMEOUT);
 
@@ -41,8 +46,14 @@ public final class KafkaSettings {
           AdminClientConfig.SEND_BUFFER_CONFIG, "-1",
           AdminClientConfig.RECEIVE_BUFFER_CONFIG, "-1");
 
-  private final Map<String, String> properties = new HashMap<>(DEFAULTS);
+  private record PoolKey(
+      String jobId, int attempt, String operatorId, Map<String, String> properties) {}
+
+  private final Map<String, String> properties;
   private final BrokerAddresses addresses;
+  private final ClusterIdentity clusterIdentity;
+  private final @Nullable PoolKey poolKey;
+  private final PluginLoader pluginLoader;
   private final String compressionName;
   private final int transactionTimeoutMillis;
 
@@ -51,6 +62,7 @@ public final class KafkaSettings {
     var parameters = new Parameters(values);
     String servers = parameters.getString(serversName);
     addresses = new BrokerAddresses(serversName, servers);
+    properties = new HashMap<>(DEFAULTS);
     properties.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, servers);
     for (String prefix : prefixes) {
       for (String name : values.keySet()) {
@@ -62,6 +74,22 @@ public final class KafkaSettings {
     compressionName =
         parameters.getChoice(PREFIX + COMPRESSION, "auto", "none", "gzip", "snappy", "lz4", "zstd");
     transactionTimeoutMillis = parameters.getInt(PREFIX + TRANSACTION_TIMEOUT, 60_000, 1);
+    clusterIdentity =
+        new ClusterIdentity(
+            properties.getOrDefault(
+                ClusterIdentity.SETTING, values.get(ServerIdProvider.PARAMETER_PREFIX + servers)));
+    poolKey = null;
+    pluginLoader = PluginLoader.ofCurrentThread();
+  }
+
+  private KafkaSettings(KafkaSettings original, PoolKey poolKey) {
+    properties = original.properties;
+    addresses = original.addresses;
+    clusterIdentity = original.clusterIdentity;
+    pluginLoader = original.pluginLoader;
+    compressionName = original.compressionName;
+    transactionTimeoutMillis = original.transactionTimeoutMillis;
+    this.poolKey = poolKey;
   }
 
   /**
@@ -78,17 +106,42 @@ public final class KafkaSettings {
         : new KafkaSettings(parameters, SERVERS, PREFIX, TRANSPORT_PREFIX);
   }
 
-  /** Resolves config providers, which may read files. */
-  AdminClientConfig createConfig() {
-    try (var _ = new ContextClassLoader(Admin.class)) {
-      return new AdminClientConfig(properties);
-    }
+  /**
+   * Returns settings whose clients share connections with the other tasks of the operator in this
+   * process. A new attempt has its own, so it reads the credentials again.
+   */
+  KafkaSettings withSharedConnections(ConnectorContext context) {
+    return new KafkaSettings(
+        this, new PoolKey(context.jobId(), context.attempt(), context.operatorId(), properties));
   }
 
-  Admin createAdmin() {
-    try (var _ = new ContextClassLoader(Admin.class)) {
-      return Admin.create(createConfig().originals());
+  /** Returns the cluster's id by its bootstrap servers. */
+  Map<String, String> fetchServerIds() throws IOException {
+    String id = clusterIdentity.findId();
+    if (id == null) {
+      try (var client = new BrokerClient(this)) {
+        id = client.fetchClusterId();
+      }
     }
+    return Map.of(requireNonNull(properties.get(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG)), id);
+  }
+
+  /** Resolves config providers, which may read files. */
+  AdminClientConfig createConfig() {
+    return pluginLoader.callLibrary(() -> new AdminClientConfig(properties));
+  }
+
+  PluginLoader getPluginLoader() {
+    return pluginLoader;
+  }
+
+  /** Returns null if each client has its own connections. */
+  @Nullable Object getPoolKey() {
+    return poolKey;
+  }
+
+  ClusterIdentity getClusterIdentity() {
+    return clusterIdentity;
   }
 
   BrokerAddresses getAddresses() {

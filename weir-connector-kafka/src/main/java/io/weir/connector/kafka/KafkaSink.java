@@ -4,6 +4,7 @@ import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.DestinationIdentity;
+import io.weir.api.connector.ServerIdProvider;
 import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
@@ -11,6 +12,7 @@ import io.weir.api.io.Encoder;
 import io.weir.codec.Utf8;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.apache.kafka.common.utils.Utils;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Writes to an existing topic exactly once, partitioned like Kafka's default partitioner. Consumers
  * must use {@code read_committed}. Records without a key go to partition 0.
  */
-public final class KafkaSink<T> implements ClaimableSink<T> {
+public final class KafkaSink<T> implements ClaimableSink<T>, ServerIdProvider {
   private static final int DEFAULT_SHARD_COUNT = 8;
 
   /** With its batch header, a record fits Kafka's default {@code max.message.bytes}. */
@@ -110,6 +112,11 @@ public final class KafkaSink<T> implements ClaimableSink<T> {
   }
 
   @Override
+  public Map<String, String> fetchServerIds() throws IOException {
+    return settings.fetchServerIds();
+  }
+
+  @Override
   public void checkConnection() throws IOException {
     BrokerClient.checkConnections(settings);
   }
@@ -153,7 +160,7 @@ public final class KafkaSink<T> implements ClaimableSink<T> {
   @Override
   public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim)
       throws IOException {
-    var client = new BrokerClient(settings);
+    var client = new BrokerClient(settings.withSharedConnections(context));
     try {
       var writer =
           new ShardWriter(settings, client, context, topic, shard, getShardCount(), limits);

@@ -3,6 +3,7 @@ package io.weir.connector.kafka;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.KeyDecoder;
 import io.weir.api.connector.OffsetRange;
+import io.weir.api.connector.ServerIdProvider;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.io.Decoder;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * checkpoint covers them, or to {@code weir-<job name>.<source id>} if another source of the job
  * reads the topic too.
  */
-public final class KafkaSource<T> implements Source<T> {
+public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
   /** Kafka's default `broker.session.timeout.ms` replaces a dead leader after about 9 s. */
   private static final long FAILOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
@@ -114,6 +115,11 @@ public final class KafkaSource<T> implements Source<T> {
   }
 
   @Override
+  public Map<String, String> fetchServerIds() throws IOException {
+    return settings.fetchServerIds();
+  }
+
+  @Override
   public void checkConnection() throws IOException {
     BrokerClient.checkConnections(settings);
   }
@@ -186,9 +192,10 @@ public final class KafkaSource<T> implements Source<T> {
   @Override
   public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
     String group = "weir-" + context.jobName() + (sharesTopic ? "." + context.operatorId() : "");
+    KafkaSettings shared = settings.withSharedConnections(context);
     return new KafkaReader<>(
-        new TopicFetcher(settings, topic, group, bounded, keyDecoder != null, context, wakeUp),
-        new TopicMonitor(settings, topic),
+        new TopicFetcher(shared, topic, group, bounded, keyDecoder != null, context, wakeUp),
+        new TopicMonitor(shared, topic),
         decoder);
   }
 }

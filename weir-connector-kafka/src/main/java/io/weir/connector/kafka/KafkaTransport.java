@@ -1,5 +1,6 @@
 package io.weir.connector.kafka;
 
+import io.weir.api.io.ContextClassLoader;
 import io.weir.api.transport.CheckpointLog;
 import io.weir.api.transport.EdgeLog;
 import io.weir.api.transport.LogEdge;
@@ -42,6 +43,11 @@ public final class KafkaTransport implements LogTransportProvider {
   }
 
   @Override
+  public Map<String, String> fetchServerIds(Map<String, String> jobParameters) throws IOException {
+    return KafkaSettings.fromTransportParameters(jobParameters).fetchServerIds();
+  }
+
+  @Override
   public EdgeLog openLog(LogEdge edge) {
     return new KafkaEdgeLog(
         KafkaSettings.fromTransportParameters(edge.parameters()), getTopicName(edge));
@@ -49,7 +55,10 @@ public final class KafkaTransport implements LogTransportProvider {
 
   @Override
   public CheckpointLog openCheckpointLog(String regionId, Map<String, String> jobParameters) {
-    return new KafkaCheckpointLog(KafkaSettings.fromTransportParameters(jobParameters), regionId);
+    // No worker may write a log that the coordinators, which load no job, could not read.
+    try (var _ = new ContextClassLoader(KafkaTransport.class)) {
+      return new KafkaCheckpointLog(KafkaSettings.fromTransportParameters(jobParameters), regionId);
+    }
   }
 
   static String getTopicName(LogEdge edge) {

@@ -45,7 +45,7 @@ final class LagMonitor {
         cursors.keySet().stream()
             .collect(Collectors.toMap(each -> each, _ -> ListOffsetsRequest.LATEST_TIMESTAMP));
     client.startFallibleRequest(
-        BrokerConnections.createAlias(leader, 1),
+        leader,
         LogRequests.createListOffsets(topic, timestamps, IsolationLevel.READ_COMMITTED),
         outcome -> {
           requestedLeaders.remove(leader);

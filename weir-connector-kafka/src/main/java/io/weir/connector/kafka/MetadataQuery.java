@@ -13,7 +13,7 @@ import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
 
-/** Collects the {@link MetadataViews} of one topic from all brokers, once. */
+/** Collects the {@link MetadataViews} of at most one topic from all brokers, once. */
 final class MetadataQuery {
   /** How long a response that is not required may follow the first one. */
   private static final long OPTIONAL_WAIT_MILLIS = 100;
@@ -28,17 +28,40 @@ final class MetadataQuery {
 
   private final BrokerConnections connections;
   private final BrokerAddresses addresses;
-  private final String topic;
+  private final List<String> topics;
   private final MetadataViews views = new MetadataViews();
   private final Set<InetSocketAddress> requested = new HashSet<>();
   private final Map<InetSocketAddress, PendingRequest> pending = new HashMap<>();
   private final Map<InetSocketAddress, Exception> failures = new LinkedHashMap<>();
   private long firstResponseMillis;
 
-  MetadataQuery(BrokerConnections connections, BrokerAddresses addresses, String topic) {
+  MetadataQuery(BrokerConnections connections, BrokerAddresses addresses, List<String> topics) {
     this.connections = connections;
     this.addresses = addresses;
-    this.topic = topic;
+    this.topics = topics;
+  }
+
+  /** Throws a permanent one of {@code failures}, such as one of authentication. */
+  static IOException createUnreachableError(Collection<Exception> failures) {
+    for (Exception failure : failures) {
+      if (failure instanceof RuntimeException permanent) {
+        throw permanent;
+      }
+    }
+    return new IOException(
+        "no broker of bootstrap-servers responded: "
+            + failures.stream().map(Exception::getMessage).toList()
+            + "; if they run, check the addresses and kafka.security.protocol");
+  }
+
+  /** Returns the responses of the bootstrap servers that answer soon, in a query without a topic. */
+  Map<InetSocketAddress, MetadataResponse> fetchBootstrapViews() throws IOException {
+    awaitFirstResponse();
+    while (mayAwaitResponses(MAJORITY_WAIT_MILLIS)) {
+      pollResponses();
+    }
+    cancelRequests();
+    return views.getViews();
   }
 
   /** Returns the newest view of a majority of the brokers, or else of those that respond soon. */
@@ -66,7 +89,7 @@ final class MetadataQuery {
         var _ = selectView();
         throw new IOException(
             "cannot confirm the leaders of topic=%s: brokers=%s do not respond or lack its metadata, and are not fenced"
-                .formatted(topic, missing.stream().map(BrokerAddresses::formatAddress).toList()));
+                .formatted(topics.getFirst(), missing.stream().map(BrokerAddresses::formatAddress).toList()));
       } else if (Time.SYSTEM.hiResClockMs() - repetitionMillis > REPETITION_INTERVAL_MILLIS) {
         repetitionMillis = Time.SYSTEM.hiResClockMs();
         requested.removeIf(each -> !pending.containsKey(each) && !failures.containsKey(each));
@@ -85,7 +108,7 @@ final class MetadataQuery {
         resolved = true;
         startRequests(addresses.resolveAmbiguousNames());
       } else if (pending.isEmpty()) {
-        throw createFailure();
+        throw createUnreachableError(failures.values());
       } else {
         pollResponses();
       }
@@ -98,7 +121,12 @@ final class MetadataQuery {
         && Time.SYSTEM.hiResClockMs() - firstResponseMillis < maxWaitMillis;
   }
 
+  private void cancelRequests() {
+    pending.values().forEach(PendingRequest::cancelRequest);
+  }
+
   private MetadataResponse selectView() {
+    cancelRequests();
     addresses.updateBrokers(views.listBrokers());
     views.rankAddresses().reversed().forEach(addresses::reportResponse);
     return views.getNewestView();
@@ -109,8 +137,8 @@ final class MetadataQuery {
       if (requested.add(address)) {
         pending.put(
             address,
-            connections.startMetadataRequest(
-                address, new MetadataRequest.Builder(List.of(topic), false)));
+            connections.startAddressedRequests(
+                address, new MetadataRequest.Builder(topics, false)).getFirst());
       }
     }
   }
@@ -120,7 +148,9 @@ final class MetadataQuery {
       connections.pollNetwork(POLL_MILLIS);
     }
     pending.entrySet().removeIf(entry -> collectOutcome(entry.getKey(), entry.getValue()));
-    startRequests(views.listBrokers());
+    if (!topics.isEmpty()) {
+      startRequests(views.listBrokers());
+    }
   }
 
   private boolean collectOutcome(InetSocketAddress address, PendingRequest request) {
@@ -133,16 +163,5 @@ final class MetadataQuery {
       failures.put(address, exception);
     }
     return true;
-  }
-
-  /** Throws a permanent failure, such as one of authentication. */
-  private IOException createFailure() {
-    for (Exception failure : failures.values()) {
-      if (failure instanceof RuntimeException permanent) {
-        throw permanent;
-      }
-    }
-    return BrokerConnections.createUnreachableError(
-        failures.values().stream().map(Exception::getMessage).toList());
   }
 }

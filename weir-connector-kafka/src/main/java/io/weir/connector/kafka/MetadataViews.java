@@ -30,6 +30,10 @@ final class MetadataViews {
     views.put(address, view);
   }
 
+  Map<InetSocketAddress, MetadataResponse> getViews() {
+    return views;
+  }
+
   boolean isEmpty() {
     return views.isEmpty();
   }

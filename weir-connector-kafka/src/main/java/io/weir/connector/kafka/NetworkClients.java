@@ -22,6 +22,9 @@ final class NetworkClients {
   private static final int MAX_IN_FLIGHT_REQUESTS = 5;
   private static final long RECONNECT_BACKOFF_MILLIS = 20;
 
+  /** {@link ConnectionSet} applies the timeouts. */
+  private static final int NO_TIMEOUT_MILLIS = Integer.MAX_VALUE;
+
   /**
    * Exceeds the largest batch that a broker accepts, whose requests have at most 100 MiB by
    * default. The first bytes of a TLS alert or of text read as a larger size, which would be
@@ -51,8 +54,6 @@ final class NetworkClients {
 
   static NetworkClient createClient(
       AdminClientConfig config, Selector selector, HostResolver resolver) {
-    long connectTimeoutMillis =
-        config.getLong(AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG);
     return new NetworkClient(
         new ManualMetadataUpdater(),
         null,
@@ -63,9 +64,9 @@ final class NetworkClients {
         RECONNECT_BACKOFF_MILLIS,
         config.getInt(AdminClientConfig.SEND_BUFFER_CONFIG),
         config.getInt(AdminClientConfig.RECEIVE_BUFFER_CONFIG),
-        config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG),
-        connectTimeoutMillis,
-        connectTimeoutMillis,
+        NO_TIMEOUT_MILLIS,
+        NO_TIMEOUT_MILLIS,
+        NO_TIMEOUT_MILLIS,
         Time.SYSTEM,
         true,
         new ApiVersions(),

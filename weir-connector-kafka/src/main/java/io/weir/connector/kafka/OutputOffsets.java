@@ -27,7 +27,7 @@ final class OutputOffsets {
     }
     for (var entry : topic.groupByLeader(timestamps).entrySet()) {
       client.startRequest(
-          BrokerConnections.createAlias(entry.getKey(), 1),
+          entry.getKey(),
           LogRequests.createListOffsets(topic.name(), entry.getValue()),
           this::addHighWatermarks);
     }

@@ -77,11 +77,7 @@ final class PartitionCounts {
   private int fetchCurrentCount(BrokerClient client) throws IOException {
     long startNanos = System.nanoTime();
     try {
-      MetadataResponse response =
-          client.sendRequest(
-              client.findConnectedBroker(topic),
-              new MetadataRequest.Builder(List.of(topic), false));
-      int count = BrokerClient.getLeaders(response, topic).size();
+      int count = BrokerClient.getLeaders(client.fetchCurrentMetadata(topic), topic).size();
       confirmationNanos = startNanos;
       return count;
     } catch (UnsupportedVersionException _) {

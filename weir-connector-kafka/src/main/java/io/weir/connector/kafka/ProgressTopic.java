@@ -12,19 +12,10 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
-import org.apache.kafka.common.KafkaFuture;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.slf4j.Logger;
@@ -52,42 +43,57 @@ final class ProgressTopic {
    * @throws IOException if the cluster refuses the correction, so that an operator must make it
    */
   static TopicDefinition ensureTopic(
-      KafkaSettings settings,
-      BrokerClient client,
-      String name,
-      int shardCount,
-      TopicDefinition output)
-      throws IOException {
+      BrokerClient client, String name, int shardCount, TopicDefinition output) throws IOException {
     createTopic(client, name, shardCount, output);
     TopicDefinition progress = TopicDefinition.fetchDefinition(client, name);
     Map<String, String> corrections = findCorrections(progress, output);
     if (!corrections.isEmpty() || progress.getReplicaCount() < output.getReplicaCount()) {
-      String requirement =
-          "progress topic %s with replicaCount=%d does not match the durability of topic %s, and needs replicaCount=%d and the settings %s"
-              .formatted(
-                  name,
-                  progress.getReplicaCount(),
-                  output.name(),
-                  output.getReplicaCount(),
-                  corrections);
-      LOGGER.warn("{}; applying them", requirement);
-      try (Admin admin = settings.createAdmin()) {
-        alterConfiguration(admin, name, corrections);
-        addReplicas(admin, progress, output);
-      } catch (CompletionException exception) {
-        // A reassignment that this client may not list can have inflated the output's replica
-        // count.
-        if (!corrections.isEmpty() || progress.getReplicaCount() < output.inSyncCount()) {
-          throw new IOException(requirement + "; cannot apply them: " + exception.getCause());
-        }
-      }
+      correctTopic(client, progress, output, corrections);
     }
-    raiseCompactionLag(settings, progress);
+    raiseCompactionLag(client, progress);
     return progress;
   }
 
+  private static void correctTopic(
+      BrokerClient client,
+      TopicDefinition progress,
+      TopicDefinition output,
+      Map<String, String> corrections)
+      throws IOException {
+    String requirement =
+        "progress topic %s with replicaCount=%d does not match the durability of topic %s, and needs replicaCount=%d and the settings %s"
+            .formatted(
+                progress.name(),
+                progress.getReplicaCount(),
+                output.name(),
+                output.getReplicaCount(),
+                corrections);
+    try {
+      int replicaCount = fetchTargetReplicaCount(client, output);
+      if (!corrections.isEmpty() || progress.getReplicaCount() < replicaCount) {
+        LOGGER.warn("{}; applying them", requirement);
+        TopicAdministration.alterConfiguration(client, progress.name(), corrections);
+        addReplicas(client, progress, output, replicaCount);
+      }
+    } catch (IOException | IllegalStateException exception) {
+      // A reassignment that this client may not list can have inflated the output's replica count.
+      if (!corrections.isEmpty() || progress.getReplicaCount() < output.inSyncCount()) {
+        throw new IOException(requirement + "; " + exception.getMessage(), exception);
+      }
+    }
+  }
+
+  /** A partition that is being reassigned lists both its old and its new replicas. */
+  private static int fetchTargetReplicaCount(BrokerClient client, TopicDefinition output)
+      throws IOException {
+    int targetCount = TopicAdministration.fetchMinTargetReplicaCount(client, output.layout());
+    // A reassignment may have ended since the output's metadata.
+    int currentCount = TopicDefinition.fetchDefinition(client, output.name()).getReplicaCount();
+    return Math.min(output.getReplicaCount(), Math.min(targetCount, currentCount));
+  }
+
   /** The topics of release 0.1.0 lack the setting, and their jobs may lack the permission. */
-  private static void raiseCompactionLag(KafkaSettings settings, TopicDefinition progress) {
+  private static void raiseCompactionLag(BrokerClient client, TopicDefinition progress) {
     String lagMillis = progress.configuration().get(MIN_COMPACTION_LAG_MS_CONFIG);
     if (lagMillis == null
         || Long.parseLong(lagMillis) >= COMPACTION_LAG_MILLIS
@@ -95,15 +101,15 @@ final class ProgressTopic {
       return;
     }
     var correction = Map.of(MIN_COMPACTION_LAG_MS_CONFIG, Long.toString(COMPACTION_LAG_MILLIS));
-    try (Admin admin = settings.createAdmin()) {
-      alterConfiguration(admin, progress.name(), correction);
-    } catch (CompletionException exception) {
+    try {
+      TopicAdministration.alterConfiguration(client, progress.name(), correction);
+    } catch (IOException | IllegalStateException exception) {
       REFUSED_TOPIC_NAMES.add(progress.name());
       LOGGER.warn(
           "cannot apply {} to progress topic {}, so compaction may remove a record that the recovery from a partial commit needs: {}",
           correction,
           progress.name(),
-          String.valueOf(exception.getCause()));
+          exception.getMessage());
     }
   }
 
@@ -115,14 +121,16 @@ final class ProgressTopic {
     preferred.put(SEGMENT_BYTES_CONFIG, Integer.toString(SEGMENT_BYTES));
     preferred.put(MIN_COMPACTION_LAG_MS_CONFIG, Long.toString(COMPACTION_LAG_MILLIS));
     preferred.putAll(required);
+    boolean exists = client.fetchMetadata(name).errors().isEmpty();
+    int replicaCount = exists ? output.getReplicaCount() : fetchTargetReplicaCount(client, output);
     try {
-      client.ensureTopic(name, shardCount, output.getReplicaCount(), preferred);
+      client.ensureTopic(name, shardCount, replicaCount, preferred);
     } catch (IllegalStateException exception) {
       if (!(exception.getCause() instanceof PolicyViolationException
           || exception.getCause() instanceof InvalidConfigurationException)) {
         throw exception;
       }
-      client.ensureTopic(name, shardCount, output.getReplicaCount(), required);
+      client.ensureTopic(name, shardCount, replicaCount, required);
     }
   }
 
@@ -149,48 +157,19 @@ final class ProgressTopic {
     return Boolean.parseBoolean(topic.configuration().get(UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG));
   }
 
-  private static void alterConfiguration(Admin admin, String topic, Map<String, String> settings) {
-    List<AlterConfigOp> operations =
-        settings.entrySet().stream()
-            .map(setting -> new ConfigEntry(setting.getKey(), setting.getValue()))
-            .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
-            .toList();
-    if (!operations.isEmpty()) {
-      var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-      getResult(admin.incrementalAlterConfigs(Map.of(resource, operations)).all());
-    }
-  }
-
   /** Takes the new replicas from an output partition, which preserves its spread over racks. */
-  private static void addReplicas(Admin admin, TopicDefinition progress, TopicDefinition output) {
-    if (progress.getReplicaCount() >= output.getReplicaCount()) {
-      return;
-    }
-    // A partition that is being reassigned lists both its old and its new replicas.
-    int replicaCount =
-        getResult(
-                admin
-                    .listPartitionReassignments(output.getLeadersByPartition().keySet())
-                    .reassignments())
-            .values()
-            .stream()
-            .mapToInt(each -> each.replicas().size() - each.removingReplicas().size())
-            .reduce(output.getReplicaCount(), Math::min);
-    var assignments = new HashMap<TopicPartition, Optional<NewPartitionReassignment>>();
+  private static void addReplicas(
+      BrokerClient client, TopicDefinition progress, TopicDefinition output, int replicaCount)
+      throws IOException {
+    var assignments = new HashMap<Integer, List<Integer>>();
     for (int partition = 0; partition < progress.replicas().size(); partition++) {
       List<Integer> current = progress.replicas().get(partition);
       List<Integer> candidates = output.replicas().get(partition % output.replicas().size());
       if (current.size() < replicaCount) {
         var replicas = Stream.concat(current.stream(), candidates.stream()).distinct();
-        assignments.put(
-            new TopicPartition(progress.name(), partition),
-            Optional.of(new NewPartitionReassignment(replicas.limit(replicaCount).toList())));
+        assignments.put(partition, replicas.limit(replicaCount).toList());
       }
     }
-    getResult(admin.alterPartitionReassignments(assignments).all());
-  }
-
-  private static <T> T getResult(KafkaFuture<T> future) {
-    return future.toCompletionStage().toCompletableFuture().join();
+    TopicAdministration.reassignPartitions(client, progress.name(), assignments);
   }
 }

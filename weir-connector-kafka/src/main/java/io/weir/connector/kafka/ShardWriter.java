@@ -95,7 +95,7 @@ final class ShardWriter implements PipelinedWriter {
             Integer.toString(shardCount),
             topic);
     TopicDefinition progress =
-        ProgressTopic.ensureTopic(settings, client, progressTopic, shardCount, output);
+        ProgressTopic.ensureTopic(client, progressTopic, shardCount, output);
     progressLog = new ProgressLog(client, progress, shard);
     outputLog = new OutputLog(client, output);
     Map<TopicPartition, Node> leaders = output.getLeadersByPartition();

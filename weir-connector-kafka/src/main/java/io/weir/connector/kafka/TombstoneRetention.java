@@ -58,6 +58,7 @@ final class TombstoneRetention {
     refreshNanos = System.nanoTime() + REFRESH_INTERVAL_NANOS;
     client.startFallibleRequest(
         broker,
+        Route.DATA,
         TopicDefinition.createConfigurationRequest(topic),
         outcome -> {
           try {

@@ -192,7 +192,7 @@ final class TransactionMarkers {
     var pendingLeaders = new HashSet<>(requests.keySet());
     for (var request : requests.entrySet()) {
       client.<DescribeProducersResponse>startRequest(
-          BrokerConnections.createAlias(request.getKey(), 1),
+          request.getKey(),
           new DescribeProducersRequest.Builder(
               new DescribeProducersRequestData()
                   .setTopics(

@@ -108,12 +108,10 @@ final class Transactions {
         IntStream.range(0, PRODUCER_COUNT)
             .mapToObj(index -> progressLog.getPartition() + (index == 0 ? "" : "." + index))
             .toList();
-    List<Node> brokers = client.findCoordinators(CoordinatorType.TRANSACTION, transactionalIds);
+    List<Node> coordinators = client.findCoordinators(CoordinatorType.TRANSACTION, transactionalIds);
     for (int index = 0; index < PRODUCER_COUNT; index++) {
-      Node coordinator = BrokerConnections.createAlias(brokers.get(index), 2 + index);
-      client.startConnection(coordinator);
       producers.add(
-          new TransactionalProducer(client, transactionalIds.get(index), coordinator, leaders));
+          new TransactionalProducer(client, transactionalIds.get(index), coordinators.get(index), leaders));
     }
     client.startConnection(getLeader(progressLog.getPartition()));
     pollUntil(() -> producers.getFirst().tryInitialize(timeoutMillis));

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.memory.SimpleMemoryPool;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -73,6 +74,11 @@ final class BootstrapAddressTest {
       assertThatIOException()
           .isThrownBy(() -> client.fetchLeaders("topic"))
           .withMessageContaining("kafka.security.protocol");
+      Thread.ofPlatform().daemon().start(() -> sendAlert(server));
+      var broker = new Node(1, "127.0.0.1", server.getLocalPort());
+      assertThatIOException()
+          .isThrownBy(
+              () -> client.sendRequest(broker, LogRequests.createFetch("topic", Map.of(0, 0L), 0, 1)));
       assertThat(maxBytes).hasValue(0);
     }
   }

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -29,6 +30,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
@@ -77,6 +79,10 @@ final class FakeBroker implements AutoCloseable {
   volatile long highWatermark;
   volatile Uuid topicId = TOPIC_ID;
   volatile int partitionCount = 1;
+  volatile String clusterId = "cluster";
+
+  /** Runs before the broker reads a new connection, and closes it by returning false. */
+  volatile BooleanSupplier connectionFilter = () -> true;
 
   /** The pause after each byte of a response to a fetch. */
   volatile Duration fetchByteDelay = Duration.ZERO;
@@ -159,9 +165,22 @@ final class FakeBroker implements AutoCloseable {
     return requests.stream().filter(request -> request.apiKey() == key).count();
   }
 
+  /** Includes the connections that are closed. */
+  int countConnections() {
+    return sockets.size();
+  }
+
+  long countOpenConnections() {
+    return sockets.stream().filter(socket -> !socket.isClosed()).count();
+  }
+
   @Override
   public void close() throws IOException {
     server.close();
+    closeConnections();
+  }
+
+  void closeConnections() throws IOException {
     for (Socket socket : sockets) {
       socket.close();
     }
@@ -187,6 +206,9 @@ final class FakeBroker implements AutoCloseable {
 
   private void serveConnection(Socket socket) {
     try (socket) {
+      if (!connectionFilter.getAsBoolean()) {
+        return;
+      }
       var input = new DataInputStream(socket.getInputStream());
       var output = new DataOutputStream(socket.getOutputStream());
       while (true) {
@@ -234,7 +256,7 @@ final class FakeBroker implements AutoCloseable {
 
   private ApiMessage describeTopic(MetadataRequest request) {
     List<Node> brokers = unfencedBrokers.stream().map(broker -> broker.node).toList();
-    var response = new MetadataResponseData();
+    var response = new MetadataResponseData().setClusterId(clusterId);
     for (Node broker : brokers) {
       response
           .brokers()
@@ -298,14 +320,19 @@ final class FakeBroker implements AutoCloseable {
                     .setPartitions(List.of(result))));
   }
 
-  /** Returns at most one batch. */
+  /** Returns at most one batch, of the first partition. */
   FetchResponseData fetchRecords(FetchRequest request) {
-    var topic = request.data().topics().getFirst();
-    long offset = topic.partitions().getFirst().fetchOffset();
+    var first = request.data().topics().getFirst().partitions().getFirst();
+    return createFetchResponse(request, List.of(readPartition(first)));
+  }
+
+  /** Returns at most one batch. */
+  FetchResponseData.PartitionData readPartition(FetchRequestData.FetchPartition partition) {
+    long offset = partition.fetchOffset();
     long readableOffset = highWatermark;
     var result =
         new FetchResponseData.PartitionData()
-            .setPartitionIndex(topic.partitions().getFirst().partition())
+            .setPartitionIndex(partition.partition())
             .setHighWatermark(readableOffset)
             .setLastStableOffset(readableOffset)
             .setRecords(MemoryRecords.EMPTY);
@@ -316,12 +343,18 @@ final class FakeBroker implements AutoCloseable {
     } else {
       LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
     }
+    return result;
+  }
+
+  static FetchResponseData createFetchResponse(
+      FetchRequest request, List<FetchResponseData.PartitionData> partitions) {
+    var topic = request.data().topics().getFirst();
     return new FetchResponseData()
         .setResponses(
             List.of(
                 new FetchResponseData.FetchableTopicResponse()
                     .setTopic(topic.topic())
                     .setTopicId(topic.topicId())
-                    .setPartitions(List.of(result))));
+                    .setPartitions(partitions)));
   }
 }

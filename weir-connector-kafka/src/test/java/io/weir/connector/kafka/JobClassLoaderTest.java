@@ -1,6 +1,7 @@
 package io.weir.connector.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.io.ContextClassLoader;
 import io.weir.api.transport.LogTransportProvider;
@@ -36,8 +37,22 @@ final class JobClassLoaderTest {
     try (var jobLoader = new URLClassLoader(new URL[] {library}, null);
         var _ = new ContextClassLoader(jobLoader.loadClass(MemoryPool.class.getName()))) {
       assertThat(settings.createConfig().getString("client.id")).isEqualTo(System.getenv("PATH"));
-      settings.createAdmin().close();
+      new BrokerClient(settings).close();
       assertThat(Thread.currentThread().getContextClassLoader()).isSameAs(jobLoader);
+    }
+  }
+
+  @Test
+  void explainsAMissingHandlerOfAJobWithItsOwnKafkaLibrary() throws Exception {
+    URL library = Admin.class.getProtectionDomain().getCodeSource().getLocation();
+    var parameters =
+        Map.of(
+            "bootstrap-servers", "127.0.0.1:" + TestPorts.reservePorts(),
+            "kafka.sasl.client.callback.handler.class", "com.example.Handler");
+    try (var jobLoader = new URLClassLoader(new URL[] {library}, null);
+        var _ = new ContextClassLoader(jobLoader)) {
+      assertThatThrownBy(KafkaSettings.fromParameters(parameters)::createConfig)
+          .hasMessageContainingAll("com.example.Handler", "does not contain kafka-clients");
     }
   }
 

@@ -91,6 +91,27 @@ public final class ProgressTopicTest {
     assertThat(kafka.readCommitted(topic)).extracting(ConsumerRecord::value).containsExactly("a");
   }
 
+  /** While broker 2 is down, the output's one replica stays listed beside its replacement. */
+  @Test
+  void takesTheReplicaCountThatAReassignmentWillLeave() throws IOException {
+    String output = topic + "-moving";
+    getResult(kafka.admin.createTopics(List.of(new NewTopic(output, Map.of(0, List.of(1))))).all());
+    kafka.waitForPartitions(output, 1);
+    kafka.stopBroker(2);
+    try (var client = new BrokerClient(kafka.createSettings(Map.of()))) {
+      TopicAdministration.reassignPartitions(client, output, Map.of(0, List.of(2)));
+      TopicDefinition definition = TopicDefinition.fetchDefinition(client, output);
+      while (definition.getReplicaCount() < 2) {
+        definition = TopicDefinition.fetchDefinition(client, output);
+      }
+
+      assertThat(ProgressTopic.ensureTopic(client, progressTopic, 1, definition).replicas())
+          .containsExactly(List.of(1));
+    } finally {
+      kafka.startBroker(2);
+    }
+  }
+
   @Test
   void correctsAnExistingTopicWithOneReplicaAndRetention() throws IOException {
     createProgressTopic(Map.of("cleanup.policy", "compact,delete"));

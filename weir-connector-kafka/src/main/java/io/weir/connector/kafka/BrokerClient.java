@@ -154,7 +154,9 @@ final class BrokerClient implements AutoCloseable {
   <R extends AbstractResponse> List<R> sendRequests(Map<Node, AbstractRequest.Builder<?>> requests)
       throws IOException {
     var started = new ArrayList<PendingRequest>();
-    requests.forEach((node, request) -> started.add(connections.startRequest(node, Route.selectDefault(request), request)));
+    requests.forEach(
+        (node, request) ->
+            started.add(connections.startRequest(node, Route.selectDefault(request), request)));
     var responses = new ArrayList<R>();
     for (PendingRequest pending : started) {
       while (!pending.isDone()) {
@@ -173,8 +175,8 @@ final class BrokerClient implements AutoCloseable {
   }
 
   /**
-   * Returns the metadata of a broker that has just reached the controller. Only the controller answers the first request,
-   * also if it denies the permission.
+   * Returns the metadata of a broker that has just reached the controller. Only the controller
+   * answers the first request, also if it denies the permission.
    */
   MetadataResponse fetchCurrentMetadata(String topic) throws IOException {
     var _ = fetchClusterId();
@@ -191,7 +193,8 @@ final class BrokerClient implements AutoCloseable {
             addresses,
             new ListPartitionReassignmentsRequest.Builder(request),
             new MetadataRequest.Builder(List.of(topic), false));
-    short errorCode = ((ListPartitionReassignmentsResponse) responses.getFirst()).data().errorCode();
+    short errorCode =
+        ((ListPartitionReassignmentsResponse) responses.getFirst()).data().errorCode();
     if (errorCode != Errors.CLUSTER_AUTHORIZATION_FAILED.code()) {
       checkError(errorCode, "reach the controller");
     }
@@ -323,7 +326,10 @@ final class BrokerClient implements AutoCloseable {
     return nodes;
   }
 
-  /** Opens {@link Route#DATA} during the next polls. A failure is left for the first request to report. */
+  /**
+   * Opens {@link Route#DATA} during the next polls. A failure is left for the first request to
+   * report.
+   */
   void startConnection(Node node) {
     var _ = connections.startRequest(node, Route.DATA, new ApiVersionsRequest.Builder());
   }

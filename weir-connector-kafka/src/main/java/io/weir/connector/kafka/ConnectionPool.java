@@ -98,7 +98,9 @@ final class ConnectionPool {
         && pool.getResponseMillis() >= sinceMillis;
   }
 
-  /** Adds a client to the pool of {@code key}, or else registers {@code created} and returns null. */
+  /**
+   * Adds a client to the pool of {@code key}, or else registers {@code created} and returns null.
+   */
   private static @Nullable ConnectionPool joinPool(
       @Nullable Object key, @Nullable ConnectionPool created) {
     synchronized (SHARED_POOLS) {

@@ -51,7 +51,8 @@ final class ConnectionSet implements AutoCloseable {
   ConnectionSet(KafkaSettings settings, MemoryPool responseBuffers) {
     AdminClientConfig config = settings.createConfig();
     requestTimeoutMillis = config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG);
-    setupTimeoutMillis = config.getLong(AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG);
+    setupTimeoutMillis =
+        config.getLong(AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG);
     selector =
         settings
             .getPluginLoader()
@@ -158,7 +159,8 @@ final class ConnectionSet implements AutoCloseable {
       closeConnection(connection, describeDisconnection(connection, "disconnected from "));
     } else if (!isReceiving(connection, nowMillis) && nowMillis >= getDeadline(connection)) {
       var failure = new IOException("timeout of a request to " + connection.endpoint);
-      endConnection(connection, connection.isIdle() ? State.CLOSED : State.REQUEST_TIMED_OUT, failure);
+      endConnection(
+          connection, connection.isIdle() ? State.CLOSED : State.REQUEST_TIMED_OUT, failure);
       closeConnection(connection, failure);
     } else {
       transmitRequests(connection, nowMillis);
@@ -167,7 +169,9 @@ final class ConnectionSet implements AutoCloseable {
 
   private void continueSetup(Connection connection, long nowMillis) {
     PendingRequest request = connection.clusterRequest;
-    if (!request.isDone() && connection.inFlight.isEmpty() && !client.connectionFailed(connection.node)) {
+    if (!request.isDone()
+        && connection.inFlight.isEmpty()
+        && !client.connectionFailed(connection.node)) {
       resolving = connection;
       if (client.ready(connection.node, nowMillis)) {
         sendRequest(connection, request, nowMillis);

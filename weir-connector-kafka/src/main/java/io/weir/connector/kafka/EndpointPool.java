@@ -3,14 +3,14 @@ package io.weir.connector.kafka;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.connector.kafka.Connection.State;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.io.IOException;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.utils.Time;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,7 +116,8 @@ final class EndpointPool {
     } else if (lastingFailure != null) {
       failQueue(lastingFailure);
     }
-    // Even a cancelled request opens the first connection, which shows whether the broker is silent.
+    // Even a cancelled request opens the first connection, which shows whether the broker is
+    // silent.
     if (connections.isEmpty() && !queue.isEmpty()) {
       connections.add(network.openConnection(endpoint, 0));
     }
@@ -128,7 +129,8 @@ final class EndpointPool {
     }
     boolean busy = updateSilence(nowMillis);
     return Math.min(
-        openConnections(nowMillis, shortage ? 1 : maxConnectionCount), busy ? POLL_MILLIS : Long.MAX_VALUE);
+        openConnections(nowMillis, shortage ? 1 : maxConnectionCount),
+        busy ? POLL_MILLIS : Long.MAX_VALUE);
   }
 
   void failRequests(Exception failure) {

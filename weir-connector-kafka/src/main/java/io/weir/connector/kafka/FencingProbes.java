@@ -34,7 +34,9 @@ final class FencingProbes {
     this.metadataSender = metadataSender;
   }
 
-  /** Returns the time of the next probe, if a broker counts as silent from {@code silenceMillis}. */
+  /**
+   * Returns the time of the next probe, if a broker counts as silent from {@code silenceMillis}.
+   */
   long getDeadline(long silenceMillis) {
     return Math.max(silenceMillis, nextProbeMillis);
   }

@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.Node;
 
 /**
  * Chooses the partitions to fetch. A partition waits while it is more than one fetch ahead of
@@ -22,8 +21,8 @@ final class FetchOrder {
 
   private static final int SAMPLE_BYTES = 1024;
 
-  /** The leaders whose last request was a scan for transaction markers. */
-  private final Set<Node> scannedLeaders = new HashSet<>();
+  /** The targets whose last request was a scan for transaction markers. */
+  private final Set<FetchTarget> scannedTargets = new HashSet<>();
 
   private long maxTime = Long.MAX_VALUE;
   private boolean hasCapacity;
@@ -39,8 +38,7 @@ final class FetchOrder {
     this.hasCapacity = hasCapacity;
     maxTime = Long.MAX_VALUE;
     for (PartitionCursor cursor : readable) {
-      boolean silent = cursor.fetching && nowNanos - cursor.requestNanos > RESPONSE_TIMEOUT_NANOS;
-      if (cursor.failure == null && !silent) {
+      if (cursor.failure == null && !(cursor.fetching && isLate(cursor, nowNanos))) {
         maxTime = Math.min(maxTime, cursor.estimateNextTime());
       }
     }
@@ -59,15 +57,27 @@ final class FetchOrder {
     return selected;
   }
 
-  /** A request has one isolation level, so a leader's scans alternate with its other fetches. */
-  List<PartitionCursor> selectRequest(Node leader, List<PartitionCursor> due) {
-    boolean prefersScan = !scannedLeaders.remove(leader);
+  /** Returns true if the last fetch of {@code cursor} started too long ago. */
+  static boolean isLate(PartitionCursor cursor, long nowNanos) {
+    return nowNanos - cursor.requestNanos > RESPONSE_TIMEOUT_NANOS;
+  }
+
+  /**
+   * Isolated partitions take turns. A request has one isolation level, so a target's scans
+   * alternate with its other fetches.
+   */
+  List<PartitionCursor> selectRequest(FetchTarget target, List<PartitionCursor> due) {
+    if (target.route() == Route.ISOLATED) {
+      return new ArrayList<>(
+          List.of(Collections.min(due, Comparator.comparingLong(cursor -> cursor.requestNanos))));
+    }
+    boolean prefersScan = !scannedTargets.remove(target);
     var selected = new ArrayList<>(due);
     if (due.stream().anyMatch(cursor -> cursor.isScanning() == prefersScan)) {
       selected.removeIf(cursor -> cursor.isScanning() != prefersScan);
     }
     if (selected.getFirst().isScanning()) {
-      scannedLeaders.add(leader);
+      scannedTargets.add(target);
     }
     return selected;
   }

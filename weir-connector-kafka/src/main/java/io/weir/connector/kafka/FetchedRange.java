@@ -58,7 +58,7 @@ final class FetchedRange {
     long offset = startOffset;
     while (offset < endOffset) {
       FetchResponseData.PartitionData data =
-          LogRequests.fetchPartition(
+          LogRequests.fetchFromReplica(
               client, leader, new TopicPartition(topic, partition), offset, FETCH_BYTES);
       if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
         return false;

@@ -30,7 +30,9 @@ final class HedgedQuery {
     for (long hedgeMillis = 0; !candidates.isEmpty() || !started.isEmpty(); ) {
       long remainingMillis = hedgeMillis - Time.SYSTEM.milliseconds();
       var done =
-          started.entrySet().stream().filter(each -> each.getValue().getLast().isDone()).findFirst();
+          started.entrySet().stream()
+              .filter(each -> each.getValue().getLast().isDone())
+              .findFirst();
       if (done.isPresent()) {
         InetSocketAddress address = done.get().getKey();
         try {

@@ -6,12 +6,12 @@ import io.weir.api.Parameters;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.ServerIdProvider;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.compress.Compression;
+import org.jspecify.annotations.Nullable;
 
 /** How to reach a Kafka cluster. */
 public final class KafkaSettings {

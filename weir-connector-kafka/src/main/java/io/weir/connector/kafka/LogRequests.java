@@ -16,6 +16,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -24,6 +26,8 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,9 @@ final class LogRequests {
    * not replicated yet as out of range.
    */
   private static final short FETCH_VERSION = 10;
+
+  /** The first version that a follower answers. A leader may redirect it. */
+  private static final short REPLICA_FETCH_VERSION = 11;
 
   /**
    * The last version of the first transaction protocol, in which a commit does not raise the
@@ -49,6 +56,15 @@ final class LogRequests {
   /** Returns a read_committed fetch from the given offsets, in their order. */
   static FetchRequest.Builder createFetch(
       String topic, Map<Integer, Long> offsets, int maxWaitMillis, int maxPartitionBytes) {
+    return createFetch(FETCH_VERSION, topic, offsets, maxWaitMillis, maxPartitionBytes);
+  }
+
+  private static FetchRequest.Builder createFetch(
+      short version,
+      String topic,
+      Map<Integer, Long> offsets,
+      int maxWaitMillis,
+      int maxPartitionBytes) {
     var partitions = new LinkedHashMap<TopicPartition, FetchRequest.PartitionData>();
     offsets.forEach(
         (partition, offset) ->
@@ -60,7 +76,7 @@ final class LogRequests {
                     FetchRequest.INVALID_LOG_START_OFFSET,
                     maxPartitionBytes,
                     Optional.empty())));
-    return FetchRequest.Builder.forConsumer(FETCH_VERSION, maxWaitMillis, 1, partitions)
+    return FetchRequest.Builder.forConsumer(version, maxWaitMillis, 1, partitions)
         .isolationLevel(IsolationLevel.READ_COMMITTED);
   }
 
@@ -82,8 +98,32 @@ final class LogRequests {
   static FetchResponseData.PartitionData fetchPartition(
       BrokerClient client, Node leader, TopicPartition partition, long offset, int maxBytes)
       throws IOException {
+    return fetchPartition(FETCH_VERSION, client, leader, partition, offset, maxBytes);
+  }
+
+  /**
+   * Like {@link #fetchPartition}, from the broker that serves the source, which may be a follower.
+   */
+  static FetchResponseData.PartitionData fetchFromReplica(
+      BrokerClient client, Node broker, TopicPartition partition, long offset, int maxBytes)
+      throws IOException {
+    var data = fetchPartition(REPLICA_FETCH_VERSION, client, broker, partition, offset, maxBytes);
+    if (FetchResponse.isPreferredReplica(data)) {
+      throw new IOException("broker=" + broker + " now redirects the fetches of " + partition);
+    }
+    return data;
+  }
+
+  private static FetchResponseData.PartitionData fetchPartition(
+      short version,
+      BrokerClient client,
+      Node leader,
+      TopicPartition partition,
+      long offset,
+      int maxBytes)
+      throws IOException {
     var request =
-        createFetch(partition.topic(), Map.of(partition.partition(), offset), 0, maxBytes);
+        createFetch(version, partition.topic(), Map.of(partition.partition(), offset), 0, maxBytes);
     while (true) {
       FetchResponse response = client.sendRequest(leader, request);
       var partitions = getPartitions(response, partition.topic());
@@ -156,6 +196,25 @@ final class LogRequests {
         client.sendRequest(
             leader, createListOffsets(partition.topic(), Map.of(partition.partition(), timestamp)));
     return requireNonNull(getOffsets(response).get(partition.partition()));
+  }
+
+  /** Returns the last epoch up to {@code epoch} in the leader's log, and the offset after it. */
+  static OffsetForLeaderEpochResponseData.EpochEndOffset fetchEpochEnd(
+      BrokerClient client, Node leader, TopicPartition partition, int epoch) throws IOException {
+    var topics = new OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection();
+    topics.add(
+        new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic()
+            .setTopic(partition.topic())
+            .setPartitions(
+                List.of(
+                    new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition()
+                        .setPartition(partition.partition())
+                        .setLeaderEpoch(epoch))));
+    OffsetsForLeaderEpochResponse response =
+        client.sendRequest(leader, OffsetsForLeaderEpochRequest.Builder.forConsumer(topics));
+    var result = response.data().topics().iterator().next().partitions().getFirst();
+    BrokerClient.checkError(result.errorCode(), "find leaderEpoch=" + epoch + " of " + partition);
+    return result;
   }
 
   /** Returns a read_uncommitted request for each partition's offset at its timestamp. */

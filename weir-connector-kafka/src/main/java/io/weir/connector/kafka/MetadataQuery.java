@@ -54,7 +54,9 @@ final class MetadataQuery {
             + "; if they run, check the addresses and kafka.security.protocol");
   }
 
-  /** Returns the responses of the bootstrap servers that answer soon, in a query without a topic. */
+  /**
+   * Returns the responses of the bootstrap servers that answer soon, in a query without a topic.
+   */
   Map<InetSocketAddress, MetadataResponse> fetchBootstrapViews() throws IOException {
     awaitFirstResponse();
     while (mayAwaitResponses(MAJORITY_WAIT_MILLIS)) {
@@ -89,7 +91,9 @@ final class MetadataQuery {
         var _ = selectView();
         throw new IOException(
             "cannot confirm the leaders of topic=%s: brokers=%s do not respond or lack its metadata, and are not fenced"
-                .formatted(topics.getFirst(), missing.stream().map(BrokerAddresses::formatAddress).toList()));
+                .formatted(
+                    topics.getFirst(),
+                    missing.stream().map(BrokerAddresses::formatAddress).toList()));
       } else if (Time.SYSTEM.hiResClockMs() - repetitionMillis > REPETITION_INTERVAL_MILLIS) {
         repetitionMillis = Time.SYSTEM.hiResClockMs();
         requested.removeIf(each -> !pending.containsKey(each) && !failures.containsKey(each));
@@ -137,8 +141,9 @@ final class MetadataQuery {
       if (requested.add(address)) {
         pending.put(
             address,
-            connections.startAddressedRequests(
-                address, new MetadataRequest.Builder(topics, false)).getFirst());
+            connections
+                .startAddressedRequests(address, new MetadataRequest.Builder(topics, false))
+                .getFirst());
       }
     }
   }

@@ -3,6 +3,7 @@ package io.weir.connector.kafka;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -52,6 +53,16 @@ final class PartitionCursor {
   /** True if the last fetch was a scan for transaction markers. */
   boolean lastFetchWasScan;
 
+  /**
+   * True from a fetch that has failed for a cause within the partition, such as its remote storage,
+   * until the end of its backlog. Meanwhile its fetches share a request with no other partition's.
+   */
+  boolean isolated;
+
+  /** The follower to which the leader of {@link #leaderEpoch} has redirected the fetches. */
+  private @Nullable Node preferredReplica;
+
+  private int brokerId = -1;
   private int leaderEpoch = -1;
   private boolean finished;
   private boolean validationRequested;
@@ -68,12 +79,56 @@ final class PartitionCursor {
     }
   }
 
-  /** Replicas compact separately, so a new leader may have batches that the index lacks. */
-  void setLeaderEpoch(int epoch) {
-    if (epoch != leaderEpoch) {
+  /** A follower that has left the in-sync replicas would return no new records. */
+  FetchTarget selectTarget(TopicLayout layout) {
+    Node broker =
+        preferredReplica != null
+                && layout.leaderEpochs().get(partition) == leaderEpoch
+                && layout.inSyncBrokers().get(partition).contains(preferredReplica)
+            ? preferredReplica
+            : layout.leaders().get(partition);
+    return new FetchTarget(broker, isolated ? Route.ISOLATED : Route.DATA);
+  }
+
+  /** Replicas compact separately, so another one may have batches that the index lacks. */
+  void setReplica(Node broker, int epoch) {
+    if (epoch != leaderEpoch || broker.id() != brokerId) {
       leaderEpoch = epoch;
+      brokerId = broker.id();
       transactions.clearEntries();
     }
+    if (!broker.equals(preferredReplica)) {
+      preferredReplica = null;
+    }
+  }
+
+  /** Takes a response in which the leader names another replica instead of returning records. */
+  void acceptRedirection(TopicLayout layout, FetchResponseData.PartitionData data)
+      throws IOException {
+    updateLag(data.lastStableOffset());
+    unfetchedCount = lag;
+    preferredReplica = layout.findInSyncBroker(partition, data.preferredReadReplica()).orElse(null);
+    if (preferredReplica == null) {
+      throw new IOException(
+          "the leader redirects topic=%s partition=%d to brokerId=%d, which is not known to be in sync"
+              .formatted(layout.topic(), partition, data.preferredReadReplica()));
+    }
+  }
+
+  /** Returns true if the offsets in the response to the last fetch show records for it. */
+  boolean expectsRecords(FetchResponseData.PartitionData data) {
+    return getFetchOffset() < (lastFetchWasScan ? data.highWatermark() : data.lastStableOffset());
+  }
+
+  /**
+   * Takes a response that lacks the expected records. Returns false if only the batch before the
+   * position is missing, which compaction may have removed.
+   */
+  boolean acceptWithheldRecords(FetchResponseData.PartitionData data) {
+    isolated = true;
+    updateLag(data.lastStableOffset());
+    unfetchedCount = lag;
+    return lastFetchWasScan || isInBacklog();
   }
 
   /** Returns true if the next fetch reads ahead for transaction markers. */
@@ -128,6 +183,7 @@ final class PartitionCursor {
     finished = batches.finished();
     updateLag(data.lastStableOffset());
     unfetchedCount = lag;
+    isolated &= isInBacklog() || validation == Validation.PENDING;
     if (!batches.batches().isEmpty()) {
       long endTime =
           Math.clamp(batches.batches().getLast().getLong(BatchFormat.MAX_TIMESTAMP), 0, 1L << 61);
@@ -167,6 +223,7 @@ final class PartitionCursor {
   void recordFailure(IOException cause, long blockedNanos) {
     failure = String.valueOf(cause.getMessage());
     validation = Validation.PENDING;
+    preferredReplica = null;
     long backoffNanos =
         TimeUnit.MILLISECONDS.toNanos(ClientThread.BACKOFF.computeDelayMillis(failureCount++));
     retryNanos = System.nanoTime() + Math.max(backoffNanos, blockedNanos);

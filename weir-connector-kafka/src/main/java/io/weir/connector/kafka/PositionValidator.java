@@ -6,22 +6,18 @@ import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.SourceReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
-import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,7 +99,13 @@ final class PositionValidator {
   }
 
   /** A position at the start of the log is valid, although no batch precedes it. */
-  private void checkRemovedPredecessor(PartitionCursor cursor, OffsetRange range) {
+  private void checkRemovedPredecessor(PartitionCursor cursor, OffsetRange range)
+      throws IOException {
+    if (range.startOffset() <= cursor.getFetchOffset() && cursor.offset <= range.endOffset()) {
+      throw new IOException(
+          "a follower or the remote storage lacks offset=%d of topic=%s partition=%d, which the log has"
+              .formatted(cursor.getFetchOffset(), topic, cursor.partition));
+    }
     if (cursor.getFetchOffset() == cursor.offset || range.startOffset() != cursor.offset) {
       boolean removed = cursor.offset < range.startOffset();
       throw createFailure(
@@ -234,19 +236,7 @@ final class PositionValidator {
     if (epoch <= 0) {
       return epoch == 0 ? 0 : Long.MAX_VALUE;
     }
-    var topics = new OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection();
-    topics.add(
-        new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic()
-            .setTopic(topic)
-            .setPartitions(
-                List.of(
-                    new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition()
-                        .setPartition(partition.partition())
-                        .setLeaderEpoch(epoch - 1))));
-    OffsetsForLeaderEpochResponse response =
-        client.sendRequest(leader, OffsetsForLeaderEpochRequest.Builder.forConsumer(topics));
-    var result = response.data().topics().iterator().next().partitions().getFirst();
-    BrokerClient.checkError(result.errorCode(), "find leaderEpoch=" + epoch + " of " + partition);
+    var result = LogRequests.fetchEpochEnd(client, leader, partition, epoch - 1);
     return result.endOffset() < 0 ? Long.MAX_VALUE : result.endOffset();
   }
 

@@ -94,8 +94,7 @@ final class ShardWriter implements PipelinedWriter {
             context.operatorId(),
             Integer.toString(shardCount),
             topic);
-    TopicDefinition progress =
-        ProgressTopic.ensureTopic(client, progressTopic, shardCount, output);
+    TopicDefinition progress = ProgressTopic.ensureTopic(client, progressTopic, shardCount, output);
     progressLog = new ProgressLog(client, progress, shard);
     outputLog = new OutputLog(client, output);
     Map<TopicPartition, Node> leaders = output.getLeadersByPartition();

@@ -103,6 +103,7 @@ final class TopicAdministration {
   /** The broker's {@code reason} names the policy or the limit that refuses a change. */
   private static void checkError(short errorCode, @Nullable String reason, String operation)
       throws IOException {
-    BrokerClient.checkError(errorCode, reason == null ? operation : operation + " (" + reason + ")");
+    BrokerClient.checkError(
+        errorCode, reason == null ? operation : operation + " (" + reason + ")");
   }
 }

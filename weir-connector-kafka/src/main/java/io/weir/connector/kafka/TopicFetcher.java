@@ -27,7 +27,9 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -76,8 +78,8 @@ final class TopicFetcher {
   private final Queue<FetchedBatches> queue = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final FetchOrder order = new FetchOrder();
-  private final Set<Node> fetchingNodes = new HashSet<>();
-  private final Map<Node, Long> lastFetchNanos = new HashMap<>();
+  private final Set<FetchTarget> fetchingTargets = new HashSet<>();
+  private final Map<FetchTarget, Long> lastFetchNanos = new HashMap<>();
   private volatile int partitionCount;
   private volatile @Nullable RuntimeException failure;
   private volatile long pacingNanos = MIN_PACING_NANOS;
@@ -204,7 +206,7 @@ final class TopicFetcher {
   }
 
   private void fetchUntilStopped(BrokerClient client) throws IOException {
-    fetchingNodes.clear();
+    fetchingTargets.clear();
     for (PartitionCursor cursor : cursors) {
       cursor.fetching = false;
       cursor.validation = PartitionCursor.Validation.PENDING;
@@ -235,8 +237,7 @@ final class TopicFetcher {
               && cursors.size() == active.size()
               && System.nanoTime() - startNanos < intervalNanos; ) {
         committer.commitIfDue(client);
-        client.pollResponses(
-            startFetches(client, layout, selectCursors(active, leaders), maxBytes));
+        client.pollResponses(startFetches(client, layout, selectCursors(active, layout), maxBytes));
       }
       thread.setStallCause(findStallCause(active, leaders));
     }
@@ -283,11 +284,11 @@ final class TopicFetcher {
   private long startFetches(
       BrokerClient client,
       TopicLayout layout,
-      Map<Node, List<PartitionCursor>> cursorsByNode,
+      Map<FetchTarget, List<PartitionCursor>> cursorsByTarget,
       int maxBytes) {
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(MAX_WAIT_MILLIS);
     long nowNanos = System.nanoTime();
-    for (Map.Entry<Node, List<PartitionCursor>> entry : cursorsByNode.entrySet()) {
+    for (Map.Entry<FetchTarget, List<PartitionCursor>> entry : cursorsByTarget.entrySet()) {
       Long lastNanos = lastFetchNanos.get(entry.getKey());
       long remainingNanos = lastNanos == null ? 0 : lastNanos + pacingNanos - nowNanos;
       if (remainingNanos <= 0 || entry.getValue().stream().anyMatch(PartitionCursor::isInBacklog)) {
@@ -304,9 +305,10 @@ final class TopicFetcher {
     return needsMetadata ? 0 : Math.ceilDiv(waitNanos, 1_000_000);
   }
 
-  /** Returns the partitions to fetch, by idle leader. */
-  private Map<Node, List<PartitionCursor>> selectCursors(
-      List<PartitionCursor> active, List<Node> leaders) throws IOException {
+  /** Returns the partitions to fetch, by idle target. */
+  private Map<FetchTarget, List<PartitionCursor>> selectCursors(
+      List<PartitionCursor> active, TopicLayout layout) throws IOException {
+    List<Node> leaders = layout.leaders();
     var readable = new ArrayList<PartitionCursor>();
     for (PartitionCursor cursor : active) {
       if (cursor.partition >= leaders.size()) {
@@ -316,22 +318,27 @@ final class TopicFetcher {
         readable.add(cursor);
       }
     }
-    var cursorsByNode = new HashMap<Node, List<PartitionCursor>>();
+    var cursorsByTarget = new HashMap<FetchTarget, List<PartitionCursor>>();
     boolean hasCapacity = queuedBytes.get() < maxQueuedBytes;
     for (PartitionCursor cursor : order.selectCursors(readable, hasCapacity, System.nanoTime())) {
-      Node leader = leaders.get(cursor.partition);
-      if (!fetchingNodes.contains(leader)) {
-        cursorsByNode.computeIfAbsent(leader, _ -> new ArrayList<>()).add(cursor);
+      FetchTarget target = cursor.selectTarget(layout);
+      if (!fetchingTargets.contains(target)) {
+        cursorsByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(cursor);
       }
     }
-    return cursorsByNode;
+    return cursorsByTarget;
   }
 
   private void startFetch(
-      BrokerClient client, TopicLayout layout, Node leader, List<PartitionCursor> due, int maxBytes)
+      BrokerClient client,
+      TopicLayout layout,
+      FetchTarget target,
+      List<PartitionCursor> due,
+      int maxBytes)
       throws IOException {
-    due.forEach(cursor -> cursor.setLeaderEpoch(layout.leaderEpochs().get(cursor.partition)));
-    List<PartitionCursor> selected = order.selectRequest(leader, due);
+    due.forEach(
+        cursor -> cursor.setReplica(target.broker(), layout.leaderEpochs().get(cursor.partition)));
+    List<PartitionCursor> selected = order.selectRequest(target, due);
     // A marker may lie beyond the last stable offset.
     IsolationLevel isolation =
         selected.getFirst().isScanning()
@@ -341,7 +348,7 @@ final class TopicFetcher {
       resolveEndOffsets(client, layout, selected);
     }
     for (PartitionCursor cursor : selected) {
-      resolveOffset(client, leader, cursor);
+      resolveOffset(client, layout.leaders().get(cursor.partition), cursor);
     }
     order.sortCursors(selected);
     var partitions = new LinkedHashMap<TopicPartition, FetchRequest.PartitionData>();
@@ -351,26 +358,28 @@ final class TopicFetcher {
           new TopicPartition(topic, cursor.partition),
           cursor.createRequest(order.getPartitionBytes(cursor, maxBytes)));
     }
-    fetchingNodes.add(leader);
+    fetchingTargets.add(target);
     int waitMillis = selected.size() == cursors.size() ? MAX_IDLE_WAIT_MILLIS : MAX_WAIT_MILLIS;
     if (selected.size() < due.size()) {
       waitMillis = 0;
     }
-    if (!readsTombstones) {
-      // The leader responds in order, so the sample of this fetch has the setting.
-      retention.startRefreshIfDue(client, leader);
+    if (!readsTombstones && target.route() == Route.DATA) {
+      // The broker responds in order, so the sample of this fetch has the setting.
+      retention.startRefreshIfDue(client, target.broker());
     }
     client.startFallibleRequest(
-        leader,
+        target.broker(),
+        target.route(),
         FetchRequest.Builder.forConsumer(FETCH_VERSION, waitMillis, 1, partitions)
             .isolationLevel(isolation)
             .setMaxBytes(maxBytes),
         outcome -> {
-          fetchingNodes.remove(leader);
+          fetchingTargets.remove(target);
           selected.forEach(cursor -> cursor.fetching = false);
           try {
-            acceptResponse(client, layout, selected, outcome.getResponse());
+            acceptResponse(client, layout, target.broker(), selected, outcome.getResponse());
           } catch (IOException exception) {
+            isolateSuspect(selected);
             recordFailure(selected, exception, 0);
           } finally {
             if (!queue.isEmpty()) {
@@ -380,20 +389,40 @@ final class TopicFetcher {
         });
   }
 
+  /** A read from remote storage may outlast the request's timeout, which names no partition. */
+  private static void isolateSuspect(List<PartitionCursor> failed) {
+    failed.stream()
+        .filter(cursor -> cursor.lag > 0 && FetchOrder.isLate(cursor, System.nanoTime()))
+        .findFirst()
+        .ifPresent(cursor -> cursor.isolated = true);
+  }
+
   private void acceptResponse(
       BrokerClient client,
       TopicLayout layout,
+      Node broker,
       List<PartitionCursor> selected,
       FetchResponse response)
       throws IOException {
-    var cursorsByPartition = new HashMap<Integer, PartitionCursor>();
-    selected.forEach(cursor -> cursorsByPartition.put(cursor.partition, cursor));
-    for (var data : LogRequests.getPartitions(response, topic)) {
-      PartitionCursor cursor = requireNonNull(cursorsByPartition.get(data.partitionIndex()));
+    var partitions = new HashMap<Integer, FetchResponseData.PartitionData>();
+    LogRequests.getPartitions(response, topic)
+        .forEach(data -> partitions.put(data.partitionIndex(), data));
+    PartitionCursor withheld = FetchResponses.findWithheld(selected, partitions);
+    for (PartitionCursor cursor : selected) {
+      FetchResponseData.PartitionData data = partitions.get(cursor.partition);
+      if (data == null) {
+        continue;
+      }
       long startNanos = System.nanoTime();
       try {
-        acceptData(client, layout, cursor, data);
+        if (cursor.equals(withheld) && cursor.acceptWithheldRecords(data)) {
+          throw FetchResponses.createWithheldError(topic, cursor, broker);
+        }
+        acceptData(client, layout, broker, cursor, data);
       } catch (IOException exception) {
+        // After a change of the leader, the partition continues with the others of the new one.
+        cursor.isolated |=
+            !(Errors.forCode(data.errorCode()).exception() instanceof InvalidMetadataException);
         recordFailure(List.of(cursor), exception, System.nanoTime() - startNanos);
       }
     }
@@ -464,9 +493,18 @@ final class TopicFetcher {
   private void acceptData(
       BrokerClient client,
       TopicLayout layout,
+      Node broker,
       PartitionCursor cursor,
       FetchResponseData.PartitionData data)
       throws IOException {
+    if (FetchResponse.isPreferredReplica(data)) {
+      cursor.acceptRedirection(layout, data);
+      return;
+    }
+    if (FetchResponse.isDivergingEpoch(data)
+        && !broker.equals(layout.leaders().get(cursor.partition))) {
+      FetchResponses.confirmDivergence(client, layout, cursor, data);
+    }
     FetchedBatches fetched;
     try {
       if (cursor.lastFetchWasScan) {
@@ -485,11 +523,9 @@ final class TopicFetcher {
         return;
       }
       if (readsTombstones) {
-        cursor.tombstoneExpiry.checkResponse(
-            client, layout.leaders().get(cursor.partition), retention, cursor, data);
+        cursor.tombstoneExpiry.checkResponse(client, broker, retention, cursor, data);
       } else {
-        cursor.tombstoneExpiry.recordResponse(
-            client, layout.leaders().get(cursor.partition), retention, cursor, data);
+        cursor.tombstoneExpiry.recordResponse(client, broker, retention, cursor, data);
       }
       fetched = cursor.acceptData(data);
     } catch (CorruptRecordException exception) {
@@ -500,7 +536,7 @@ final class TopicFetcher {
                   topic,
                   cursor.partition,
                   Math.max(cursor.offset, cursor.getFetchOffset()),
-                  layout.leaders().get(cursor.partition),
+                  broker,
                   exception.getMessage()),
           exception);
     }

@@ -108,10 +108,12 @@ final class Transactions {
         IntStream.range(0, PRODUCER_COUNT)
             .mapToObj(index -> progressLog.getPartition() + (index == 0 ? "" : "." + index))
             .toList();
-    List<Node> coordinators = client.findCoordinators(CoordinatorType.TRANSACTION, transactionalIds);
+    List<Node> coordinators =
+        client.findCoordinators(CoordinatorType.TRANSACTION, transactionalIds);
     for (int index = 0; index < PRODUCER_COUNT; index++) {
       producers.add(
-          new TransactionalProducer(client, transactionalIds.get(index), coordinators.get(index), leaders));
+          new TransactionalProducer(
+              client, transactionalIds.get(index), coordinators.get(index), leaders));
     }
     client.startConnection(getLeader(progressLog.getPartition()));
     pollUntil(() -> producers.getFirst().tryInitialize(timeoutMillis));

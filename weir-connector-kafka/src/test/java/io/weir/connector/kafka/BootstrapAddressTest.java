@@ -78,7 +78,9 @@ final class BootstrapAddressTest {
       var broker = new Node(1, "127.0.0.1", server.getLocalPort());
       assertThatIOException()
           .isThrownBy(
-              () -> client.sendRequest(broker, LogRequests.createFetch("topic", Map.of(0, 0L), 0, 1)));
+              () ->
+                  client.sendRequest(
+                      broker, LogRequests.createFetch("topic", Map.of(0, 0L), 0, 1)));
       assertThat(maxBytes).hasValue(0);
     }
   }

@@ -47,8 +47,10 @@ final class JobClassLoaderTest {
     URL library = Admin.class.getProtectionDomain().getCodeSource().getLocation();
     var parameters =
         Map.of(
-            "bootstrap-servers", "127.0.0.1:" + TestPorts.reservePorts(),
-            "kafka.sasl.client.callback.handler.class", "com.example.Handler");
+            "bootstrap-servers",
+            "127.0.0.1:" + TestPorts.reservePorts(),
+            "kafka.sasl.client.callback.handler.class",
+            "com.example.Handler");
     try (var jobLoader = new URLClassLoader(new URL[] {library}, null);
         var _ = new ContextClassLoader(jobLoader)) {
       assertThatThrownBy(KafkaSettings.fromParameters(parameters)::createConfig)

@@ -74,7 +74,8 @@ final class SourceStallTest {
     unreachable.close();
     broker.setMetadata(0, broker, unreachable);
     var source = TestReader.createSource(FakeBroker.createSettings(Map.of(), broker), TOPIC);
-    assertThatThrownBy(source::checkConnection).hasMessageContaining("127.0.0.1:" + unreachable.node.port());
+    assertThatThrownBy(source::checkConnection)
+        .hasMessageContaining("127.0.0.1:" + unreachable.node.port());
 
     broker.setMetadata(0, broker);
     source.checkConnection();

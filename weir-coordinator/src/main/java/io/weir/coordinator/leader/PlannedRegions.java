@@ -1,5 +1,6 @@
 package io.weir.coordinator.leader;
 
+import io.weir.api.connector.ServerIdProvider;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
@@ -79,6 +80,14 @@ record PlannedRegions(List<JobChange> regions, List<String> readParameterNames) 
     parameters
         .keySet()
         .removeIf(name -> name.startsWith(RuntimeParameters.SAVED_DESTINATION_PREFIX));
+    parameters.keySet().removeIf(name -> name.startsWith(ServerIdProvider.PARAMETER_PREFIX));
+    for (PlannedJob planned : all) {
+      planned
+          .serverIds()
+          .forEach(
+              (address, id) ->
+                  parameters.putIfAbsent(ServerIdProvider.PARAMETER_PREFIX + address, id));
+    }
     var regions = new ArrayList<JobChange>();
     plans.forEach(
         (name, result) -> {

@@ -31,10 +31,16 @@ public final class CheckpointLogs {
   /** Performs no I/O. Throws an IllegalArgumentException if the job's parameters are invalid. */
   public static CheckpointLog openLog(Collection<LogTransportProvider> providers, JobSpec job) {
     var _ = readConsolidationInterval(job);
+    return findProvider(providers, job).openCheckpointLog(job.id(), job.parameters());
+  }
+
+  /** Throws an IllegalArgumentException unless the job names one of {@code providers}. */
+  public static LogTransportProvider findProvider(
+      Collection<LogTransportProvider> providers, JobSpec job) {
     String name = getProviderName(job);
     for (LogTransportProvider provider : providers) {
       if (provider.getName().equalsIgnoreCase(name)) {
-        return provider.openCheckpointLog(job.id(), job.parameters());
+        return provider;
       }
     }
     throw new IllegalArgumentException(

@@ -1,15 +1,22 @@
 package io.weir.protocol.job;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * The result of planning.
  *
  * @param readParameterNames the names that the job, its connectors and its transports have read
  * @param declaredRegionNames the job's regions other than the main one
+ * @param serverIds by address, the ids of the servers of the region's connectors and logs
  */
 public record PlannedJob(
-    String jobId, JobPlan plan, List<String> readParameterNames, List<String> declaredRegionNames) {
+    String jobId, JobPlan plan, List<String> readParameterNames, List<String> declaredRegionNames, Map<String, String> serverIds) {
+  public PlannedJob(
+      String jobId, JobPlan plan, List<String> readParameterNames, List<String> declaredRegionNames) {
+    this(jobId, plan, readParameterNames, declaredRegionNames, Map.of());
+  }
+
   public PlannedJob(String jobId, JobPlan plan, List<String> readParameterNames) {
     this(jobId, plan, readParameterNames, List.of());
   }

@@ -52,6 +52,10 @@ final class TestCluster implements AutoCloseable {
 
   final Path directory;
   final String bootstrapServers;
+
+  /** Further environment variables of the commands. */
+  final Map<String, String> environment = new HashMap<>();
+
   private final int basePort = TestPorts.reservePorts();
   private final int brokerPort = TestPorts.reservePorts();
   private final List<Process> processes = new ArrayList<>();
@@ -273,11 +277,9 @@ final class TestCluster implements AutoCloseable {
                 mainClass));
     Pattern.compile(" +").splitAsStream(arguments).forEach(command::add);
     Path outputFile = Files.createTempFile(directory, "output-", ".log");
-    processes.add(
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(outputFile.toFile())
-            .start());
+    var builder = new ProcessBuilder(command);
+    builder.environment().putAll(environment);
+    processes.add(builder.redirectErrorStream(true).redirectOutput(outputFile.toFile()).start());
     return new Command(processes.getLast(), outputFile);
   }
 }

@@ -11,9 +11,16 @@ import java.util.Map;
  * @param serverIds by address, the ids of the servers of the region's connectors and logs
  */
 public record PlannedJob(
-    String jobId, JobPlan plan, List<String> readParameterNames, List<String> declaredRegionNames, Map<String, String> serverIds) {
+    String jobId,
+    JobPlan plan,
+    List<String> readParameterNames,
+    List<String> declaredRegionNames,
+    Map<String, String> serverIds) {
   public PlannedJob(
-      String jobId, JobPlan plan, List<String> readParameterNames, List<String> declaredRegionNames) {
+      String jobId,
+      JobPlan plan,
+      List<String> readParameterNames,
+      List<String> declaredRegionNames) {
     this(jobId, plan, readParameterNames, declaredRegionNames, Map.of());
   }
 

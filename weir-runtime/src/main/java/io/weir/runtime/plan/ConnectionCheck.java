@@ -1,20 +1,20 @@
 package io.weir.runtime.plan;
 
+import io.weir.api.connector.ServerIdProvider;
 import io.weir.api.graph.Operation;
 import io.weir.api.transport.LogTransportProvider;
+import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.SecretMask;
 import java.io.IOException;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.weir.api.connector.ServerIdProvider;
-import io.weir.protocol.job.CheckpointLogs;
-import io.weir.protocol.job.SecretMask;
 
 /** Connects to the servers of a region's sources, sinks and log transports. */
 public final class ConnectionCheck {

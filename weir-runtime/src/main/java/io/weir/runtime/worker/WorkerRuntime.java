@@ -154,7 +154,12 @@ public final class WorkerRuntime implements JobHost {
                         .map(RegionDeclaration::name)
                         .toList();
                 result.complete(
-                    new PlannedJob(job.id(), plan, parameters.listReadNames(), regionNames, ConnectionCheck.fetchServerIds(graph, job, services.logTransports())));
+                    new PlannedJob(
+                        job.id(),
+                        plan,
+                        parameters.listReadNames(),
+                        regionNames,
+                        ConnectionCheck.fetchServerIds(graph, job, services.logTransports())));
               } catch (OutOfMemoryError error) {
                 throw error;
               } catch (Throwable failure) {

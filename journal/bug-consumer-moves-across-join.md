@@ -7,3 +7,4 @@
 - **Open.** If the cluster no longer has the job's JAR and plan, a sink can still move across a broadcast join at the restore of a savepoint of 0.1.0 or 0.2.0. Such plans also lack which output an edge takes. The inference cannot recover either: both graphs have equal plans (`OperatorBypassTest.findsEqualEarlierPlansOnBothSidesOfABroadcastJoin`), and a savepoint has no code. A refusal would thus also cover unchanged jobs. Restoring the unchanged graph and then updating it is checked.
 - **Test.** `JoinPathUpdateTest`, and `RetainedRecordsUpdateTest.refusesToMoveASinkAcrossABroadcastJoinInASavepointOfAKnownJob`.
 - **Cost.** The option is needed even if no record waits.
+- **Closed** by [the rule for missing evidence](update-evidence.md): such a savepoint needs the code that wrote it.

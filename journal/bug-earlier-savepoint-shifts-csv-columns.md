@@ -6,3 +6,4 @@
 - **Fix.** The rows do not name their columns, and the savepoint lacks the JAR. So `SinkBuffers` refuses the restore if a sink with a header holds rows, unless the cluster can describe the plan. With `--allow-partial-results`, the operator declares that the columns are unchanged.
 - **Test.** `SinkBuffersUpdateTest.refusesHeldRowsWithAnUnknownHeader`.
 - **Cost.** A restore with unchanged columns needs that option too.
+- **Closed** by [the rule for missing evidence](update-evidence.md): the previous code gives the header, so neither an option nor a record prefix is needed.

@@ -9,3 +9,4 @@
 - **Open.** The shards are not merged if the restore moves operators between regions, or if the savepoint has channel state or unpublished output. `SinkBuffers` cannot merge those bases, so the other routing would refuse unchanged restores.
   A renamed column is not checked, since only the encoded rows name their fields, and `Sink` cannot decode them. The job then [fails at those rows](bug-renamed-column-fails-held-rows.md).
   The expected failures are `keepsTheOrderOfAnUnknownHashInAnotherRegion` and `refusesAMissingFieldOfAnEarlierRelease`. After a restore with the unchanged sink, `job update` checks both changes.
+- **Closed** by [the rule for missing evidence](update-evidence.md): the previous code describes the sink, so another key or a missing column is refused. `UnknownSinkHashes` is deleted.

@@ -9,3 +9,4 @@
   No writer can be right for both: the `int` 20270105 and the `long` 20270105 have the same staged bytes and the same plan in 0.2.0, and a savepoint has no code. Refusing that row would stop an unchanged job. A cluster that still has the former JAR could derive the type with `Sink.listFieldTypes`, and publish those rows before the update. The plans of 0.2.0 and earlier lack that list, so `JobChange.findConflict` would need it from the former JAR. That was not attempted.
 - **Test.** `StagedTimeTest`.
 - **Cost.** One staged byte for each column of a row. Throughput was not measured.
+- **Closed** by [the rule for missing evidence](update-evidence.md): the previous code gives the types, and their change is refused while rows remain. The test is `SinkBuffersUpdateTest.changesAFieldTypeOnlyOnceTheRowsOfAnEarlierReleaseArePublished`.

@@ -12,3 +12,4 @@
 - **Earlier releases.** Their plans list no sorters, but they cannot have the third trigger: 0.1.0 has no sorter, and 0.2.0 sorts only a function whose results are all versions.
 - **Cost.** One more sort of those records, and up to 58 bytes for each.
 - **Test.** `UnstampedRecordsUpdateTest`. 18 of its 24 cases fail without the fix.
+- **Closed** by [the rule for missing evidence](update-evidence.md): the previous code shows the missing stamps, and `WaitingRecordCheck` refuses the consumer.

@@ -1,0 +1,48 @@
+# Updates and old data: missing evidence is a mismatch
+
+## Problem
+
+Seven known issues had one cause. A plan of 0.1.0 or 0.2.0 lacks its operators' inputs and its sinks' keys, headers and types. A finished file lacked its fingerprint, and an old writer id its count of intervals.
+Release 0.3.0 assumed that whatever was missing equalled the new graph. Each journal file then proved that no fix exists, from the premise that an ambiguous restore must continue.
+
+The two overrides had the same form: `--allow-dropped-state` and `--allow-partial-results` were booleans over three and seven checks. The option that was advised for removing one operator also lost 31 of 90 readings at another sink.
+
+## Decision
+
+| missing evidence | rule |
+| --- | --- |
+| the graph of an old plan | The stored JAR or `--previous-jar` builds it, `StoredPlans` compares it with the plan, and the ordinary rules apply. |
+| whether new code divides records between two paths as the old did | Refused while records wait on one path. Savepoints always store the code digest. |
+| the types of untagged PostgreSQL rows | The described plan lists them, and later plans keep that list until a type changes. That change needs a sink without rows. |
+| the fingerprint of a finished file | Only `accept-log` adopts a file. A recovery keeps it unknown. |
+| the unit of an `interval` | Always refused. |
+
+An override is an operator id and the suffix of one `UpdateCheck`. `UpdateRefusals` collects all failed checks of a plan, so the user sees every loss that the printed options accept.
+
+## Options
+
+| option | result |
+| --- | --- |
+| more inference from the state | It cannot work: both sides of a broadcast join have equal plans (`OperatorBypassTest.findsEqualEarlierPlansOnBothSidesOfABroadcastJoin`). |
+| operator ids without a suffix | One id would still cover several checks. A renamed component of an accumulator both erases values and starts at zero. |
+| a new window needs no option if the update drops another, as in 0.3.0 | That disabled the check for every new window. A renamed one now needs both options, which one refusal prints. |
+| the code digest as an entry of the plan | No format change, but each update would change the plan, which the leader compares to recognize a base. The current spec's digest suffices, since every accepted update was checked against the same waiting records. |
+| the code check for windows and timers too | They nearly always have state, so a union of their input and output would refuse every update. Their results are computed by the code that runs when they fire. The check covers temporal joins and input buffers. |
+| refusing each untagged number that looks like a date | No plan entry, but it stops an unchanged job whose `long` times are in the first 28 hours of 1970. |
+| the known job's JAR for any savepoint with an equal plan | That job may have been updated since. Its attempt or its base must now be the savepoint's. |
+
+The first estimate was that the bypass needs to exist only in the stored graph. An update can also add one and narrow the filter behind the join, which leaves the paths through the join equal, so either graph counts.
+
+`InferredFloors` stays for a deployment that 0.2.0 or 0.3.0 planned from a savepoint of 0.1.0, and that has no checkpoint yet.
+
+## Test
+
+`RandomRestoreTest` restores savepoints that the three releases wrote for one job, with up to three intended and two mistaken changes out of twelve.
+On 0.3.0, without the previous job and with its boolean options, 24 of the first 90 seeds give wrong output without an error. This release passes 1,500.
+
+## What stays undetectable
+
+- **Previous code with an equal plan, but another graph.** The two graphs of `findsEqualEarlierPlansOnBothSidesOfABroadcastJoin` store the same plan, and a savepoint holds no code. The same applies to a lateness under 0.1.0, or a sink's key, header and types.
+- **Another key function, or another meaning of a stored value.** Whether two functions are equal is undecidable, and refusing every new JAR would end updates. `declareStateSetting` makes it checkable.
+- **Functions that change around a window or a timer.** For the same reason, Weir cannot see that two branches of a union exchange their filters. Results that fire after the update take the new code.
+- **An untagged PostgreSQL row whose component had already changed its type under 0.2.0 or 0.3.0.** The `int` and the `long` 20270105 have the same bytes, and no stored plan has the first type.

@@ -31,9 +31,7 @@ public final class StoredPlans {
     for (int index = 0; index < plan.vertices().size(); index++) {
       checkStates(plan.vertices().get(index), graph, graph.getVertices().get(index));
     }
-    if (Retention.hasEntries(plan)) {
-      return plan;
-    }
+    
     JobPlan described =
         plan.isDescribed()
             ? plan

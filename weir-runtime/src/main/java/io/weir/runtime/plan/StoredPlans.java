@@ -2,7 +2,6 @@ package io.weir.runtime.plan;
 
 import io.weir.codec.Codecs;
 import io.weir.protocol.job.JobPlan;
-import io.weir.protocol.job.Retention;
 import io.weir.protocol.update.UpdateRefusals;
 import io.weir.runtime.upgrade.SinkRules;
 import io.weir.runtime.upgrade.StateDeclaration;
@@ -31,7 +30,7 @@ public final class StoredPlans {
     for (int index = 0; index < plan.vertices().size(); index++) {
       checkStates(plan.vertices().get(index), graph, graph.getVertices().get(index));
     }
-    
+
     JobPlan described =
         plan.isDescribed()
             ? plan

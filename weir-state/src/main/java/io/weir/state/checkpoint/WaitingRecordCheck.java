@@ -57,7 +57,7 @@ public record WaitingRecordCheck(
                 UpdateCheck.CHANGED_CODE,
                 id,
                 oldInputs.isTemporalJoin(id),
-                "records wait in operator %s, and %s have paths both through and around it, so another JAR or other parameters could lose or repeat them"
+                "records wait in operator %s, and %s have paths both through and around it, so a JAR and parameters that are not known to be the former ones could lose or repeat them"
                     .formatted(id, consumerIds)));
       }
     }

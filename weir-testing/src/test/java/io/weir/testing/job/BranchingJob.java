@@ -75,16 +75,27 @@ final class BranchingJob implements Job {
     }
     addJoin(parameters, records, keyEvents(readEvents(graph, "versions", 0)));
     addSum(parameters, keyEvents(records));
-    addCount(Change.RENAME_COUNT.isSelected(parameters) ? "renamed-count" : "count", records, "count-sink");
+    addCount(
+        Change.RENAME_COUNT.isSelected(parameters) ? "renamed-count" : "count",
+        records,
+        "count-sink");
     if (!Change.REMOVE_AUDIT.isSelected(parameters)) {
       addCount("audit", records, "audit-sink");
     }
     if (Change.ADD_WINDOW.isSelected(parameters)) {
-      writeLines("added-sink", sumTimes("added", keyEvents(records), ReducedTotal.class, ReducedTotal::new, ReducedTotal::sum));
+      writeLines(
+          "added-sink",
+          sumTimes(
+              "added",
+              keyEvents(records),
+              ReducedTotal.class,
+              ReducedTotal::new,
+              ReducedTotal::sum));
     }
   }
 
-  private static void addJoin(Parameters parameters, DataStream<Event> records, KeyedStream<String, Event> versions) {
+  private static void addJoin(
+      Parameters parameters, DataStream<Event> records, KeyedStream<String, Event> versions) {
     TemporalJoinFunction<Event, Event, Event> function = (event, _, output) -> output.emit(event);
     DataStream<Event> joined =
         Change.SHUFFLE_JOIN.isSelected(parameters)
@@ -94,8 +105,13 @@ final class BranchingJob implements Job {
     writeEvents("direct-sink", Change.MOVE_BEHIND_JOIN.isSelected(parameters) ? joined : records);
     String joinedKey = Change.EXCHANGE_FILTERS.isSelected(parameters) ? "k1" : "k0";
     DataStream<Event> union =
-        joined.filter(event -> event.key().equals(joinedKey)).union(records.filter(event -> !event.key().equals(joinedKey)));
-    writeLines("split-sink", sumTimes("split", keyEvents(union), ReducedTotal.class, ReducedTotal::new, ReducedTotal::sum));
+        joined
+            .filter(event -> event.key().equals(joinedKey))
+            .union(records.filter(event -> !event.key().equals(joinedKey)));
+    writeLines(
+        "split-sink",
+        sumTimes(
+            "split", keyEvents(union), ReducedTotal.class, ReducedTotal::new, ReducedTotal::sum));
   }
 
   private static void addSum(Parameters parameters, KeyedStream<String, Event> events) {
@@ -103,35 +119,64 @@ final class BranchingJob implements Job {
     boolean reduced = Change.REMOVE_COMPONENT.isSelected(parameters);
     DataStream<String> sums;
     if (Change.ADD_COMPONENT.isSelected(parameters)) {
-      sums = reduced
-          ? sumTimes(id, events, ReplacedTotal.class, sum -> new ReplacedTotal(sum, sum), ReplacedTotal::copy)
-          : sumTimes(id, events, ExtendedTotal.class, sum -> new ExtendedTotal(sum, 0, sum), ExtendedTotal::copy);
+      sums =
+          reduced
+              ? sumTimes(
+                  id,
+                  events,
+                  ReplacedTotal.class,
+                  sum -> new ReplacedTotal(sum, sum),
+                  ReplacedTotal::copy)
+              : sumTimes(
+                  id,
+                  events,
+                  ExtendedTotal.class,
+                  sum -> new ExtendedTotal(sum, 0, sum),
+                  ExtendedTotal::copy);
     } else {
-      sums = reduced
-          ? sumTimes(id, events, ReducedTotal.class, ReducedTotal::new, ReducedTotal::sum)
-          : sumTimes(id, events, Total.class, sum -> new Total(sum, 0), Total::sum);
+      sums =
+          reduced
+              ? sumTimes(id, events, ReducedTotal.class, ReducedTotal::new, ReducedTotal::sum)
+              : sumTimes(id, events, Total.class, sum -> new Total(sum, 0), Total::sum);
     }
     writeLines("sum-sink", sums);
   }
 
   private static <A> DataStream<String> sumTimes(
-      String id, KeyedStream<String, Event> events, Class<A> type, LongFunction<A> createTotal, ToLongFunction<A> getSum) {
+      String id,
+      KeyedStream<String, Event> events,
+      Class<A> type,
+      LongFunction<A> createTotal,
+      ToLongFunction<A> getSum) {
     return events
         .window(Windows.tumbling(WINDOW))
-        .aggregate(type,
+        .aggregate(
+            type,
             (event, _) -> createTotal.apply(event.time()),
-            (first, second) -> createTotal.apply(getSum.applyAsLong(first) + getSum.applyAsLong(second)))
-        .process(id, String.class,
-            (window, total, context) -> context.emit(context.getKey() + " " + window + " " + getSum.applyAsLong(total)));
+            (first, second) ->
+                createTotal.apply(getSum.applyAsLong(first) + getSum.applyAsLong(second)))
+        .process(
+            id,
+            String.class,
+            (window, total, context) ->
+                context.emit(context.getKey() + " " + window + " " + getSum.applyAsLong(total)));
   }
 
   private static void addCount(String id, DataStream<Event> events, String sinkId) {
-    writeLines(sinkId, keyEvents(events).aggregate(id, Aggregation.count(), String.class, (key, count) -> key + " " + count));
+    writeLines(
+        sinkId,
+        keyEvents(events)
+            .aggregate(id, Aggregation.count(), String.class, (key, count) -> key + " " + count));
   }
 
+  /** Declares the input rules of 0.1.0, which the fixtures' jobs did not name. */
   private static DataStream<Event> readEvents(Graph graph, String id, long latenessMillis) {
-    return graph.readFrom(id, new InputLog(1).createSource(Event.class),
-        EventTime.withinLogTime(Event::time, Duration.ofMillis(latenessMillis), Duration.ZERO));
+    return graph.readFrom(
+        id,
+        new InputLog(1).createSource(Event.class),
+        EventTime.withinLogTime(Event::time, Duration.ofMillis(latenessMillis), Duration.ZERO)
+            .withoutJumpConfirmation()
+            .withTombstonesAsHeartbeats());
   }
 
   private static KeyedStream<String, Event> keyEvents(DataStream<Event> events) {

@@ -73,13 +73,14 @@ final class RandomRestoreTest {
     ObjectStore store = readFixture(release);
     assertThatIllegalArgumentException()
         .isThrownBy(() -> restoreJob(store, Map.of(), false))
-        .withMessageContaining("--previous-jar");
+        .withMessageContaining(release.equals("0.3.0") ? "join:code" : "--previous-jar");
 
     checkOutput(restoreJob(store, Map.of(), true), Set.of(), listSinkIds(Set.of()), release);
   }
 
   /** The checks of the plan precede those of the waiting records, so two refusals can occur. */
-  private static Map<String, String> findOverrides(String release, Set<Change> changes) throws IOException {
+  private static Map<String, String> findOverrides(String release, Set<Change> changes)
+      throws IOException {
     var overrides = new TreeMap<String, String>();
     for (int refusalCount = 0; ; refusalCount++) {
       Map<String, String> parameters = createParameters(changes);
@@ -89,14 +90,24 @@ final class RandomRestoreTest {
         return overrides;
       } catch (IllegalArgumentException refusal) {
         assertThat(refusalCount).as(refusal.getMessage()).isLessThan(2);
-        OPTION.matcher(refusal.getMessage()).results()
-            .forEach(option -> overrides.merge("weir." + option.group(1), option.group(2), (given, added) -> given + "," + added));
+        OPTION
+            .matcher(refusal.getMessage())
+            .results()
+            .forEach(
+                option ->
+                    overrides.merge(
+                        "weir." + option.group(1),
+                        option.group(2),
+                        (given, added) -> given + "," + added));
       }
     }
   }
 
-  /** Compares the output before and after the savepoint with that of a run that is never stopped. */
-  private static void checkOutput(JobTestDriver restored, Set<Change> changes, Set<String> sinkIds, String description) {
+  /**
+   * Compares the output before and after the savepoint with that of a run that is never stopped.
+   */
+  private static void checkOutput(
+      JobTestDriver restored, Set<Change> changes, Set<String> sinkIds, String description) {
     try (restored;
         var saved = new JobTestDriver(new BranchingJob(), Map.of());
         var uninterrupted = new JobTestDriver(new BranchingJob(), createParameters(changes))) {
@@ -110,20 +121,26 @@ final class RandomRestoreTest {
         if (listSinkIds(Set.of()).contains(id)) {
           lines.addAll(saved.readOutput(id, String.class));
         }
-        assertThat(lines).as("%s of %s", id, description).isNotEmpty()
+        assertThat(lines)
+            .as("%s of %s", id, description)
+            .isNotEmpty()
             .containsExactlyInAnyOrderElementsOf(uninterrupted.readOutput(id, String.class));
       }
     }
   }
 
-  private static JobTestDriver restoreJob(ObjectStore store, Map<String, String> parameters, boolean hasPreviousJob) {
+  private static JobTestDriver restoreJob(
+      ObjectStore store, Map<String, String> parameters, boolean hasPreviousJob) {
     var job = new BranchingJob();
-    return new JobTestDriver(job, parameters, Map.of(), store, hasPreviousJob ? job : null, Map.of());
+    return new JobTestDriver(
+        job, parameters, Map.of(), store, hasPreviousJob ? job : null, Map.of());
   }
 
   private static Set<Change> drawChanges(SplittableRandom random, int count) {
     Set<Change> changes = EnumSet.noneOf(Change.class);
-    random.ints(count, 0, Change.values().length).forEach(index -> changes.add(Change.values()[index]));
+    random
+        .ints(count, 0, Change.values().length)
+        .forEach(index -> changes.add(Change.values()[index]));
     return changes;
   }
 
@@ -134,7 +151,9 @@ final class RandomRestoreTest {
   }
 
   private static Set<String> listSinkIds(Set<Change> changes) {
-    var ids = new HashSet<>(List.of("sum-sink", "count-sink", "joined-sink", "direct-sink", "split-sink"));
+    var ids =
+        new HashSet<>(
+            List.of("sum-sink", "count-sink", "joined-sink", "direct-sink", "split-sink"));
     if (!changes.contains(Change.REMOVE_AUDIT)) {
       ids.add(Change.REMOVE_AUDIT.sinkId);
     }
@@ -145,7 +164,8 @@ final class RandomRestoreTest {
   }
 
   private static ObjectStore readFixture(String release) throws IOException {
-    return StoredFormatTest.readFixture(Path.of("src/test/resources/branching-" + release + ".zip"));
+    return StoredFormatTest.readFixture(
+        Path.of("src/test/resources/branching-" + release + ".zip"));
   }
 
   private static Map<String, String> readObjects(ObjectStore store) throws IOException {

@@ -12,3 +12,5 @@
 
 **Cost, still open.** A backup from before the job's submission counts as another cluster's store: the job's diverted records are only in the store that it has replaced.
 No error reports them: `reportsADiversionThatABackupFromBeforeTheSubmissionLacks` is an expected failure.
+
+**Closed** by [log matching](sink-log-matching.md): every store needs the diversion's marker, and the refusal names the objects to copy.

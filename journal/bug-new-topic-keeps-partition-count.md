@@ -14,3 +14,5 @@
 
 **Open.** A savepoint of 0.1.0 names no destination, and a topic of the same name on another server counts as the same one, so these keep their count. `RestoreDestinationTest` has an expected failure for each.
 The current count is no safe default: the former may be the original topic, and the latter a replica of it, whose keys would then change their partition. `weir.repartition-sinks=true` selects it at the restore.
+
+**Closed** by [log matching](sink-log-matching.md): a new destination needs `--reset-sink`, and the reset of absent progress takes the current partition count.

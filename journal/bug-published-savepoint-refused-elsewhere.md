@@ -8,3 +8,5 @@
 - **Test.** `SinkProgressSimulationTest.restoresASavepointWhoseOutputAnotherClusterHasPublished`.
 - **Still open** for a custom sink that stores no metadata, whose sequence cannot tell these chunks from those of another history. `restoresASavepointWhoseOutputAnotherClusterHasPublishedWithoutAClaim` is expected to fail.
 - **Cost.** With a publication limit, that attempt reads the unpublished chunks once more for each claim.
+
+**Closed** by [log matching](sink-log-matching.md): every sink stores the chunks' ids, which the savepoint has too.

@@ -6,3 +6,5 @@
 - **Attempt.** It recorded `CheckedChunks` then too. Its test was not run to the end, so it was not kept. It would not cover an unkeyed shard without unpublished chunks, for which the repair's progress counts as a continuation.
 - **Open.** A complete fix needs progress that marks an attempt as only publishing.
 - **Test.** `SinkProgressSimulationTest.restoresASavepointWhoseOutputWasPublishedAfterAReset` and `restoresASavepointWithAnIdleUnkeyedSinkAfterAResetAndACancellation` are expected failures.
+
+**Closed** by [log matching](sink-log-matching.md): a claim or a reset keeps the chunks' ids, and a later attempt alone is no continuation.

@@ -7,3 +7,5 @@
 - **What no fix can cover.** If the progress is deleted and the second cluster reads an earlier copy of the savepoint, or the first could not write to it, then no object that the second can read differs from those of a first restore. Existing output proves nothing, since a new destination may hold other jobs' rows, and consumers may have removed the first restore's. So any rule that refuses this restore also refuses every first restore to a new destination, which the manual promises; an option that both need would not tell them apart either. `SavepointSafetyTest.refusesASecondRestoreFromAnEarlierCopyOfTheSavepoint` is an expected failure.
 - **Test.** `SavepointSafetyTest.refusesARestoreThatAnotherClusterHasMadeToTheSameDestination`.
 - **Cost.** A restore writes one small object to its savepoint. The refusal also applies if the first job published nothing, or if two Kafka clusters have topics of one name; the message names the object to delete.
+
+**Closed** by [log matching](sink-log-matching.md): absent progress is always refused, so a new destination needs `--reset-sink`. The proof above assumed that it must not.

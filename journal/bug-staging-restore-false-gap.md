@@ -16,3 +16,5 @@
 
 **Cost.** One more field in the shard's checkpoint section. If a job has started in a destination without progress, a backup from before that progress was deleted counts as another destination.
 Its gap is then not reported, which is still open: `reportsTheGapOfABackupFromBeforeTheProgressWasDeleted` is an expected failure.
+
+**Closed** by [log matching](sink-log-matching.md): every mismatch is refused and prints both positions, and `--reset-sink` overrides all of them. Weir no longer guesses which destination it sees.

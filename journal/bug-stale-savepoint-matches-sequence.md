@@ -16,3 +16,5 @@
 
 **Open** if the progress records no reset: for a sink that stores no metadata, or if the store and the destination return to backups of the same time. The progress then equals that of the savepoint's own job. `refusesAStaleSavepointAfterTheStoreAndTheDestinationAreRestored` is an expected failure. The first case follows from the code, and has not been reproduced.
 Counting a reset that leaves the sequence unchanged has not been tried, and would miss a backup of the whole cluster, which needs no reset. A complete fix needs a digest of the published chunks in each publication, which `SinkWriter` cannot store.
+
+**Closed** by [log matching](sink-log-matching.md): an attempt after a restored backup draws a new id for its chunks. Only two histories that both precede release 0.4.0 stay indistinguishable.

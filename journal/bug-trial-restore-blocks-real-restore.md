@@ -12,3 +12,5 @@
 - **Tests.** `SinkProgressSimulationTest.restoresASavepointOnceAfterATrialOnAServerWithAnotherId`, `SavepointSafetyTest.comparesTheServerWithThatOf*` and `DatabaseIdentityTest`.
   `SinkProgressSimulationTest.restoresASavepointAfterATrialOnAnotherServer`, whose servers have no ids, is an expected failure.
 - **Cost.** In a restore, one more connection per sink at planning, and per shard at each check and claim. A Kafka topic that is mirrored to another cluster is protected only by the progress that was mirrored with it.
+
+**Closed** by [log matching](sink-log-matching.md): only the destination's own progress counts, and no restore is recorded elsewhere.

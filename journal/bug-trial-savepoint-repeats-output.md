@@ -20,3 +20,5 @@ The check also precedes the first claim, since an update before the first checkp
 
 - The trial ran on 0.2.0 or earlier, which stored no such list. Only a claimable sink with the original's progress name is then checked.
 - The sink is not claimable, and the original's savepoint names no destination, or the same as the trial's. `refusesTheSavepointOfATrialWhoseOriginalNamesNoDestination` is an expected failure. Refusing this would also refuse every move of such a job to a new destination.
+
+**Closed** by [log matching](sink-log-matching.md): a trial's chunks have other ids than the original's, for every sink. Histories that diverged before release 0.4.0 have no ids, so a savepoint of such a trial is compared by its job, and refused.

@@ -5,6 +5,7 @@ import io.weir.api.Job;
 import io.weir.api.Parameters;
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
@@ -53,12 +54,13 @@ public final class FaultyJob implements Job {
     }
 
     @Override
-    public SinkWriter openWriter(ConnectorContext context, int shard) throws IOException {
+    public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim)
+        throws IOException {
       checkClassLoader();
       if (fault.equals("sink")) {
         Runtime.getRuntime().halt(2);
       }
-      return sink.openWriter(context, shard);
+      return sink.claimShard(context, shard, claim);
     }
   }
 

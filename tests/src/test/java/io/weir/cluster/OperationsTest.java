@@ -71,12 +71,12 @@ final class OperationsTest {
 
     String restore = submission + " --param poison=accept " + evolvedJar + " --savepoint ";
     assertRefusal(restore + directory + " --name counter", "holds no savepoint");
-    assertRefusal(restore + movedSavepoint + " --name counter", "--allow-repeated-output");
+    assertRefusal(restore + movedSavepoint + " --name counter", "--reset-sink");
     runWeir(restore + finalSavepoint + " --name counter --parallelism 3");
     runWeir(
         restore
             + movedSavepoint
-            + " --name copy --allow-dropped-state=count:components  --allow-repeated-output --param output-topic=repeated-counts");
+            + " --name copy --allow-dropped-state=count:components --reset-sink output --param output-topic=repeated-counts");
     load.close();
     assertThat(load.verifyOutput("counts").values()).containsOnly(1L);
     assertThat(load.verifyOutput("repeated-counts").values())

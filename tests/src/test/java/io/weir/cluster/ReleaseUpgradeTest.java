@@ -76,7 +76,7 @@ final class ReleaseUpgradeTest {
         cluster.runWeir("job resume stopped").requireSuccess();
       }
       String previousCode =
-          " --previous-jar %s --previous-param destination=saved --previous-param costs-directory=%s/costs"
+          " --allow-partial-results=join:code --previous-jar %s --previous-param destination=saved --previous-param costs-directory=%s/costs"
               .formatted(
                   release.endsWith(ReleaseFixtureWriter.REGIONS_SUFFIX)
                       ? regionalJar
@@ -130,7 +130,8 @@ final class ReleaseUpgradeTest {
                               : "")
                   + previousCode);
       assertThat(secondRestore.exitCode()).isNotZero();
-      assertThat(secondRestore.toString()).contains("would repeat output");
+      assertThat(secondRestore.toString())
+          .contains("has output that the checkpoint lacks", "--reset-sink");
       workload.verifyOutput("saved", VERIFIED_END_TIME);
     }
     assertPrivateFiles(directory.resolve("cluster/store"));
@@ -179,7 +180,7 @@ final class ReleaseUpgradeTest {
     for (String name : ReleaseWorkload.JOB_NAMES) {
       cluster
           .runWeir(
-              "job update %s %s --param costs-directory=%s/costs/%1$s"
+              "job update %s %s --allow-partial-results=join:code --param costs-directory=%s/costs/%1$s"
                   .formatted(name, arguments, directory))
           .requireSuccess();
     }

@@ -5,6 +5,7 @@ import io.weir.api.Job;
 import io.weir.api.Parameters;
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
@@ -48,11 +49,12 @@ public final class SinkOutageJob implements Job {
     }
 
     @Override
-    public SinkWriter openWriter(ConnectorContext context, int shard) throws IOException {
+    public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim)
+        throws IOException {
       if (Files.notExists(marker)) {
         throw new IOException("file=" + marker + " does not exist");
       }
-      return sink.openWriter(context, shard);
+      return sink.claimShard(context, shard, claim);
     }
   }
 

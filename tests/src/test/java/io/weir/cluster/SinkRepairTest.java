@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.connector.postgres.PostgresSink;
 import io.weir.http.Polling;
+import io.weir.testing.connector.SinkWriters;
 import io.weir.testing.server.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,8 +40,8 @@ final class SinkRepairTest {
       waitForBatches(1);
 
       var laterJob = new ConnectorContext("totals", "later", Long.MAX_VALUE, 1, "history", 0);
-      PostgresSink.ofAppend(postgres.getUrl(), "history", Amount.class)
-          .openWriter(laterJob, 0)
+      SinkWriters.openWriter(
+              PostgresSink.ofAppend(postgres.getUrl(), "history", Amount.class), laterJob, 0)
           .close();
       appendRows(1);
       runNamedRepair("take-over-sink");

@@ -8,6 +8,7 @@ import io.weir.api.Job;
 import io.weir.api.Windows;
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
@@ -66,7 +67,7 @@ final class ShardCountTest {
     }
 
     @Override
-    public SinkWriter openWriter(ConnectorContext context, int shard) {
+    public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim) {
       throw new UnsupportedOperationException();
     }
   }

@@ -8,6 +8,7 @@ import io.weir.api.Job;
 import io.weir.api.KeyedStream;
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
@@ -56,7 +57,7 @@ final class SinkKeyUpdateTest {
     }
 
     @Override
-    public SinkWriter openWriter(ConnectorContext context, int shard) {
+    public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim) {
       throw new UnsupportedOperationException();
     }
   }

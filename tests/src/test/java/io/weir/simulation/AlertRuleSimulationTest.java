@@ -11,8 +11,10 @@ import io.weir.api.Windows;
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.RecordRefusedException;
+import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
+import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceOutput;
@@ -32,6 +34,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,7 +42,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -74,6 +76,7 @@ final class AlertRuleSimulationTest {
   private JobStatus status;
   private String sourceError = "";
   private MemoryStore.FaultInjector publicationFault = () -> {};
+  private final Map<String, SinkProgress> progressBySinkId = new HashMap<>();
   private long publishedSequence;
   private boolean usesWindows = true;
   private Supplier<CheckedJob> jobFactory = WindowJob::new;
@@ -128,7 +131,7 @@ final class AlertRuleSimulationTest {
       }
       results.writeTo("output", new DiscardingSink());
       if (route == JoinRoute.DECLARED_REGION) {
-        input.filter(_ -> false).writeTo("other", new DiscardingSink(() -> 0));
+        input.filter(_ -> false).writeTo("other", new DiscardingSink());
         var _ = graph.addRegion("joined", "output");
       }
     }
@@ -243,16 +246,6 @@ final class AlertRuleSimulationTest {
   }
 
   private final class DiscardingSink implements Sink<Long> {
-    private final LongSupplier sequenceSupplier;
-
-    DiscardingSink() {
-      this(() -> publishedSequence);
-    }
-
-    DiscardingSink(LongSupplier sequenceSupplier) {
-      this.sequenceSupplier = sequenceSupplier;
-    }
-
     @Override
     public boolean isKeyed() {
       return hasKeyedSink;
@@ -282,8 +275,14 @@ final class AlertRuleSimulationTest {
     }
 
     @Override
-    public SinkWriter openWriter(ConnectorContext context, int shard) {
-      long openedSequence = sequenceSupplier.getAsLong();
+    public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim)
+        throws IOException {
+      long openedSequence =
+          claim.resolveSequence(progressBySinkId.get(context.operatorId()), _ -> null);
+      var claimed =
+          new SinkProgress(
+              context.jobSequence(), context.attempt(), openedSequence, claim.createMetadata());
+      progressBySinkId.put(context.operatorId(), claimed);
       return new SinkWriter() {
         @Override
         public long getPublishedSequence() {
@@ -294,6 +293,7 @@ final class AlertRuleSimulationTest {
         public void publishChunks(List<byte[]> chunks, long lastSequence) throws IOException {
           publicationFault.injectFault();
           publishedSequence = lastSequence;
+          progressBySinkId.put(context.operatorId(), claimed.withSequence(lastSequence));
           publishedByteCount += chunks.stream().mapToLong(chunk -> chunk.length).sum();
         }
 

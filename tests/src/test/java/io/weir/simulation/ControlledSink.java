@@ -1,17 +1,16 @@
 package io.weir.simulation;
 
 import io.weir.api.connector.ChunkBuilder;
-import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.ShardClaim;
+import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
 import java.io.IOException;
 import java.util.List;
 
 /** A sink that answers the planner as the fields of the scenario say. */
-record ControlledSink<T>(ClaimableSink<T> sink, UpdateScenario scenario)
-    implements ClaimableSink<T> {
+record ControlledSink<T>(Sink<T> sink, UpdateScenario scenario) implements Sink<T> {
   @Override
   public int getShardCount() {
     return sink.getShardCount();

@@ -6,9 +6,9 @@ import io.weir.api.DataStream;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
 import io.weir.api.connector.ChunkBuilder;
-import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.ShardClaim;
+import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
@@ -16,10 +16,10 @@ import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,14 +35,13 @@ final class PublicationConfirmationTest {
   private static final String UNAVAILABLE_SINK_PARAMETER = "unavailable-sink";
 
   /** Makes a shard's publications visible only at a confirmation, as after a skipped marker. */
-  private static class DeferringSink implements ClaimableSink<String> {
+  private static class DeferringSink implements Sink<String> {
     final Set<Integer> unconfirmedShards = new HashSet<>();
     int publicationCount;
 
     /** The claims that found a publication which the runtime considers unconfirmed. */
     int unconfirmedClaimCount;
 
-    private final Map<Integer, SinkProgress> progressByShard = new HashMap<>();
     boolean confirmationFails;
     private final SimulatedSink delegate;
 
@@ -73,7 +72,7 @@ final class PublicationConfirmationTest {
     @Override
     public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim)
         throws IOException {
-      SinkProgress progress = progressByShard.get(shard);
+      SinkProgress progress = delegate.findProgress(context, shard);
       if (progress != null && claim.isPublicationUnconfirmed(progress)) {
         unconfirmedClaimCount++;
       }
@@ -88,8 +87,6 @@ final class PublicationConfirmationTest {
         public void publishChunks(List<byte[]> chunks, long lastSequence) throws IOException {
           writer.publishChunks(chunks, lastSequence);
           publicationCount++;
-          progressByShard.put(
-              shard, new SinkProgress(context.jobSequence(), context.attempt(), lastSequence));
           unconfirmedShards.add(shard);
         }
 
@@ -139,8 +136,9 @@ final class PublicationConfirmationTest {
               @Override
               public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim)
                   throws IOException {
-                // The check of a restore passes, since it withdraws the claim in this call.
+                // The check of a restore withdraws the claim in these calls.
                 var _ = claim.resolveSequence(null, _ -> null);
+                var _ = claim.createMetadata();
                 throw new IOException("injected outage");
               }
             });
@@ -213,7 +211,16 @@ final class PublicationConfirmationTest {
       job.source.clearAcknowledgments();
       job.commits.restartAfter(stopped.base().checkpointId());
       callLeader(
-          leader -> leader.restoreJob(createSpec(stopped.job().parameters()), savepoint, null));
+          leader ->
+              leader.restoreJob(
+                  createSpec(
+                      Map.of(
+                          UNAVAILABLE_SINK_PARAMETER,
+                          "true",
+                          RuntimeParameters.RESET_SINKS,
+                          "unavailable")),
+                  savepoint,
+                  null));
     }
 
     assertNoUnconfirmedClaim();

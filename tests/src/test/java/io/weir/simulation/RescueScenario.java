@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.api.DataStream;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
-import io.weir.api.connector.DestinationIdentity;
 import io.weir.api.state.ValueSpec;
 import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.leader.Leader;
@@ -77,12 +76,6 @@ final class RescueScenario {
     job.healthySink.destination = destination;
     job.unreliableSink.destination = destination;
     job.progressResets.forEach(Runnable::run);
-  }
-
-  void setServerId(String serverId) {
-    var job = (TwoSinkJob) cluster.job;
-    job.healthySink.identity = new DestinationIdentity(serverId, List.of());
-    job.unreliableSink.identity = job.healthySink.identity;
   }
 
   /** Returns once the job has failed twice. */

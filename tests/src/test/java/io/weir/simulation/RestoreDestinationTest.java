@@ -1,25 +1,17 @@
 package io.weir.simulation;
 
-import static io.weir.protocol.job.RuntimeParameters.ALLOW_REPEATED_OUTPUT;
 import static io.weir.protocol.job.RuntimeParameters.REPARTITION_SINKS;
+import static io.weir.protocol.job.RuntimeParameters.RESET_SINKS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
-import io.weir.api.connector.ChunkBuilder;
-import io.weir.api.connector.ConnectorContext;
-import io.weir.api.connector.DestinationIdentity;
-import io.weir.api.connector.Sink;
-import io.weir.api.connector.SinkEncoder;
-import io.weir.api.connector.SinkWriter;
-import io.weir.api.store.ObjectInfo;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Savepoint;
 import io.weir.store.MemoryStore;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -35,47 +27,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Restores savepoints that lack information about their sink's destination. */
+/** Restores savepoints to other destinations, and back to their own. */
 final class RestoreDestinationTest {
   private static final String NO_OUTPUT_PARAMETER = "no-output";
-  private static final String FAILING_PARAMETER = "failing";
-  private static final String START_ERROR = "injected failure at the start";
+  private static final String START_ERROR = "injected failure";
   private static final String REFUSED_LINE = "0/400";
-
-  private record NonClaimableSink(Sink<String> delegate, boolean failing) implements Sink<String> {
-    @Override
-    public int getShardCount() {
-      return delegate.getShardCount();
-    }
-
-    @Override
-    public String getDestination() {
-      return delegate.getDestination();
-    }
-
-    @Override
-    public int fetchPartitionCount() throws IOException {
-      return delegate.fetchPartitionCount();
-    }
-
-    @Override
-    public SinkEncoder<String> createEncoder() {
-      if (failing) {
-        throw new IllegalStateException(START_ERROR);
-      }
-      return delegate.createEncoder();
-    }
-
-    @Override
-    public ChunkBuilder createChunkBuilder(int partitionCount) {
-      return delegate.createChunkBuilder(partitionCount);
-    }
-
-    @Override
-    public SinkWriter openWriter(ConnectorContext context, int shard) throws IOException {
-      return delegate.openWriter(context, shard);
-    }
-  }
 
   private final class CopyJob extends CheckedJob {
     private final SimulatedSource<String> source;
@@ -98,12 +54,8 @@ final class RestoreDestinationTest {
 
     @Override
     public void buildGraph(Graph graph, Parameters parameters) {
-      boolean failing = parameters.asMap().containsKey(FAILING_PARAMETER);
       boolean hasOutput = !parameters.asMap().containsKey(NO_OUTPUT_PARAMETER);
-      graph
-          .readFrom("source0", source)
-          .filter(_ -> hasOutput)
-          .writeTo("sink", claimable ? sink : new NonClaimableSink(sink, failing));
+      graph.readFrom("source0", source).filter(_ -> hasOutput).writeTo("sink", sink);
     }
   }
 
@@ -111,15 +63,14 @@ final class RestoreDestinationTest {
   private final EventQueue queue = new EventQueue(0);
   private SimulatedCluster cluster;
   private CopyJob job;
-  private boolean claimable = true;
   private String originalDestination = "log=output";
   private long savepointCheckpointId;
   private Runnable deleteProgress;
+  private Runnable selectStaging;
 
   @Test
-  @ExpectedFailure("new-topic-keeps-partition-count")
   void usesThePartitionCountOfAnotherServer() {
-    restoreToAnotherServer(ALLOW_REPEATED_OUTPUT);
+    restoreToAnotherServer(RESET_SINKS);
 
     assertThat(getPartitionCount()).isEqualTo(8);
   }
@@ -128,7 +79,6 @@ final class RestoreDestinationTest {
   @CsvSource({"log=output, 3", "log=moved, 8"})
   void keepsTheRestoredPartitionCountInAnUpdateBeforeTheFirstCheckpoint(
       String destination, int expectedCount) {
-    claimable = false;
     cluster = new SimulatedCluster(queue, directory, CopyJob::new);
     job = (CopyJob) cluster.job;
     job.sink.destination = "log=output";
@@ -141,8 +91,10 @@ final class RestoreDestinationTest {
     job.sink.destination = destination;
     job.sink.partitionCount = 8;
     cluster.expectedErrors.add(START_ERROR);
-    restoreJob("job", savepoint, FAILING_PARAMETER).join();
+    job.sink.encoderFails = true;
+    restoreJob("job", savepoint).join();
     waitUntil(() -> hasError(START_ERROR));
+    job.sink.encoderFails = false;
 
     callLeader(
             leader ->
@@ -156,14 +108,25 @@ final class RestoreDestinationTest {
   }
 
   @Test
+  void keepsThePartitionCountInAResetOfExistingProgress() {
+    startJob();
+    MemoryStore savepoint = stopWithSavepoint("job");
+    cancelJob("job");
+    job.sink.partitionCount = 8;
+
+    restoreJob("job", savepoint, RESET_SINKS).join();
+
+    assertThat(getPartitionCount()).isEqualTo(1);
+  }
+
+  @Test
   void usesThePartitionCountOfAnotherServerWithRepartitioning() {
-    restoreToAnotherServer(ALLOW_REPEATED_OUTPUT, REPARTITION_SINKS);
+    restoreToAnotherServer(RESET_SINKS, REPARTITION_SINKS);
 
     assertThat(getPartitionCount()).isEqualTo(8);
   }
 
   @Test
-  @ExpectedFailure("new-topic-keeps-partition-count")
   void usesThePartitionCountOfAnotherTopicForFormatVersion1() throws IOException {
     startJob();
     MemoryStore store = stopWithSavepoint("job");
@@ -178,39 +141,28 @@ final class RestoreDestinationTest {
             saved.plan().withOperators(List.of()),
             saved.workerIndexes())
         .writeTo(store);
+    deleteProgress.run();
     job.sink.destination = "log=moved";
     job.sink.partitionCount = 8;
 
-    restoreJob("job", store, ALLOW_REPEATED_OUTPUT).join();
+    restoreJob("job", store, RESET_SINKS).join();
 
     assertThat(getPartitionCount()).isEqualTo(8);
   }
 
   @Test
   void refusesTheSavepointOfARenamedTrial() {
-    assertRefused(runTrial(NO_OUTPUT_PARAMETER));
+    assertRefused(runTrial());
   }
 
   @Test
-  void refusesTheSavepointOfATrialWithASinkThatIsNotClaimable() {
-    claimable = false;
-    assertRefused(runTrial(NO_OUTPUT_PARAMETER));
-  }
-
-  @Test
-  void refusesTheSavepointOfATrialThatAllowedRepeatedOutput() {
-    assertRefused(runTrial(NO_OUTPUT_PARAMETER, ALLOW_REPEATED_OUTPUT));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true", "false"})
-  void acceptsTheSavepointOfATrialInAThirdDestination(boolean claimableSink) {
-    claimable = claimableSink;
-    MemoryStore savepoint = runTrial(NO_OUTPUT_PARAMETER, ALLOW_REPEATED_OUTPUT);
+  void acceptsTheSavepointOfATrialInAThirdDestinationOnlyWithAReset() {
+    MemoryStore savepoint = runTrial();
     deleteProgress.run();
     job.sink.destination = "log=third";
 
-    restoreJob("job", savepoint, NO_OUTPUT_PARAMETER).join();
+    assertRefused(savepoint);
+    restoreJob("job", savepoint, NO_OUTPUT_PARAMETER, RESET_SINKS).join();
 
     waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.FINISHED);
     assertThat(cluster.getLastRecord().errors()).isEmpty();
@@ -218,16 +170,14 @@ final class RestoreDestinationTest {
 
   /** With {@code outage}, the job commits a checkpoint and restarts before it reaches the sink. */
   @ParameterizedTest
-  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
-  void stopsATrialThatAnUpdateDirectsToTheOriginalDestination(
-      boolean claimableSink, boolean outage) {
-    claimable = claimableSink;
-    MemoryStore savepoint = runTrial(NO_OUTPUT_PARAMETER);
+  @CsvSource({"false", "true"})
+  void stopsATrialThatAnUpdateDirectsToTheOriginalDestination(boolean outage) {
+    MemoryStore savepoint = runTrial();
     Runnable restoreProgress = job.sink.createBackup();
-    deleteProgress.run();
-    job.sink.destination = "log=third";
+    selectStaging.run();
+    job.sink.destination = "log=staging";
     job.sink.encoderFails = true;
-    String error = "which the savepoint does not continue";
+    String error = "has output that the checkpoint lacks";
     cluster.expectedErrors.addAll(List.of("injected failure", error));
     restoreJob("job", savepoint, NO_OUTPUT_PARAMETER).join();
     waitUntil(() -> hasError("injected failure"));
@@ -249,29 +199,17 @@ final class RestoreDestinationTest {
   }
 
   @Test
-  @ExpectedFailure("trial-savepoint-repeats-output")
   void refusesTheSavepointOfATrialWhoseOriginalNamesNoDestination() {
-    claimable = false;
     originalDestination = "";
-    MemoryStore savepoint = runTrial(NO_OUTPUT_PARAMETER, ALLOW_REPEATED_OUTPUT);
+    MemoryStore savepoint = runTrial();
     job.sink.destination = "log=output";
 
     assertRefused(savepoint);
   }
 
   @Test
-  void findsDisplacedProgressInTheSameCluster() {
+  void continuesInheritedChunksInASecondSavepoint() {
     assertContinued(createSavepointWithInheritedChunks());
-  }
-
-  /** Another cluster's store has no object under {@code restores/}. */
-  @Test
-  void findsDisplacedProgressInAnotherCluster() throws IOException {
-    MemoryStore savepoint = createSavepointWithInheritedChunks();
-    cluster.store.deleteObjects(
-        cluster.store.listObjects("restores/", "").stream().map(ObjectInfo::name).toList());
-
-    assertContinued(savepoint);
   }
 
   private void restoreToAnotherServer(String... parameterNames) {
@@ -279,13 +217,12 @@ final class RestoreDestinationTest {
     MemoryStore savepoint = stopWithSavepoint("job");
     cancelJob("job");
     deleteProgress.run();
-    job.sink.identity = new DestinationIdentity("second", List.of());
     job.sink.partitionCount = 8;
     restoreJob("job", savepoint, parameterNames).join();
   }
 
   /** Returns the savepoint of a trial, and selects the destination where the original continued. */
-  private MemoryStore runTrial(String... parameterNames) {
+  private MemoryStore runTrial() {
     startJob();
     MemoryStore original = stopWithSavepoint("job");
     callLeader(leader -> leader.updateJob("job", spec -> spec)).join();
@@ -295,10 +232,11 @@ final class RestoreDestinationTest {
     String destination = job.sink.destination;
     deleteProgress.run();
     job.sink.destination = "log=staging";
-    restoreJob("trial", original, parameterNames).join();
+    restoreJob("trial", original, NO_OUTPUT_PARAMETER, RESET_SINKS).join();
     runFor(2000);
     MemoryStore trial = stopWithSavepoint("trial");
     cancelJob("trial");
+    selectStaging = job.sink.createBackup();
     restoreProgress.run();
     job.sink.destination = destination;
     return trial;
@@ -306,7 +244,6 @@ final class RestoreDestinationTest {
 
   /** The savepoint's job has opened the sink, but has published none of its inherited chunks. */
   private MemoryStore createSavepointWithInheritedChunks() {
-    claimable = false;
     startJob();
     cluster.expectedErrors.add("divert-record");
     job.sink.refusedLine = REFUSED_LINE;
@@ -324,7 +261,7 @@ final class RestoreDestinationTest {
   private void assertRefused(MemoryStore savepoint) {
     CompletableFuture<?> result = restoreJob("job", savepoint);
     assertThat(result).isCompletedExceptionally();
-    assertThat(result.exceptionNow()).hasMessageContaining("--allow-repeated-output");
+    assertThat(result.exceptionNow()).hasMessageContaining("--reset-sink sink");
   }
 
   private void assertContinued(MemoryStore savepoint) {
@@ -349,7 +286,6 @@ final class RestoreDestinationTest {
   private void startJob() {
     cluster = new SimulatedCluster(queue, directory, CopyJob::new);
     job = (CopyJob) cluster.job;
-    job.sink.identity = new DestinationIdentity("first", List.of());
     job.sink.destination = originalDestination;
     deleteProgress = job.sink.createBackup();
     runFor(600);
@@ -371,7 +307,10 @@ final class RestoreDestinationTest {
     runFor(500);
   }
 
-  /** Sets each of {@code parameterNames} to true, and returns the finished request. */
+  /**
+   * Sets each of {@code parameterNames} to true or to the sink's id, and returns the finished
+   * request.
+   */
   private CompletableFuture<?> restoreJob(
       String name, MemoryStore savepoint, String... parameterNames) {
     job.source.clearAcknowledgments();
@@ -386,7 +325,6 @@ final class RestoreDestinationTest {
     return result;
   }
 
-  /** A timeout is no assertion error, so it does not count as the expected failure. */
   private void waitUntil(BooleanSupplier condition) {
     if (!queue.runUntil(120_000, condition)) {
       throw new IllegalStateException(cluster.describeProgress());
@@ -399,7 +337,9 @@ final class RestoreDestinationTest {
 
   private static JobSpec createSpec(String name, String... parameterNames) {
     Map<String, String> parameters =
-        Stream.of(parameterNames).collect(Collectors.toMap(key -> key, _ -> "true"));
+        Stream.of(parameterNames)
+            .collect(
+                Collectors.toMap(key -> key, key -> key.equals(RESET_SINKS) ? "sink" : "true"));
     return new JobSpec("", 0, name, "", parameters, List.of(), 2);
   }
 }

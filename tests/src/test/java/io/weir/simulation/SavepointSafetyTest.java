@@ -7,14 +7,12 @@ import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.state.JobRecord;
-import io.weir.coordinator.state.ReplicatedLog;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.SavepointClaim;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.store.MemoryStore;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -24,7 +22,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,131 +53,20 @@ final class SavepointSafetyTest {
     assertThat(location.listObjects("", "")).isEqualTo(objects);
   }
 
+  /** The second cluster's destination stands for one whose progress was deleted. */
   @Test
-  void refusesARestoreThatAnotherClusterHasMadeToTheSameDestination() {
-    var first = new RescueScenario(1, directory.resolve("first"));
-    var location = new MemoryStore(() -> {});
-    first.callLeader(leader -> leader.stopJob("job"));
-    first.callLeader(leader -> leader.createSavepoint("job", location));
-    first.callLeader(leader -> leader.cancelJob("job", false));
-    JobSpec spec = RescueScenario.createSpec(3);
-    String jobId = first.callLeader(leader -> leader.restoreJob(spec, location, null)).jobId();
-
-    var second = new RescueScenario(2, directory.resolve("second"));
-    second.callLeader(leader -> leader.cancelJob("job", false));
-    assertThatThrownBy(() -> second.callLeader(leader -> leader.restoreJob(spec, location, null)))
-        .hasMessageContainingAll("job " + jobId + " of another cluster", "--allow-repeated-output");
-    second.cluster.acceptsLostCommits = true;
-    JobSpec repeating =
-        spec.withParameters(Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true"));
-    assertThat(second.callLeader(leader -> leader.restoreJob(repeating, location, null)).jobId())
-        .isNotEqualTo(jobId);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refusesARestoreWhileAnotherHasNotClaimedItsDestinations(boolean concurrent) {
-    var scenario = new RescueScenario(1, directory);
-    ObjectStore location = replaceJobBySavepoint(scenario);
-    // No job commits while the leader cannot list its checkpoints.
-    scenario.cluster.store.listingErrorFilter = prefix -> prefix.contains("/checkpoints/");
-    CompletableFuture<?> first =
-        scenario.cluster.callLeader(
-            leader -> leader.restoreJob(RescueScenario.createSpec(3), location, null));
-    if (!concurrent) {
-      assertThat(scenario.queue.runUntil(60_000, first::isDone)).isTrue();
-    }
-    var renamed = new JobSpec("", 0, "renamed", "", Map.of(), List.of(), 3);
-
-    CompletableFuture<?> second =
-        scenario.cluster.callLeader(leader -> leader.restoreJob(renamed, location, null));
-
-    scenario.waitUntil(() -> first.isDone() && second.isDone());
-    assertThat(Stream.of(first, second).filter(CompletableFuture::isCompletedExceptionally))
-        .singleElement()
-        .satisfies(
-            refused ->
-                assertThat(refused.exceptionNow()).hasMessageContaining("--allow-repeated-output"));
-    scenario.cluster.store.listingErrorFilter = _ -> false;
-    scenario.finishJob();
-  }
-
-  @Test
-  void comparesTheServerWithThatOfAnotherClustersRestore() {
+  void refusesARestoreWithoutItsProgressInAnotherCluster() throws IOException {
     var first = new RescueScenario(1, directory.resolve("first"));
     ObjectStore location = replaceJobBySavepoint(first);
+    List<ObjectInfo> objects = location.listObjects("", "");
     JobSpec spec = RescueScenario.createSpec(3);
-    first.setDestination("log=moved");
-    first.setServerId("staging");
     first.callLeader(leader -> leader.restoreJob(spec, location, null));
+    assertThat(location.listObjects("", "")).as("objects after a restore").isEqualTo(objects);
     var second = new RescueScenario(2, directory.resolve("second"));
     second.callLeader(leader -> leader.cancelJob("job", false));
-    second.cluster.acceptsLostCommits = true;
-    second.setDestination("log=moved");
-
-    second.setServerId("staging");
-    assertThatThrownBy(() -> second.callLeader(leader -> leader.restoreJob(spec, location, null)))
-        .hasMessageContaining("of another cluster has restored the savepoint to log=moved,");
-    second.setServerId("production");
-    String jobId = second.callLeader(leader -> leader.restoreJob(spec, location, null)).jobId();
-    assertThat(second.getView().record().getJobId()).isEqualTo(jobId);
-  }
-
-  @Test
-  void comparesTheServerWithThatOfAPendingRestore() {
-    var scenario = new RescueScenario(1, directory);
-    ObjectStore location = replaceJobBySavepoint(scenario);
-    // No job commits while the leader cannot list its checkpoints.
-    scenario.cluster.store.listingErrorFilter = prefix -> prefix.contains("/checkpoints/");
-    scenario.setServerId("staging");
-    scenario.callLeader(leader -> leader.restoreJob(RescueScenario.createSpec(3), location, null));
-    var renamed = new JobSpec("", 0, "renamed", "", Map.of(), List.of(), 3);
-
-    assertThatThrownBy(
-            () -> scenario.callLeader(leader -> leader.restoreJob(renamed, location, null)))
-        .hasMessageContaining("cancel that job");
-    scenario.setServerId("production");
-    assertThat(scenario.callLeader(leader -> leader.restoreJob(renamed, location, null)).jobId())
-        .startsWith("renamed-");
-  }
-
-  @Test
-  void refusesARestoreThatAnotherClusterRecordsDuringItsChecks() throws IOException {
-    var first = new RescueScenario(1, directory.resolve("first"));
-    ObjectStore location = replaceJobBySavepoint(first);
-    JobSpec spec = RescueScenario.createSpec(3);
-    var second = new RescueScenario(2, directory.resolve("second"));
-    second.callLeader(leader -> leader.cancelJob("job", false));
-    second.cluster.acceptsLostCommits = true;
-    first.setDestination("log=moved");
-    second.setDestination("log=moved");
-    var started = new AtomicBoolean();
-    second.advanceClock(3000);
-    second.cluster.store.writeListener =
-        name -> {
-          if (name.contains("/checkpoints/") && !started.getAndSet(true)) {
-            first.callLeader(leader -> leader.restoreJob(spec, location, null));
-          }
-        };
 
     assertThatThrownBy(() -> second.callLeader(leader -> leader.restoreJob(spec, location, null)))
-        .hasMessageContaining("of another cluster");
-
-    assertThat(location.listObjects("restores/", "")).hasSize(1);
-  }
-
-  @Test
-  void recordsNoRestoreWhoseJobRecordIsRefused() throws IOException {
-    var scenario = new RescueScenario(1, directory);
-    ObjectStore location = replaceJobBySavepoint(scenario);
-    JobSpec spec =
-        RescueScenario.createSpec(3)
-            .withParameters(Map.of("padding", "x".repeat(ReplicatedLog.MAX_RECORD_BYTES)));
-
-    assertThatThrownBy(() -> scenario.callLeader(leader -> leader.restoreJob(spec, location, null)))
-        .hasMessageContaining("above the limit");
-
-    assertThat(location.listObjects("restores/", "")).isEmpty();
+        .hasMessageContaining("--reset-sink healthy");
   }
 
   @Test
@@ -297,7 +183,6 @@ final class SavepointSafetyTest {
   }
 
   @Test
-  @ExpectedFailure("savepoint-restored-in-second-cluster")
   void refusesASecondRestoreFromAnEarlierCopyOfTheSavepoint() throws IOException {
     var first = new RescueScenario(1, directory.resolve("first"));
     var location = new MemoryStore(() -> {});
@@ -310,7 +195,9 @@ final class SavepointSafetyTest {
     }
     JobSpec spec = RescueScenario.createSpec(3);
     first.setDestination("log=moved");
-    first.callLeader(leader -> leader.restoreJob(spec, location, null));
+    JobSpec reset =
+        spec.withParameters(Map.of(RuntimeParameters.RESET_SINKS, "healthy,unreliable"));
+    first.callLeader(leader -> leader.restoreJob(reset, location, null));
 
     // Its sinks have the first cluster's destinations, without that cluster's progress.
     var second = new RescueScenario(2, directory.resolve("second"));
@@ -318,7 +205,7 @@ final class SavepointSafetyTest {
     second.cluster.acceptsLostCommits = true;
     second.setDestination("log=moved");
     assertThatThrownBy(() -> second.callLeader(leader -> leader.restoreJob(spec, copy, null)))
-        .hasMessageContaining("--allow-repeated-output");
+        .hasMessageContaining("--reset-sink healthy");
   }
 
   private static ObjectStore createLocation(String methodName, MemoryStore.FaultInjector fault) {

@@ -168,8 +168,8 @@ final class ScriptedWorker implements JobHost {
   }
 
   @Override
-  public CompletableFuture<?> checkRestore(Deployment next) {
-    return CompletableFuture.completedFuture(null);
+  public CompletableFuture<JobPlan> checkRestore(Deployment next) {
+    return CompletableFuture.completedFuture(next.plan());
   }
 
   @Override

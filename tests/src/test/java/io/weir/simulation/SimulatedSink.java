@@ -1,12 +1,11 @@
 package io.weir.simulation;
 
 import io.weir.api.connector.ChunkBuilder;
-import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
-import io.weir.api.connector.DestinationIdentity;
 import io.weir.api.connector.RecordDiverter;
 import io.weir.api.connector.RecordRefusedException;
 import io.weir.api.connector.ShardClaim;
+import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
@@ -29,14 +28,9 @@ import java.util.stream.Stream;
  * have an unknown outcome. It takes lines of the form {@code KEY/REST}, and checks P2 and P3 at
  * every publication. A chunk ends with the event count at which it was finished.
  */
-final class SimulatedSink implements ClaimableSink<String> {
+final class SimulatedSink implements Sink<String> {
   private static final class Shard {
     int epoch;
-
-    /**
-     * That of the last writer without a claim, whose first publication can start at any sequence.
-     */
-    int unclaimedEpoch;
 
     final Map<String, SinkProgress> progressByName = new HashMap<>();
 
@@ -65,9 +59,6 @@ final class SimulatedSink implements ClaimableSink<String> {
   /** Makes the destination unavailable after its next publication, whose response is lost. */
   boolean failsAfterPublication;
 
-  /** Lets a writer without a claim start at any sequence, as after `reset-sink`. */
-  boolean acceptsReset;
-
   /** Selects the pipelined writers by the sum of their epoch and shard index. */
   IntPredicate pipelineFilter = index -> index % 2 == 0;
 
@@ -75,7 +66,6 @@ final class SimulatedSink implements ClaimableSink<String> {
   boolean encoderFails;
 
   String destination = "log=output";
-  DestinationIdentity identity = DestinationIdentity.UNKNOWN;
   String hashDescription = "";
   List<String> fields = List.of();
   List<String> missingFields = List.of();
@@ -138,11 +128,6 @@ final class SimulatedSink implements ClaimableSink<String> {
   @Override
   public String getDestination() {
     return destination;
-  }
-
-  @Override
-  public DestinationIdentity fetchDestinationIdentity() {
-    return identity;
   }
 
   @Override
@@ -242,9 +227,7 @@ final class SimulatedSink implements ClaimableSink<String> {
               throw new RecordRefusedException("injected refusal", null);
             }
             SinkProgress progress = shard.progressByName.get(context.jobName());
-            boolean lacksStart =
-                epoch == shard.unclaimedEpoch && (progress.sequence() == 0 || acceptsReset);
-            if (lastSequence - chunks.size() != progress.sequence() && !lacksStart) {
+            if (lastSequence - chunks.size() != progress.sequence()) {
               queue.reportViolation(
                   "P2: sequence=" + lastSequence + " does not continue " + progress);
             }
@@ -280,11 +263,9 @@ final class SimulatedSink implements ClaimableSink<String> {
     return pipelineFilter.test(epoch + shardIndex) ? new SimulatedPipeline(writer) : writer;
   }
 
-  @Override
-  public SinkWriter openWriter(ConnectorContext context, int shardIndex) throws IOException {
-    SinkWriter writer = ClaimableSink.super.openWriter(context, shardIndex);
-    shards.get(shardIndex).unclaimedEpoch = shards.get(shardIndex).epoch;
-    return writer;
+  /** Returns the progress under the job name of {@code context}, or null. */
+  SinkProgress findProgress(ConnectorContext context, int shardIndex) {
+    return shards.get(shardIndex).progressByName.get(context.jobName());
   }
 
   /** Returns an action that restores the present progress. */

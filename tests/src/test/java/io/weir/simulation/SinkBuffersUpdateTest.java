@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
+import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.state.ValueSpec;
 import io.weir.protocol.job.JobPlan;
@@ -291,11 +293,11 @@ final class SinkBuffersUpdateTest {
     int hash = 1;
     String fieldName = "";
     String fieldType = "long";
-    private final long[] sequences = new long[2];
+    private final SinkProgress[] progressByShard = new SinkProgress[2];
 
     @Override
     public int getShardCount() {
-      return sequences.length;
+      return progressByShard.length;
     }
 
     @Override
@@ -345,11 +347,17 @@ final class SinkBuffersUpdateTest {
     }
 
     @Override
-    public SinkWriter openWriter(ConnectorContext context, int shard) {
+    public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim)
+        throws IOException {
+      long sequence = claim.resolveSequence(progressByShard[shard], _ -> null);
+      var claimed =
+          new SinkProgress(
+              context.jobSequence(), context.attempt(), sequence, claim.createMetadata());
+      progressByShard[shard] = claimed;
       return new SinkWriter() {
         @Override
         public long getPublishedSequence() {
-          return sequences[shard];
+          return sequence;
         }
 
         @Override
@@ -360,7 +368,7 @@ final class SinkBuffersUpdateTest {
               publishingShards.add(shard);
             }
           }
-          sequences[shard] = lastSequence;
+          progressByShard[shard] = claimed.withSequence(lastSequence);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.weir.simulation;
 
+import static io.weir.protocol.job.RuntimeParameters.RESET_SINKS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,8 +9,8 @@ import io.weir.api.DataStream;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
 import io.weir.api.connector.ConnectorContext;
-import io.weir.api.connector.DestinationIdentity;
-import io.weir.api.connector.Sink;
+import io.weir.api.connector.ShardClaim;
+import io.weir.api.connector.SinkProgress;
 import io.weir.api.store.ObjectInfo;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.state.JobRecord;
@@ -21,10 +22,8 @@ import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.Retention;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.store.MemoryStore;
-import io.weir.testing.ExpectedFailure;
+import io.weir.testing.connector.SinkWriters;
 import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,6 +47,7 @@ final class SinkProgressSimulationTest {
   private static final String SECOND_SINK_PARAMETER = "second-sink";
   private static final String NO_OUTPUT_PARAMETER = "no-output";
   private static final String RESET_COMMAND = "weir job repair reset-sink job --operator sink";
+  private static final String LATER_OUTPUT = "has output that the checkpoint lacks";
 
   private enum ProgressFault {
     NONE,
@@ -61,7 +61,6 @@ final class SinkProgressSimulationTest {
     private final ExpectedOutput secondOutput;
     private final SimulatedSink secondSink;
     private final CommitHistory commits;
-    private boolean claimable = true;
 
     CopyJob(
         EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector faults, int inputScale) {
@@ -86,9 +85,9 @@ final class SinkProgressSimulationTest {
       DataStream<String> lines =
           graph.readFrom("source0", source).map(String.class, CopyJob::formatLine);
       (parameters.asMap().containsKey(NO_OUTPUT_PARAMETER) ? lines.filter(_ -> false) : lines)
-          .writeTo("sink", claimable ? sink : hideClaims(sink));
+          .writeTo("sink", sink);
       if (parameters.getString(SECOND_SINK_PARAMETER, "").equals("true")) {
-        lines.writeTo("second", claimable ? secondSink : hideClaims(secondSink));
+        lines.writeTo("second", secondSink);
       } else if (parameters.getString(SECOND_SINK_PARAMETER, "").equals("quiet")) {
         lines.filter(_ -> false).writeTo("second", secondSink);
       }
@@ -104,23 +103,6 @@ final class SinkProgressSimulationTest {
         expected.ignoreOrder();
       }
       return expected;
-    }
-
-    /** Returns {@code sink} with only the methods that every sink has. */
-    @SuppressWarnings("unchecked")
-    private static Sink<String> hideClaims(Sink<String> sink) {
-      return (Sink<String>)
-          Proxy.newProxyInstance(
-              Sink.class.getClassLoader(),
-              new Class<?>[] {Sink.class},
-              (proxy, method, arguments) -> {
-                try {
-                  Object result = method.invoke(sink, arguments);
-                  return result instanceof Sink ? proxy : result;
-                } catch (InvocationTargetException exception) {
-                  throw exception.getCause();
-                }
-              });
     }
 
     private static String formatLine(long id) {
@@ -143,7 +125,7 @@ final class SinkProgressSimulationTest {
 
   @SeededTest(seedCount = 6)
   void stopsWhileProgressHasGoneBack(long seed) {
-    startJob(seed, seed % 2 == 0);
+    startJob(seed);
     Runnable restoreBackup = job.sink.createBackup();
     runFor(1000);
     Runnable restorePrimary = job.sink.createBackup();
@@ -157,7 +139,7 @@ final class SinkProgressSimulationTest {
 
   @SeededTest(seedCount = 6)
   void continuesWithoutProgressOnlyAfterAReset(long seed) {
-    startJob(seed, seed % 2 == 0);
+    startJob(seed);
     job.sink.available = false;
     runFor(1000);
 
@@ -171,11 +153,11 @@ final class SinkProgressSimulationTest {
 
   @SeededTest(seedCount = 6)
   void takesAShardBackFromALaterJob(long seed) throws IOException {
-    startJob(seed, true);
+    startJob(seed);
 
     var laterJob = new ConnectorContext("job", "later", Long.MAX_VALUE, 1, "sink", 0);
     for (int shard = 0; shard < job.sink.getShardCount(); shard++) {
-      job.sink.openWriter(laterJob, shard).close();
+      SinkWriters.openWriter(job.sink, laterJob, shard).close();
     }
 
     waitForError("weir job repair take-over-sink job --operator sink");
@@ -185,7 +167,7 @@ final class SinkProgressSimulationTest {
 
   @SeededTest(seedCount = 6)
   void divertsOnlyRecordsThatWereCommittedAtTheRepair(long seed) throws IOException {
-    startJob(seed, seed % 2 == 0);
+    startJob(seed);
     for (long id : new long[] {400, 1900}) {
       job.sink.refusedLine = CopyJob.formatLine(id);
       waitForError("weir job repair divert-record job --operator sink");
@@ -202,7 +184,7 @@ final class SinkProgressSimulationTest {
 
   @SeededTest(seedCount = 10)
   void publishesWhatTheDestinationLacksOfASavepoint(long seed) {
-    startJob(seed, seed % 2 == 0);
+    startJob(seed);
     job.sink.available = false;
     runFor(1000);
     cluster.sinkErrorsUntilMillis = queue.getMillis() + 1000;
@@ -218,16 +200,14 @@ final class SinkProgressSimulationTest {
 
     restoreJob(queue.random.nextBoolean() ? "job" : "renamed", savepoint);
 
-    if (job.claimable) {
-      killWorkerSoon();
-    }
+    killWorkerSoon();
     assertExactOutput();
   }
 
   @ParameterizedTest
   @CsvSource({"log=output, 1", "log=moved, 8"})
   void keepsASavepointsPartitionCountOnlyForItsDestination(String name, int expectedCount) {
-    startJob(0, true);
+    startJob(0);
     MemoryStore savepoint = stopWithSavepoint();
     cancelJob("job");
     job.sink.destination = name;
@@ -244,7 +224,7 @@ final class SinkProgressSimulationTest {
 
   @Test
   void refusesATrialsSavepointAtTheDestinationOfTheOriginalJob() {
-    startJob(0, true);
+    startJob(0);
     MemoryStore original = stopWithSavepoint();
     updateJob(Map.of());
     runFor(1000);
@@ -252,7 +232,7 @@ final class SinkProgressSimulationTest {
     Runnable selectProduction = job.sink.createBackup();
     deleteProgress.run();
     job.sink.destination = "log=staging";
-    parameters = Map.of(NO_OUTPUT_PARAMETER, "true");
+    parameters = Map.of(NO_OUTPUT_PARAMETER, "true", RESET_SINKS, "sink");
     restoreJob("job", original);
     runFor(2000);
     MemoryStore trial = stopWithSavepoint();
@@ -261,13 +241,13 @@ final class SinkProgressSimulationTest {
     job.sink.destination = destination;
     parameters = Map.of();
 
-    assertRefused(trial, "which the savepoint does not continue", "--allow-repeated-output");
+    assertRefused(trial, LATER_OUTPUT);
   }
 
   @SeededTest(seedCount = 6)
   void repeatsNoInheritedChunkInTheSavepointOfARestoredJob(long seed) {
     inputScale = 4;
-    startJob(seed, false);
+    startJob(seed);
     startOutage(job.sink, false);
     MemoryStore first = stopWithSavepoint();
     job.sink.available = true;
@@ -290,7 +270,7 @@ final class SinkProgressSimulationTest {
 
   @SeededTest(seedCount = 4)
   void publishesInheritedChunksAfterARestartThatFollowsTheFirstOpening(long seed) {
-    startJob(seed, false);
+    startJob(seed);
     job.sink.refusedLine = CopyJob.formatLine(400);
     waitForError("divert-record");
     MemoryStore savepoint = stopWithSavepoint();
@@ -305,19 +285,19 @@ final class SinkProgressSimulationTest {
 
   @SeededTest(seedCount = 10)
   void repeatsNothingInASecondRestore(long seed) {
-    startJob(seed, seed % 2 == 0);
+    startJob(seed);
     MemoryStore savepoint = stopWithSavepoint();
     cancelJob("job");
     restoreJob("job", savepoint);
     runFor(1000);
     cancelJob("job");
 
-    assertRefused(savepoint, "--allow-repeated-output");
+    assertRefused(savepoint, LATER_OUTPUT);
   }
 
   @SeededTest(seedCount = 6)
   void repeatsNothingInASecondRestoreWithoutProgress(long seed) {
-    startJob(seed, seed % 2 == 0);
+    startJob(seed);
     MemoryStore savepoint = stopWithSavepoint();
     cancelJob("job");
     restoreJob("job", savepoint);
@@ -325,36 +305,36 @@ final class SinkProgressSimulationTest {
     cancelJob("job");
     deleteProgress.run();
 
-    assertRefused(savepoint, "--allow-repeated-output", "has restored the savepoint");
+    assertRefused(savepoint, "progress is absent");
   }
 
   @SeededTest(seedCount = 10)
   void repeatsNothingOfAJobThatResumedAfterItsSavepoint(long seed) {
-    startJob(seed, seed % 2 == 0);
+    startJob(seed);
     MemoryStore savepoint = stopWithSavepoint();
     updateJob(Map.of());
     runFor(1000);
     cancelJob("job");
 
-    assertRefused(savepoint, "--allow-repeated-output");
+    assertRefused(savepoint, LATER_OUTPUT);
   }
 
   @SeededTest(seedCount = 6)
   void repeatsNothingOfAResumedJobWhoseProgressWasDeleted(long seed) {
-    startJob(seed, seed % 2 == 0);
+    startJob(seed);
     MemoryStore savepoint = stopWithSavepoint();
     updateJob(Map.of());
     runFor(1000);
     cancelJob("job");
     deleteProgress.run();
-    restoreJob("job", savepoint);
-    assertStopped("progress is absent", "--allow-repeated-output");
+
+    assertRefused(savepoint, "progress is absent");
   }
 
   /** The quiet sink's progress alone would admit the older savepoint. */
   @SeededTest(seedCount = 6)
   void restoresTheLatestSavepointAfterARefusedOne(long seed) {
-    startJob(seed, true);
+    startJob(seed);
     parameters = Map.of(SECOND_SINK_PARAMETER, "quiet");
     updateJob(parameters);
     runFor(500);
@@ -364,47 +344,30 @@ final class SinkProgressSimulationTest {
     MemoryStore latest = stopWithSavepoint();
     cancelJob("job");
 
-    assertRefused(older, "--allow-repeated-output");
+    assertRefused(older, LATER_OUTPUT);
     restoreJob("job", latest);
 
     assertExactOutput();
   }
 
   @SeededTest(seedCount = 6)
-  void repeatsNothingInARestoreAfterAPermittedOne(long seed) {
-    startJob(seed, seed % 2 == 0);
+  void repeatsNothingInARestoreAfterOneWithAReset(long seed) {
+    startJob(seed);
     MemoryStore savepoint = stopWithSavepoint();
     cancelJob("job");
-    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
+    parameters = Map.of(RESET_SINKS, "sink");
     restoreJob("permitted", savepoint);
     runFor(1000);
     cancelJob("permitted");
     parameters = Map.of();
 
-    assertRefused(savepoint, "job permitted-", "has restored the savepoint");
+    assertRefused(savepoint, LATER_OUTPUT);
   }
 
   @SeededTest(seedCount = 4)
-  void restoresASavepointOnceAfterATrialOnAServerWithAnotherId(long seed) {
-    startJob(seed, seed % 2 == 0);
-    MemoryStore savepoint = runTrial("staging");
-    selectServer("production");
-
-    restoreJob("job", savepoint);
-    runFor(3000);
-    cancelJob("job");
-
-    deleteProgress.run();
-    assertRefused(savepoint, "job job-", "has restored the savepoint");
-    selectServer("staging");
-    assertRefused(savepoint, "job trial-", "has restored the savepoint");
-  }
-
-  @SeededTest(seedCount = 4)
-  void publishesExactOutputAfterATrialOnAServerWithAnotherId(long seed) {
-    startJob(seed, seed % 2 == 0);
-    MemoryStore savepoint = runTrial("staging");
-    selectServer("production");
+  void publishesExactOutputAfterATrialOnAnotherServer(long seed) {
+    startJob(seed);
+    MemoryStore savepoint = runTrial();
 
     restoreJob("job", savepoint);
     killWorkerSoon();
@@ -412,43 +375,9 @@ final class SinkProgressSimulationTest {
     assertExactOutput();
   }
 
-  @ParameterizedTest
-  @CsvSource({"a, a, false", "'', a, false", "a, '', false", "a, b, true"})
-  void refusesARestoreToAServerThatMayHoldTheOutputOfATrial(
-      String trialServerId, String serverId, boolean migrated) {
-    startJob(0, true);
-    MemoryStore savepoint = runTrial(trialServerId);
-    job.sink.identity =
-        new DestinationIdentity(
-            serverId, migrated ? List.of(cluster.getLastRecord().getJobId()) : List.of());
-
-    assertRefused(savepoint, "job trial-", "has restored the savepoint");
-  }
-
-  /**
-   * The sink stands for two servers with one identity and table name, by exchanging its contents.
-   */
-  @Test
-  @ExpectedFailure("trial-restore-blocks-real-restore")
-  void restoresASavepointAfterATrialOnAnotherServer() {
-    startJob(0, true);
-    MemoryStore savepoint = stopWithSavepoint();
-    cancelJob("job");
-    Runnable selectFirstServer = job.sink.createBackup();
-    deleteProgress.run();
-    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
-    restoreJob("trial", savepoint);
-    runFor(1000);
-    cancelJob("trial");
-    selectFirstServer.run();
-    parameters = Map.of();
-
-    assertThatCode(() -> restoreJob("job", savepoint)).doesNotThrowAnyException();
-  }
-
   @SeededTest(seedCount = 12)
   void restoresASavepointWhoseOutputTheCancellationHasPublished(long seed) {
-    startJob(seed, seed % 4 != 0);
+    startJob(seed);
     parameters = Map.of(SECOND_SINK_PARAMETER, "true");
     updateJob(parameters);
     runFor(1000);
@@ -476,7 +405,7 @@ final class SinkProgressSimulationTest {
   void displacesNoJobInTheCancellationOfAStoppedOne(Repair.Action action, boolean pending)
       throws IOException {
     inputScale = 4;
-    startJob(0, true);
+    startJob(0);
     startOutage(job.sink, false);
     if (pending) {
       callLeader(leader -> leader.stopJob("job"));
@@ -487,7 +416,7 @@ final class SinkProgressSimulationTest {
     job.sink.available = true;
     var laterJob = new ConnectorContext("job", "later", Long.MAX_VALUE, 1, "sink", 0);
     for (int shard = 0; shard < job.sink.getShardCount(); shard++) {
-      job.sink.openWriter(laterJob, shard).close();
+      SinkWriters.openWriter(job.sink, laterJob, shard).close();
     }
     long lineCount = job.sink.lineCount;
     cluster.expectedErrors.add("has claimed the destination");
@@ -501,84 +430,53 @@ final class SinkProgressSimulationTest {
   }
 
   @SeededTest(seedCount = 4)
-  void stopsAPermittedRepetitionAtLostOutput(long seed) {
-    MemoryStore savepoint = loseOutputBeforeSavepoint(seed, true);
-
-    restoreJob("job", savepoint);
-
-    assertStopped("has gone back", RESET_COMMAND);
-    repairSink(Repair.Action.RESET_SINK);
-    assertExactOutput();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false", "true"})
-  void keepsTheGapCheckAfterATakeOverOrASecondSavepoint(boolean takesOver) {
-    MemoryStore savepoint = loseOutputBeforeSavepoint(0, true);
-    parameters =
-        Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true", NO_OUTPUT_PARAMETER, "true");
-    restoreJob("job", savepoint);
-    assertStopped("has gone back");
-
-    if (takesOver) {
-      repairSink(Repair.Action.TAKE_OVER_SINK);
-    } else {
-      MemoryStore secondSavepoint = stopWithSavepoint();
-      cancelJob("job");
-      parameters = Map.of();
-      restoreJob("job", secondSavepoint);
-    }
-
-    assertStopped("has gone back", RESET_COMMAND);
-  }
-
-  @SeededTest(seedCount = 2)
-  void stopsAPermittedRepetitionAtTheProgressOfAnEarlierJob(long seed) {
-    inputScale = 4;
-    startJob(seed, true);
+  void refusesASavepointAtLostOutput(long seed) {
+    startJob(seed);
     Runnable restoreBackup = job.sink.createBackup();
-    MemoryStore upgradeSavepoint = stopWithSavepoint();
-    cancelJob("job");
-    restoreJob("job", upgradeSavepoint);
-    runFor(2000);
+    runFor(1000);
     MemoryStore savepoint = stopWithSavepoint();
     cancelJob("job");
     restoreBackup.run();
-    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
-    cluster.expectedErrors.add("has gone back");
 
-    restoreJob("job", savepoint);
-
-    assertStopped("has gone back", RESET_COMMAND);
-    repairSink(Repair.Action.RESET_SINK);
-    assertExactOutput();
+    assertRestoredOnlyByAReset(savepoint, "has gone back");
   }
 
-  @ParameterizedTest
-  @CsvSource({"job, false", "renamed, false", "renamed, true"})
-  void stopsAPermittedRepetitionWithoutThePredecessorsProgress(String name, boolean claimable) {
-    MemoryStore savepoint = loseOutputBeforeSavepoint(0, claimable);
-    long lineCount = job.sink.lineCount;
+  @Test
+  void stopsAtLostOutputAfterATakeOver() {
+    startJob(0);
+    Runnable restoreBackup = job.sink.createBackup();
+    runFor(1000);
+    restoreBackup.run();
+    assertStopped("has gone back");
 
-    restoreJob(name, savepoint);
-    runFor(5000);
+    repairSink(Repair.Action.TAKE_OVER_SINK);
 
-    assertThat(job.sink.lineCount).isEqualTo(lineCount);
-    assertStopped("has gone back", "reset-sink " + name);
-    var reset = new Repair(0, Repair.Action.RESET_SINK, "sink", null, null, null);
-    callLeader(leader -> leader.repairJob(name, reset));
-    assertExactOutput();
+    assertStopped("has gone back", RESET_COMMAND);
+  }
+
+  @Test
+  void refusesAResetOfAnUnknownSinkOrWithoutASavepoint() {
+    startJob(0);
+    MemoryStore savepoint = stopWithSavepoint();
+    cancelJob("job");
+    parameters = Map.of(RESET_SINKS, "sink,source0");
+    JobSpec spec = createSpec("job").withParameters(parameters);
+
+    assertThatThrownBy(() -> restoreJob("job", savepoint))
+        .hasMessageContaining("\"source0\" is none of the job's sinks [sink]");
+    assertThatThrownBy(() -> callLeader(leader -> leader.submitJob(spec)))
+        .hasMessageContaining("--reset-sink needs --savepoint");
   }
 
   @SeededTest(seedCount = 16)
-  void continuesAPermittedRepetitionInACompleteOrNewDestination(long seed) {
-    startJob(seed, seed % 2 == 0);
+  void continuesAResetInACompleteOrNewDestination(long seed) {
+    startJob(seed);
     MemoryStore savepoint = stopWithSavepoint();
     cancelJob("job");
     if (seed % 4 < 2) {
       deleteProgress.run();
     }
-    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
+    parameters = Map.of(RESET_SINKS, "sink");
 
     restoreJob(seed % 8 < 4 ? "job" : "renamed", savepoint);
 
@@ -590,7 +488,7 @@ final class SinkProgressSimulationTest {
   @SeededTest(seedCount = 4)
   void stopsAtADiversionThatTheStoreLacks(long seed) throws IOException {
     inputScale = 8;
-    startJob(seed, true);
+    startJob(seed);
     job.sink.refusedLine = CopyJob.formatLine(400);
     waitForError("divert-record");
     updateJob(Map.of(NO_OUTPUT_PARAMETER, "true"));
@@ -609,72 +507,50 @@ final class SinkProgressSimulationTest {
     waitForError("may have been diverted");
   }
 
+  /** Another cluster's store lacks the diverted records too. */
   @SeededTest(seedCount = 4)
-  void checksTheDiversionsOfASavepointOnlyInTheStoreOfItsJob(long seed) throws IOException {
+  void restoresASavepointWithADiversionOnceItsObjectsAreCopied(long seed) throws IOException {
     MemoryStore savepoint = divertRecordAfterSavepoint(seed);
     long lineCount = job.sink.lineCount;
-    deleteObjects("restores/");
-    boolean otherCluster = seed % 2 == 0;
-    if (otherCluster) {
-      deleteObjects("coordinator/jobs/");
-    }
-    cluster.expectedErrors.add("may have been diverted");
+    List<String> markerNames =
+        cluster.store.listObjects("restores/", "").stream().map(ObjectInfo::name).toList();
+    cluster.store.deleteObjects(markerNames);
+    assertRefused(savepoint, "may have been diverted", "diverted/", markerNames.getLast());
 
+    cluster.store.putIfAbsent(markerNames.getLast(), new byte[0]);
     restoreJob("job", savepoint);
 
-    if (otherCluster) {
-      waitUntil(() -> job.sink.lineCount > lineCount + 1000);
-      assertThat(cluster.getLastRecord().errors()).isEmpty();
-    } else {
-      waitForError("may have been diverted");
-    }
+    waitUntil(() -> job.sink.lineCount > lineCount + 1000);
+    assertThat(cluster.getLastRecord().errors()).isEmpty();
   }
 
   @Test
-  @ExpectedFailure("diverted-savepoint-stops-other-cluster")
   void reportsADiversionThatABackupFromBeforeTheSubmissionLacks() throws IOException {
     MemoryStore savepoint = divertRecordAfterSavepoint(0);
     cluster.acceptsLostCommits = true;
     cluster.nodes.keySet().forEach(id -> cluster.restartNode(id, 100));
     restoreInitialStore.run();
     runFor(5000);
-    long lineCount = job.sink.lineCount;
-    cluster.expectedErrors.add("may have been diverted");
 
-    restoreJob("job", savepoint);
-    runFor(5000);
-
-    assertThat(cluster.getLastRecord().errors())
-        .as(
-            "errors with newLineCount=%d, divertedRecords=[%s]",
-            job.sink.lineCount - lineCount, readDivertedRecords())
-        .anyMatch(failure -> failure.error().message().contains("may have been diverted"));
+    assertThatThrownBy(() -> restoreJob("job", savepoint))
+        .hasMessageContaining("may have been diverted");
   }
 
-  @ParameterizedTest
-  @CsvSource({"job, false", "job, true", "renamed, false", "renamed, true"})
-  void stopsAPermittedRepetitionAtTheProgressOfADisplacedJob(String name, boolean claimable) {
+  @SeededTest(seedCount = 2)
+  void refusesASavepointAtTheProgressOfItsPredecessor(long seed) {
     inputScale = 4;
-    startJob(0, claimable);
+    startJob(seed);
     Runnable restoreBackup = job.sink.createBackup();
     MemoryStore savepoint = runSuccessor();
     restoreBackup.run();
-    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
-    cluster.expectedErrors.add("has gone back");
 
-    restoreJob(name, savepoint);
-
-    assertStopped("has gone back", "reset-sink " + name);
-    var reset = new Repair(0, Repair.Action.RESET_SINK, "sink", null, null, null);
-    callLeader(leader -> leader.repairJob(name, reset));
-    assertExactOutput();
+    assertRestoredOnlyByAReset(savepoint, "has gone back");
   }
 
-  /** The savepoint's job has displaced no job, so the progress is another destination's. */
   @ParameterizedTest
   @CsvSource({"job", "renamed"})
-  void continuesAPermittedRepetitionInAStagingDestination(String name) throws IOException {
-    startJob(0, true);
+  void continuesAResetInAStagingDestination(String name) throws IOException {
+    startJob(0);
     MemoryStore savepoint = stopWithSavepoint();
     cancelJob("job");
 
@@ -682,46 +558,36 @@ final class SinkProgressSimulationTest {
   }
 
   @Test
-  @ExpectedFailure("staging-restore-false-gap")
   void continuesInAStagingDestinationWhoseJobPrecedesTheDisplacedOne() throws IOException {
     inputScale = 4;
-    startJob(0, true);
+    startJob(0);
 
     assertOutputInStagingDestination("renamed", runSuccessor());
   }
 
   @Test
-  @ExpectedFailure("staging-restore-false-gap")
   void reportsTheGapOfABackupFromBeforeTheProgressWasDeleted() {
     inputScale = 4;
-    startJob(0, true);
+    startJob(0);
     MemoryStore firstSavepoint = stopWithSavepoint();
     cancelJob("job");
     Runnable restoreBackup = job.sink.createBackup();
     deleteProgress.run();
-    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
-    long backupLineCount = job.sink.lineCount;
+    parameters = Map.of(RESET_SINKS, "sink");
     restoreJob("job", firstSavepoint);
     runFor(3000);
     MemoryStore savepoint = stopWithSavepoint();
     cancelJob("job");
     restoreBackup.run();
-    long lineCount = job.sink.lineCount;
-    cluster.expectedErrors.add("has gone back");
+    parameters = Map.of();
 
-    restoreJob("job", savepoint);
-    runFor(5000);
-
-    assertThat(job.sink.lineCount - lineCount)
-        .as("lines published after a gap of lineCount=%d", lineCount - backupLineCount)
-        .isZero();
-    assertStopped("has gone back");
+    assertRefused(savepoint, "has gone back");
   }
 
   @Test
   void acceptsACompleteDestinationWhoseSequenceAResetHasLowered() throws IOException {
     inputScale = 4;
-    startJob(0, true);
+    startJob(0);
     // The sink would report the repetition of output that follows the backup.
     updateJob(Map.of(NO_OUTPUT_PARAMETER, "true"));
     runFor(1000);
@@ -738,9 +604,9 @@ final class SinkProgressSimulationTest {
     repairSink(Repair.Action.RESET_SINK);
     runFor(5000);
     cancelJob("job");
-    assertRefused(savepoint, "after a later reset-sink", "--allow-repeated-output");
+    assertRefused(savepoint, "checkpoint continues after");
     long lineCount = job.sink.lineCount;
-    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
+    parameters = Map.of(RESET_SINKS, "sink");
 
     restoreJob("job", savepoint);
     runFor(5000);
@@ -752,10 +618,10 @@ final class SinkProgressSimulationTest {
 
   @ParameterizedTest
   @CsvSource({"0, 0, false", "1, 0, true", "2, 0, true", "3, 8, false", "4, 8, true"})
-  void resetsASinkThatIsNotClaimableAfterABackupIsRestored(
-      long seed, int updateCount, boolean publicationFails) throws IOException {
+  void resetsASinkAfterABackupIsRestored(long seed, int updateCount, boolean publicationFails)
+      throws IOException {
     inputScale = 4;
-    startJob(seed, false);
+    startJob(seed);
     ExpectedOutput output = job.outputs.getFirst();
     callLeader(leader -> leader.stopJob("job"));
     Runnable restoreBackup = cluster.store.createBackup();
@@ -771,13 +637,12 @@ final class SinkProgressSimulationTest {
     }
     runFor(4000);
     cluster.acceptsLostCommits = true;
-    cluster.expectedErrors.addAll(List.of("reset-sink", "a later job or attempt"));
+    cluster.expectedErrors.addAll(List.of("reset-sink"));
     cluster.nodes.keySet().forEach(id -> cluster.restartNode(id, 100));
     restoreBackup.run();
     job.source.clearAcknowledgments();
     runFor(5000);
     expectRepetition.run();
-    job.sink.acceptsReset = true;
     job.sink.pipelineFilter = _ -> false;
     job.sink.refusedLine = publicationFails ? nextLine : null;
     cluster.expectedErrors.add("divert-record");
@@ -797,9 +662,8 @@ final class SinkProgressSimulationTest {
   }
 
   @Test
-  @ExpectedFailure("reset-then-cancel-refuses-savepoint")
   void restoresASavepointWhoseOutputWasPublishedAfterAReset() {
-    startJob(1, true);
+    startJob(1);
     MemoryStore savepoint = stopWithUncheckedChunks();
     resetStoppedSink();
     long lineCount = job.sink.lineCount;
@@ -812,9 +676,8 @@ final class SinkProgressSimulationTest {
   }
 
   @Test
-  @ExpectedFailure("reset-then-cancel-refuses-savepoint")
   void restoresASavepointWithAnIdleUnkeyedSinkAfterAResetAndACancellation() {
-    startJob(0, true);
+    startJob(0);
     job.secondOutput.ignoreOrder();
     parameters = Map.of(SECOND_SINK_PARAMETER, "quiet");
     MemoryStore savepoint = stopWithUncheckedChunks();
@@ -824,7 +687,7 @@ final class SinkProgressSimulationTest {
     assertThatCode(() -> restoreJob("job", savepoint)).doesNotThrowAnyException();
   }
 
-  /** Returns a savepoint whose unpublished chunks all exceed its publication limit. */
+  /** Returns a savepoint whose unpublished chunks were all staged without a claim. */
   private MemoryStore stopWithUncheckedChunks() {
     callLeader(leader -> leader.stopJob("job"));
     job.sink.available = false;
@@ -843,7 +706,7 @@ final class SinkProgressSimulationTest {
 
   @Test
   void restoresASavepointThatFollowsAResetWithoutACheckpoint() {
-    startJob(0, true);
+    startJob(0);
     updateJob(Map.of(NO_OUTPUT_PARAMETER, "true"));
     runFor(1000);
     job.sink.encoderFails = true;
@@ -865,32 +728,26 @@ final class SinkProgressSimulationTest {
 
   @Test
   void refusesAStaleSavepointAfterAReset() {
-    assertStaleSavepointRefused(true, ProgressFault.NONE);
+    assertStaleSavepointRefused(ProgressFault.NONE);
   }
 
   @Test
   void refusesAStaleSavepointAfterAResetWithoutProgress() {
-    assertStaleSavepointRefused(true, ProgressFault.DELETED);
+    assertStaleSavepointRefused(ProgressFault.DELETED);
   }
 
   @Test
-  void refusesAStaleSavepointAfterAResetWithoutAClaim() {
-    assertStaleSavepointRefused(false, ProgressFault.NONE);
-  }
-
-  @Test
-  @ExpectedFailure("stale-savepoint-matches-sequence")
   void refusesAStaleSavepointAfterTheStoreAndTheDestinationAreRestored() {
-    assertStaleSavepointRefused(true, ProgressFault.RESTORED);
+    assertStaleSavepointRefused(ProgressFault.RESTORED);
   }
 
   /**
    * After the backup is restored, the job publishes other chunks under the savepoint's unpublished
    * sequences.
    */
-  private void assertStaleSavepointRefused(boolean claimable, ProgressFault fault) {
+  private void assertStaleSavepointRefused(ProgressFault fault) {
     inputScale = 4;
-    startJob(0, claimable);
+    startJob(0);
     job.sink.pipelineFilter = _ -> false;
     // The backup's checkpoint then holds no chunk that the reset could repeat.
     updateJob(Map.of(NO_OUTPUT_PARAMETER, "true"));
@@ -903,10 +760,6 @@ final class SinkProgressSimulationTest {
     runFor(1000);
     job.sink.available = false;
     runFor(20_000);
-    for (int count = 0; !claimable && count < 12; count++) {
-      restartWorkers();
-      runFor(1500);
-    }
     MemoryStore savepoint = stopWithSavepoint();
     if (fault == ProgressFault.DELETED) {
       deleteProgress.run();
@@ -914,12 +767,11 @@ final class SinkProgressSimulationTest {
       restoreProgress.run();
     }
     cluster.acceptsLostCommits = true;
-    cluster.expectedErrors.addAll(List.of("reset-sink", "a later job or attempt"));
+    cluster.expectedErrors.addAll(List.of("reset-sink"));
     cluster.nodes.keySet().forEach(id -> cluster.restartNode(id, 100));
     restoreBackup.run();
     job.source.clearAcknowledgments();
     job.sink.available = true;
-    job.sink.acceptsReset = true;
     runFor(5000);
     expectRepetition.run();
     var reset = new Repair(0, Repair.Action.RESET_SINK, "sink", null, null, null);
@@ -928,32 +780,13 @@ final class SinkProgressSimulationTest {
     runFor(4000);
     cancelJob("job");
 
-    assertRefused(savepoint, "--allow-repeated-output");
-  }
-
-  @Test
-  void refusesToLowerTheSequenceOfAPipelinedWriterWithoutAClaim() {
-    inputScale = 4;
-    startJob(0, false);
-    Runnable restoreBackup = cluster.store.createBackup();
-    runFor(4000);
-    cluster.acceptsLostCommits = true;
-    cluster.expectedErrors.addAll(List.of("reset-sink", "cannot lower"));
-    cluster.nodes.keySet().forEach(id -> cluster.restartNode(id, 100));
-    restoreBackup.run();
-    job.source.clearAcknowledgments();
-    job.sink.pipelineFilter = _ -> true;
-    runFor(5000);
-
-    repairSink(Repair.Action.RESET_SINK);
-
-    assertStopped("cannot lower", "Delete the shard's progress");
+    assertRefused(savepoint, LATER_OUTPUT);
   }
 
   @ParameterizedTest
   @CsvSource({"false", "true"})
   void divertsARecordAgainAfterABackupIsRestored(boolean backupFollowsClaim) throws IOException {
-    startJob(0, true);
+    startJob(0);
     job.sink.refusedLine = CopyJob.formatLine(400);
     waitForError("divert-record");
     updateJob(Map.of(NO_OUTPUT_PARAMETER, "true"));
@@ -986,23 +819,13 @@ final class SinkProgressSimulationTest {
 
   @Test
   void restoresASavepointWhoseOutputAnotherClusterHasPublished() throws IOException {
-    assertRestoreAfterPublicationInAnotherCluster(true);
-  }
-
-  @Test
-  @ExpectedFailure("published-savepoint-refused-elsewhere")
-  void restoresASavepointWhoseOutputAnotherClusterHasPublishedWithoutAClaim() throws IOException {
-    assertRestoreAfterPublicationInAnotherCluster(false);
-  }
-
-  private void assertRestoreAfterPublicationInAnotherCluster(boolean claimable) throws IOException {
-    startJob(0, claimable);
+    startJob(0);
     startOutage(job.sink, true);
     MemoryStore savepoint = stopWithSavepoint();
     job.sink.available = true;
     callLeader(leader -> leader.cancelJob("job", false));
-    // Another cluster's store has none of these records.
-    deleteObjects("restores/");
+    // Another cluster's store has no object of the job.
+    deleteObjects("jobs/");
 
     assertThatCode(() -> restoreJob("job", savepoint)).doesNotThrowAnyException();
     assertExactOutput();
@@ -1010,7 +833,7 @@ final class SinkProgressSimulationTest {
 
   @SeededTest(seedCount = 6)
   void restoresTheSavepointOfAJobThatHasOnlyPublishedInheritedOutput(long seed) {
-    startJob(seed, seed % 3 != 0);
+    startJob(seed);
     startOutage(job.sink, seed % 2 == 0);
     MemoryStore savepoint = stopWithSavepoint();
     cancelJob("job");
@@ -1030,7 +853,7 @@ final class SinkProgressSimulationTest {
 
   @SeededTest(seedCount = 8)
   void continuesAfterRestoredJobsThatNeverCommitted(long seed) {
-    startJob(seed, seed % 2 == 0);
+    startJob(seed);
     MemoryStore savepoint = stopWithSavepoint();
     cancelJob("job");
     job.sink.encoderFails = true;
@@ -1054,7 +877,7 @@ final class SinkProgressSimulationTest {
   /** The destination is ahead, as after the store was restored from a backup. */
   @SeededTest(seedCount = 6)
   void skipsNoChunkThatWasStagedBeforeTheProgressCheck(long seed) throws IOException {
-    startJob(seed, true);
+    startJob(seed);
     callLeader(leader -> leader.stopJob("job"));
     job.sink.available = false;
     updateJob(Map.of());
@@ -1065,17 +888,17 @@ final class SinkProgressSimulationTest {
     var otherHistory = new ConnectorContext("job", spec.id(), spec.sequence(), 1, "sink", 0);
     job.sink.available = true;
     for (int shard = 0; shard < job.sink.getShardCount(); shard++) {
-      job.sink.claimShard(otherHistory, shard, (current, _) -> current.sequence() + 10).close();
+      advanceProgress(otherHistory, shard, 10);
     }
 
-    assertStopped("beyond the job's committedSequence", RESET_COMMAND);
+    assertStopped(LATER_OUTPUT, RESET_COMMAND);
     repairSink(Repair.Action.RESET_SINK);
     assertExactOutput();
   }
 
   @SeededTest(seedCount = 4)
   void refusesASavepointWhoseChunksWereStagedBeforeTheProgressCheck(long seed) throws IOException {
-    startJob(seed, true);
+    startJob(seed);
     callLeader(leader -> leader.stopJob("job"));
     job.sink.available = false;
     updateJob(Map.of());
@@ -1086,26 +909,26 @@ final class SinkProgressSimulationTest {
     var otherHistory = new ConnectorContext("job", spec.id(), spec.sequence(), 1, "sink", 0);
     job.sink.available = true;
     for (int shard = 0; shard < job.sink.getShardCount(); shard++) {
-      job.sink.claimShard(otherHistory, shard, (current, _) -> current.sequence() + 1).close();
+      advanceProgress(otherHistory, shard, 1);
     }
     job.source.clearAcknowledgments();
     job.commits.restartAfter(savepointCheckpointId);
 
-    assertRefused(savepoint, "--allow-repeated-output");
+    assertRefused(savepoint, LATER_OUTPUT);
 
-    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
+    parameters = Map.of(RESET_SINKS, "sink");
     restoreJob("job", savepoint);
     killWorkerSoon();
     assertExactOutput();
   }
 
   /**
-   * The savepoint's checkpoint has a limit, and the job has published beyond it before its stop.
-   * With an odd seed, the savepoint passes through a job that never commits.
+   * The job has published chunks that it staged without a claim, after its last checkpoint. With an
+   * odd seed, the savepoint passes through a job that never commits.
    */
   @SeededTest(seedCount = 8)
-  void continuesASavepointWhoseLimitWasRemovedAfterItsCheckpoint(long seed) {
-    startJob(seed, seed % 4 < 2);
+  void continuesASavepointWhoseChunksWerePublishedAfterItsCheckpoint(long seed) {
+    startJob(seed);
     callLeader(leader -> leader.stopJob("job"));
     job.sink.available = false;
     updateJob(Map.of());
@@ -1142,12 +965,12 @@ final class SinkProgressSimulationTest {
 
   @SeededTest(seedCount = 4)
   void resetsTheProgressOfAnAttemptThatTheStoreLacks(long seed) throws IOException {
-    startJob(seed, true);
+    startJob(seed);
     JobSpec spec = cluster.getLastRecord().deployment().job();
     callLeader(leader -> leader.stopJob("job"));
     var otherHistory = new ConnectorContext("job", spec.id(), spec.sequence(), 500, "sink", 0);
     for (int shard = 0; shard < job.sink.getShardCount(); shard++) {
-      job.sink.claimShard(otherHistory, shard, (current, _) -> current.sequence() + 3).close();
+      advanceProgress(otherHistory, shard, 3);
     }
     cluster.expectedErrors.add("is from attempt=500");
     updateJob(Map.of());
@@ -1159,8 +982,8 @@ final class SinkProgressSimulationTest {
   }
 
   @SeededTest(seedCount = 10)
-  void continuesAfterItsOwnOutputBeyondAStoredLimit(long seed) {
-    startJob(seed, seed % 2 == 0);
+  void continuesAfterChunksThatItStagedWithoutAClaim(long seed) {
+    startJob(seed);
     job.sink.available = false;
     restartWorkers();
     runFor(4000);
@@ -1173,41 +996,39 @@ final class SinkProgressSimulationTest {
     assertExactOutput();
   }
 
-  /** The store has no record of the first restore, as in another cluster. */
   @SeededTest(seedCount = 4)
   void repeatsNothingInASecondRestoreToAnUnnamedDestination(long seed) {
     destination = "";
-    startJob(seed, seed % 2 == 0);
+    startJob(seed);
     MemoryStore savepoint = stopWithSavepoint();
     cancelJob("job");
     restoreJob("job", savepoint);
     runFor(1000);
     cancelJob("job");
     deleteProgress.run();
-    restoreJob("job", savepoint);
-    assertStopped("progress is absent", "--allow-repeated-output");
+
+    assertRefused(savepoint, "progress is absent");
   }
 
   @SeededTest(seedCount = 4)
   void continuesInANewDestinationOfTheSameNameAfterAReset(long seed) {
-    startJob(seed, seed % 2 == 0);
+    startJob(seed);
     MemoryStore savepoint = stopWithSavepoint();
     cancelJob("job");
     deleteProgress.run();
-    restoreJob("job", savepoint);
-    assertStopped(RESET_COMMAND);
-    repairSink(Repair.Action.RESET_SINK);
-    assertExactOutput();
+
+    assertRestoredOnlyByAReset(savepoint, "progress is absent");
   }
 
   @SeededTest(seedCount = 8)
   void continuesAnInterruptedRestoreWithProgressOrAnotherDestination(long seed) {
-    startJob(seed, seed % 2 == 0);
+    startJob(seed);
     MemoryStore savepoint = stopWithSavepoint();
     cancelJob("job");
     if (seed % 3 == 0) {
       deleteProgress.run();
       job.sink.destination = "log=other";
+      parameters = Map.of(RESET_SINKS, "sink");
     }
     restoreJob("job", savepoint);
     killWorkerSoon();
@@ -1217,7 +1038,7 @@ final class SinkProgressSimulationTest {
   /** A plan of format version 1 has no operator descriptions, and shards every sink by hash. */
   @SeededTest(seedCount = 4)
   void routesAnUpsertJobOfFormatVersion1ToTheFirstShard(long seed) throws IOException {
-    startJob(seed, true);
+    startJob(seed);
     convertToFormatVersion1();
     waitUntil(() -> getSinkRouting() == JobPlan.Routing.FIRST_SHARD);
     assertExactOutput();
@@ -1225,7 +1046,7 @@ final class SinkProgressSimulationTest {
 
   @SeededTest(seedCount = 4)
   void keepsTheFirstShardForUnpublishedOutput(long seed) {
-    startJob(seed, true);
+    startJob(seed);
     job.sink.hashConsistent = false;
     updateJob(Map.of());
     job.sink.refusedLine = CopyJob.formatLine(700);
@@ -1242,7 +1063,7 @@ final class SinkProgressSimulationTest {
 
   @SeededTest(seedCount = 4)
   void updatesAFailingUpsertJobWithinFormatVersion1(long seed) throws IOException {
-    startJob(seed, true);
+    startJob(seed);
     job.sink.refusedLine = CopyJob.formatLine(400);
     waitForError("divert-record");
     convertToFormatVersion1();
@@ -1265,7 +1086,7 @@ final class SinkProgressSimulationTest {
   void refusesAnUpdateThatConflictsWithUnpublishedOutput(long seed) {
     // The input must outlast the timeout of the refusal.
     inputScale = 4;
-    startJob(seed, true);
+    startJob(seed);
     job.sink.hashDescription = "(meter, phase)";
     job.sink.fields = List.of("meter", "watts");
     updateJob(Map.of());
@@ -1319,7 +1140,7 @@ final class SinkProgressSimulationTest {
 
   @SeededTest(seedCount = 6)
   void publishesAllLaterRecordsOfASinkThatIsAddedAgain(long seed) {
-    startJob(seed, seed % 2 == 0);
+    startJob(seed);
     updateJob(Map.of(SECOND_SINK_PARAMETER, "true"));
     runFor(1000);
     updateJob(Map.of(RuntimeParameters.ALLOW_DROPPED_STATE, "second"));
@@ -1337,9 +1158,32 @@ final class SinkProgressSimulationTest {
     assertThat(laterLines).isNotEmpty().allMatch(job.secondOutput::isPublished);
   }
 
+  /** The ids of that many attempts do not fit in the metadata of one claim. */
+  @SeededTest(seedCount = 4)
+  void publishesTheChunksOfManyAttempts(long seed) {
+    inputScale = 4;
+    startJob(seed);
+    job.sink.available = false;
+    for (int count = 0; count < 12; count++) {
+      restartWorkers();
+      runFor(2500);
+    }
+    job.sink.available = true;
+    job.sink.failsAfterPublication = true;
+
+    for (int count = 0; count < 6; count++) {
+      waitUntil(() -> !job.sink.available);
+      restartWorkers();
+      job.sink.available = true;
+    }
+
+    job.sink.failsAfterPublication = false;
+    assertExactOutput();
+  }
+
   @SeededTest(seedCount = 6)
   void keepsFewObjectsDuringAnOutage(long seed) throws IOException {
-    startJob(seed, true);
+    startJob(seed);
     job.sink.available = false;
     runFor(DURATION_MILLIS);
 
@@ -1351,7 +1195,7 @@ final class SinkProgressSimulationTest {
     assertExactOutput();
   }
 
-  private void startJob(long seed, boolean claimable) {
+  private void startJob(long seed) {
     queue = new EventQueue(seed);
     cluster =
         new SimulatedCluster(
@@ -1359,7 +1203,6 @@ final class SinkProgressSimulationTest {
             directory,
             (events, commits, faults) -> new CopyJob(events, commits, faults, inputScale));
     job = (CopyJob) cluster.job;
-    job.claimable = claimable;
     job.sink.destination = destination;
     deleteProgress = job.sink.createBackup();
     runFor(600);
@@ -1383,14 +1226,13 @@ final class SinkProgressSimulationTest {
   /**
    * Replaces the job by a savepoint, and restores that to a server whose contents are discarded.
    */
-  private MemoryStore runTrial(String serverId) {
+  private MemoryStore runTrial() {
     MemoryStore savepoint = stopWithSavepoint();
     cancelJob("job");
     Runnable restoreContents = job.sink.createBackup();
-    selectServer(serverId);
+    deleteProgress.run();
     // The check for duplicate lines covers all servers, so the trial only claims the shards.
-    parameters =
-        Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true", NO_OUTPUT_PARAMETER, "true");
+    parameters = Map.of(RESET_SINKS, "sink", NO_OUTPUT_PARAMETER, "true");
     restoreJob("trial", savepoint);
     runFor(3000);
     cancelJob("trial");
@@ -1412,7 +1254,7 @@ final class SinkProgressSimulationTest {
 
   private MemoryStore divertRecordAfterSavepoint(long seed) throws IOException {
     inputScale = 8;
-    startJob(seed, true);
+    startJob(seed);
     job.sink.refusedLine = CopyJob.formatLine(400);
     waitForError("divert-record");
     updateJob(Map.of(NO_OUTPUT_PARAMETER, "true"));
@@ -1435,8 +1277,8 @@ final class SinkProgressSimulationTest {
       job.sink.claimShard(stagingJob, shard, (_, _) -> 1).close();
     }
     long lineCount = job.sink.lineCount;
-    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
-    cluster.expectedErrors.add("has gone back");
+    assertRefused(savepoint, "job job-1 has claimed the destination");
+    parameters = Map.of(RESET_SINKS, "sink");
 
     restoreJob(name, savepoint);
     runFor(5000);
@@ -1449,20 +1291,6 @@ final class SinkProgressSimulationTest {
         cluster.store.listObjects(prefix, "").stream().map(ObjectInfo::name).toList());
   }
 
-  /** Also sets the parameter that permits repeated output. */
-  private MemoryStore loseOutputBeforeSavepoint(long seed, boolean claimable) {
-    startJob(seed, claimable);
-    Runnable restoreBackup = job.sink.createBackup();
-    runFor(1000);
-    MemoryStore savepoint = stopWithSavepoint();
-    cancelJob("job");
-    restoreBackup.run();
-    parameters = Map.of(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
-    cluster.expectedErrors.add("has gone back");
-    return savepoint;
-  }
-
-  /** After a restart during the outage, the checkpoints have a publication limit. */
   private void startOutage(SimulatedSink sink, boolean restartsWorkers) {
     sink.available = false;
     runFor(1000);
@@ -1470,10 +1298,6 @@ final class SinkProgressSimulationTest {
       restartWorkers();
       runFor(4000);
     }
-  }
-
-  private void selectServer(String serverId) {
-    job.sink.identity = new DestinationIdentity(serverId, List.of());
   }
 
   private void cancelJob(String name) {
@@ -1489,16 +1313,44 @@ final class SinkProgressSimulationTest {
         leader -> leader.restoreJob(createSpec(name).withParameters(parameters), savepoint, null));
   }
 
+  private void assertRestoredOnlyByAReset(MemoryStore savepoint, String expectedText) {
+    assertRefused(savepoint, expectedText);
+    parameters = Map.of(RESET_SINKS, "sink");
+    restoreJob(queue.random.nextBoolean() ? "job" : "renamed", savepoint);
+    killWorkerSoon();
+    assertExactOutput();
+  }
+
   /** Asserts that the submission fails, and that nothing is published. */
   private void assertRefused(MemoryStore savepoint, String... expectedTexts) {
     long lineCount = job.sink.lineCount;
     JobSpec spec =
         createSpec(queue.random.nextBoolean() ? "job" : "renamed").withParameters(parameters);
     assertThatThrownBy(() -> callLeader(leader -> leader.restoreJob(spec, savepoint, null)))
-        .hasMessageContainingAll(expectedTexts);
+        .hasMessageContainingAll(expectedTexts)
+        .hasMessageContainingAll("may repeat or be missing", "--reset-sink sink");
     runFor(5000);
     assertThat(cluster.getLastRecord().state()).isEqualTo(JobRecord.State.CANCELLED);
     assertThat(job.sink.lineCount).isEqualTo(lineCount);
+  }
+
+  /** Records {@code chunkCount} further chunks of the last writer, without any output. */
+  private void advanceProgress(ConnectorContext context, int shard, int chunkCount)
+      throws IOException {
+    SinkProgress current = job.sink.findProgress(context, shard);
+    ShardClaim claim =
+        new ShardClaim() {
+          @Override
+          public long resolveSequence(SinkProgress progress, History history) {
+            return current.sequence() + chunkCount;
+          }
+
+          @Override
+          public String createMetadata() {
+            return current.metadata();
+          }
+        };
+    job.sink.claimShard(context, shard, claim).close();
   }
 
   private void restartWorkers() {

@@ -24,7 +24,8 @@ public interface ShardClaim {
   /**
    * Returns up to 256 printable ASCII characters, to be stored atomically with the claim and kept
    * as {@link SinkProgress#metadata} through the writer's publications. A sink calls it once, after
-   * its last {@link #resolveSequence}. May block.
+   * its last {@link #resolveSequence}. It identifies the chunks, so progress without it matches no
+   * checkpoint. Any exception refuses the claim. May block.
    */
   default String createMetadata() throws IOException {
     return "";

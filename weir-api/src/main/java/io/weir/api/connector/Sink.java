@@ -7,7 +7,8 @@ import java.util.List;
  * An exactly-once destination with a fixed number of shards. Constructing one performs no I/O.
  *
  * <p>Upstream tasks encode records. They or the shard pack a shard's records into chunks, which are
- * numbered from 1, stored in a checkpoint and published after that checkpoint commits.
+ * numbered from 1, stored in a checkpoint and published after that checkpoint commits. A job from a
+ * savepoint continues the numbers.
  */
 public interface Sink<T> {
   /** Returns the shard count, which must not change during the life of a job. */
@@ -37,14 +38,6 @@ public interface Sink<T> {
    */
   default String getDestination() {
     return "";
-  }
-
-  /**
-   * Identifies the server of {@link #getDestination}, so that a savepoint can be restored once to
-   * each server with a destination of that name. Called only for a restore. May block.
-   */
-  default DestinationIdentity fetchDestinationIdentity() throws IOException {
-    return DestinationIdentity.UNKNOWN;
   }
 
   /** Creates an encoder for one upstream task, without I/O. */
@@ -110,11 +103,15 @@ public interface Sink<T> {
   ChunkBuilder createChunkBuilder(int partitionCount);
 
   /**
-   * Opens a shard's writer and fences its earlier writers. May block.
+   * Opens a shard's writer. Reads the progress under the job name and operator id of {@code
+   * context}, and passes it to {@code claim}. Then durably replaces it with the job sequence and
+   * attempt of {@code context}, and the sequence and metadata from {@code claim}. No other writer
+   * may publish after that read, unless this call fails. May block.
    *
-   * @throws FencedException if a later attempt has published
+   * <p>An exception from {@code claim} must reach the caller, and leave the progress unchanged.
+   *
    * @throws IOException on a transient error; the runtime retries. An unchecked exception fails the
    *     job.
    */
-  SinkWriter openWriter(ConnectorContext context, int shard) throws IOException;
+  SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim) throws IOException;
 }

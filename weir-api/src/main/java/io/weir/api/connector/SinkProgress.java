@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param jobSequence that of the job that owns the shard
  * @param attempt the last attempt of that job to claim the shard
- * @param sequence the number of that job's last published chunk, or 0
+ * @param sequence the number of the last published chunk, or 0
  * @param metadata from {@link ShardClaim#createMetadata} of that job's last claim
  */
 public record SinkProgress(
@@ -21,6 +21,11 @@ public record SinkProgress(
   /** Creates progress without metadata. */
   public SinkProgress(long jobSequence, int attempt, long sequence) {
     this(jobSequence, attempt, sequence, "");
+  }
+
+  /** Returns this progress after the publication of the chunks up to {@code lastSequence}. */
+  public SinkProgress withSequence(long lastSequence) {
+    return new SinkProgress(jobSequence, attempt, lastSequence, metadata);
   }
 
   /** Returns the metadata, or "" if there is none. */

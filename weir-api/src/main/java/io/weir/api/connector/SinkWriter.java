@@ -5,10 +5,7 @@ import java.util.List;
 
 /** Publishes one shard's chunks. Calls are serialized and may block. */
 public interface SinkWriter extends AutoCloseable {
-  /**
-   * Returns the number of the last chunk that the destination held for this job id and shard at
-   * opening, or 0. The runtime stops the sink if that is less than it has published.
-   */
+  /** Returns the sequence that the writer's claim has recorded. Called once, after the claim. */
   long getPublishedSequence();
 
   /**

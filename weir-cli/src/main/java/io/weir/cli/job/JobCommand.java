@@ -142,10 +142,11 @@ public final class JobCommand {
               description = "Start with the state of this savepoint.")
           @Nullable String savepoint,
       @Option(
-              names = "--allow-repeated-output",
+              names = "--reset-sink",
+              paramLabel = "SINK",
               description =
-                  "Accept the savepoint of a job that continued, whose later output the new job repeats.")
-          boolean allowRepeatedOutput,
+                  "Continue this sink although its destination does not match the savepoint, as when it is new or has later output. Output may repeat or be missing. Repeatable.")
+          @Nullable List<String> resetSinkIds,
       @Option(
               names = "--link-savepoint",
               description =
@@ -155,8 +156,8 @@ public final class JobCommand {
     if (linkSavepoint) {
       options.parameters.put(RuntimeParameters.LINK_SAVEPOINT, "true");
     }
-    if (allowRepeatedOutput) {
-      options.parameters.put(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
+    if (resetSinkIds != null) {
+      options.parameters.put(RuntimeParameters.RESET_SINKS, String.join(",", resetSinkIds));
     }
     ApiClient client = target.createClient();
     JsonNode response =

@@ -1,9 +1,9 @@
 package io.weir.connector.file;
 
 import io.weir.api.connector.ChunkBuilder;
-import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.ShardClaim;
+import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.Encoder;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Files hold only committed output and are never truncated. As in any log, the last line of a
  * shard's newest file may be incomplete while the job runs.
  */
-public final class FileSink<T extends Record> implements ClaimableSink<T> {
+public final class FileSink<T extends Record> implements Sink<T> {
   private static final long DEFAULT_SEGMENT_BYTES = 128 * 1024 * 1024;
 
   private final Path directory;

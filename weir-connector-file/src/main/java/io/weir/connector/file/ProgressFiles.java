@@ -80,7 +80,8 @@ final class ProgressFiles {
                 new SinkProgress(
                     continued.get().jobSequence(),
                     continued.get().attempt(),
-                    continued.get().progress().sequence() + 1));
+                    continued.get().progress().sequence() + 1,
+                    continued.get().metadata()));
     ShardProgress progress =
         continuesSegment
             ? continued.get().progress().withSequence(sequence)

@@ -8,6 +8,7 @@ import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
+import io.weir.testing.connector.SinkWriters;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -195,7 +196,7 @@ class SegmentRecoveryTest {
   }
 
   private SinkWriter openWriter(long jobSequence, int attempt) throws IOException {
-    return createSink().openWriter(createContext(jobSequence, attempt), 0);
+    return SinkWriters.openWriter(createSink(), createContext(jobSequence, attempt), 0);
   }
 
   private SinkWriter claimShard(long jobSequence, int attempt, ShardClaim claim)

@@ -1,19 +1,16 @@
 package io.weir.connector.kafka;
 
 import io.weir.api.connector.ChunkBuilder;
-import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
-import io.weir.api.connector.DestinationIdentity;
 import io.weir.api.connector.ServerIdProvider;
 import io.weir.api.connector.ShardClaim;
+import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.Encoder;
 import io.weir.codec.Utf8;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Writes to an existing topic exactly once, partitioned like Kafka's default partitioner. Consumers
  * must use {@code read_committed}. Records without a key go to partition 0.
  */
-public final class KafkaSink<T> implements ClaimableSink<T>, ServerIdProvider {
+public final class KafkaSink<T> implements Sink<T>, ServerIdProvider {
   private static final int DEFAULT_SHARD_COUNT = 8;
 
   /** With its batch header, a record fits Kafka's default {@code max.message.bytes}. */
@@ -100,15 +97,6 @@ public final class KafkaSink<T> implements ClaimableSink<T>, ServerIdProvider {
   @Override
   public String getDestination() {
     return "topic=" + topic;
-  }
-
-  /** Not the topic's id: consumers may have read the output before the topic was recreated. */
-  @Override
-  public DestinationIdentity fetchDestinationIdentity() throws IOException {
-    try (var client = new BrokerClient(settings)) {
-      return new DestinationIdentity(
-          Objects.requireNonNullElse(client.fetchMetadata(topic).clusterId(), ""), List.of());
-    }
   }
 
   @Override

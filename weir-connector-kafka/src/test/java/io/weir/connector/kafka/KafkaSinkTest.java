@@ -79,12 +79,6 @@ final class KafkaSinkTest {
   }
 
   @Test
-  void identifiesItsDestinationByTheClusterId() throws IOException {
-    assertThat(sink.fetchDestinationIdentity().serverId())
-        .isEqualTo(TestKafka.getResult(kafka.admin.describeCluster().clusterId()));
-  }
-
-  @Test
   void writesNullAndEmptyKeysAndEmptyValues() throws IOException {
     publishValues(openWriter(1, 1), 1, "", " b", "key c");
 

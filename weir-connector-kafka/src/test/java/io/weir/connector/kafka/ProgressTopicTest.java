@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
+import io.weir.testing.connector.SinkWriters;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -144,7 +145,7 @@ public final class ProgressTopicTest {
   void waitsForACorrectionThatTheClusterRefuses() {
     createProgressTopic(Map.of("unclean.leader.election.enable", "true"));
 
-    assertThatThrownBy(() -> sink.openWriter(createContext(1, 1), 0))
+    assertThatThrownBy(() -> SinkWriters.openWriter(sink, createContext(1, 1), 0))
         .isExactlyInstanceOf(IOException.class)
         .hasMessageContainingAll(
             progressTopic, "needs replicaCount=2", "unclean.leader.election.enable=false");

@@ -9,6 +9,7 @@ import io.weir.api.connector.FencedException;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.ByteWriter;
+import io.weir.testing.connector.SinkWriters;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -43,7 +44,7 @@ public final class TestSinks {
 
   public static SinkWriter openWriter(KafkaSink<String> sink, ConnectorContext context)
       throws FencedException {
-    return retryOpening(() -> sink.openWriter(context, 0));
+    return retryOpening(() -> SinkWriters.openWriter(sink, context, 0));
   }
 
   /** Retries transient errors, as the runtime does. */

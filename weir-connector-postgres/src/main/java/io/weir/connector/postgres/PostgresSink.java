@@ -1,10 +1,9 @@
 package io.weir.connector.postgres;
 
 import io.weir.api.connector.ChunkBuilder;
-import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
-import io.weir.api.connector.DestinationIdentity;
 import io.weir.api.connector.ShardClaim;
+import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
 import java.io.IOException;
@@ -21,12 +20,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>The sink keeps its progress in the table {@code weir_progress}, in the target table's schema,
  * and creates it if it is missing.
  */
-public final class PostgresSink<T extends Record> implements ClaimableSink<T> {
+public final class PostgresSink<T extends Record> implements Sink<T> {
   private static final int KEYED_SHARD_COUNT = 4;
-
-  /** A standby has the system identifier of its primary. The parameter is the table's schema. */
-  private static final String READ_SERVER_ID =
-      "SELECT concat_ws('/', system_identifier, current_database(), ?::text) FROM pg_control_system()";
 
   private final Database database;
   private final TableMapping mapping;
@@ -80,25 +75,6 @@ public final class PostgresSink<T extends Record> implements ClaimableSink<T> {
   @Override
   public String getDestination() {
     return "table=" + mapping.table();
-  }
-
-  @Override
-  public DestinationIdentity fetchDestinationIdentity() throws IOException {
-    try (Session session = database.openSession()) {
-      if (session
-          .executeSql(
-              "SELECT WHERE has_function_privilege(to_regproc('pg_control_system'), 'EXECUTE')")
-          .isEmpty()) {
-        return DestinationIdentity.UNKNOWN;
-      }
-      TableCatalog catalog =
-          TableCatalog.parseDescription(TableCatalog.fetchDescription(session, mapping.table()));
-      return new DestinationIdentity(
-          session.executeSql(READ_SERVER_ID, catalog.schema()).getFirst().getFirst(),
-          new ProgressTable(session, catalog).listRecentJobIds());
-    } catch (SQLException exception) {
-      throw Database.translateError(mapping.table(), exception);
-    }
   }
 
   @Override

@@ -32,10 +32,6 @@ final class ProgressTable {
       """
       SELECT format_version, job_sequence, attempt, sequence, writer_id, job_id FROM %s
       WHERE (job_name, sink_id, table_name, shard) = (?, ?, ?, ?)""";
-  private static final String LIST_JOBS =
-      """
-      SELECT DISTINCT split_part(job_id, '@', 1), job_sequence FROM %s WHERE table_name = ?
-      ORDER BY job_sequence DESC LIMIT 100""";
   private static final String REPLACE_ROW =
       """
       ON CONFLICT (job_name, sink_id, table_name, shard) DO UPDATE SET
@@ -110,13 +106,16 @@ final class ProgressTable {
   long claimShard(ConnectorContext context, int shard, ShardClaim claim, UUID writerId)
       throws SQLException, IOException {
     Optional<Row> current = readRow(context.jobName(), context, shard);
+    // Without the owner's row, a retained row does not show the last output.
     long sequence =
         claim.resolveSequence(
             current.map(Row::progress).orElse(null),
             jobSequence ->
-                readRow(context.jobName() + "@" + jobSequence, context, shard)
-                    .map(Row::progress)
-                    .orElse(null));
+                current.isEmpty()
+                    ? null
+                    : readRow(context.jobName() + "@" + jobSequence, context, shard)
+                        .map(Row::progress)
+                        .orElse(null));
     String metadata = claim.createMetadata();
     if (current.isEmpty()) {
       createIfAbsent();
@@ -149,15 +148,6 @@ final class ProgressTable {
       throw new IOException("another writer has changed the progress of table=" + targetTable);
     }
     return sequence;
-  }
-
-  /** Returns the ids of the 100 newest jobs with progress for the table, under any name. */
-  List<String> listRecentJobIds() throws SQLException {
-    return isPresent()
-        ? session.executeTransaction(LIST_JOBS.formatted(name), targetTable).stream()
-            .map(List::getFirst)
-            .toList()
-        : List.of();
   }
 
   /** Rolls back the transaction of a superseded writer, so that the next claim gets its lock. */

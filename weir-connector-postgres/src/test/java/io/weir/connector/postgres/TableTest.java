@@ -5,6 +5,7 @@ import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.ByteWriter;
+import io.weir.testing.connector.SinkWriters;
 import io.weir.testing.server.PostgresServer;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -74,7 +75,8 @@ abstract class TableTest {
   }
 
   SinkWriter openWriter(Sink<?> sink) throws IOException {
-    writers.add(sink.openWriter(new ConnectorContext("job", "job-1", 1, 1, "sink", 0), 0));
+    writers.add(
+        SinkWriters.openWriter(sink, new ConnectorContext("job", "job-1", 1, 1, "sink", 0), 0));
     return writers.getLast();
   }
 

@@ -8,6 +8,7 @@ import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.ByteWriter;
 import io.weir.testing.ExpectedFailure;
+import io.weir.testing.connector.SinkWriters;
 import io.weir.testing.server.PostgresServer;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -232,7 +233,7 @@ class UpsertTest {
     var outcomes = new ArrayList<String>();
     long sequence = 0;
     try (SinkWriter writer =
-        sink.openWriter(new ConnectorContext("job", "job-1", 1, 1, "sink", 0), 0)) {
+        SinkWriters.openWriter(sink, new ConnectorContext("job", "job-1", 1, 1, "sink", 0), 0)) {
       for (List<Row> batch : rows.stream().gather(Gatherers.windowFixed(batchSize)).toList()) {
         for (Row row : batch) {
           var encoded = new ByteWriter();

@@ -6,6 +6,7 @@ import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.PlannedJob;
@@ -35,7 +36,6 @@ final class JobLauncher {
   private final JobPlanning planning;
   private final Savepoints savepoints;
   private final JobTable jobs;
-  private final PendingRestores pendingRestores;
   private final Set<String> reservedNames = new HashSet<>();
 
   JobLauncher(LeaderContext context, JobPlanning planning, Savepoints savepoints, JobTable jobs) {
@@ -43,10 +43,12 @@ final class JobLauncher {
     this.planning = planning;
     this.savepoints = savepoints;
     this.jobs = jobs;
-    pendingRestores = new PendingRestores(context, jobs);
   }
 
   CompletableFuture<PlannedJob> submitJob(JobSpec request) {
+    if (request.parameters().containsKey(RuntimeParameters.RESET_SINKS)) {
+      throw new RefusalException("--reset-sink needs --savepoint");
+    }
     return reserveName(
         request.name(),
         () ->
@@ -142,14 +144,6 @@ final class JobLauncher {
       Map<String, Savepoint> regions,
       @Nullable String linkPrefix) {
     Savepoint savepoint = requireNonNull(regions.get(RegionRole.MAIN.name()));
-    boolean repetitionAllowed =
-        "true".equals(request.parameters().get(RuntimeParameters.ALLOW_REPEATED_OUTPUT));
-    if (!savepoint.jobStopped() && !repetitionAllowed) {
-      throw new RefusalException(
-          "job "
-              + savepoint.jobName()
-              + " continued after this savepoint, so a new job repeats its later output: use the savepoint of a stopped job, or pass --allow-repeated-output");
-    }
     // Sinks fence by sequence, and the other cluster's clock may be ahead.
     jobs.raiseSequence(savepoint.jobSequence());
     var restore = new SavepointImport(context, savepoints, source, regions);
@@ -160,7 +154,6 @@ final class JobLauncher {
             .findFirst()
             .orElse(null);
     var parameters = new LinkedHashMap<>(request.parameters());
-    parameters.put(RuntimeParameters.IDENTIFY_DESTINATIONS, "true");
     for (Savepoint region : regions.values()) {
       region
           .collectDestinations()
@@ -171,56 +164,53 @@ final class JobLauncher {
     return planJob(
             applyChannelDefaults(request.withParameters(parameters), channels), restore.getPlans())
         .thenApply(restore::adaptRegions)
+        .thenApply(JobLauncher::checkResetSinks)
+        .thenCompose(this::reserveId)
         .thenCompose(
-            planned -> {
-              Deployment.Origin origin = savepoint.createBase().origin();
-              // A built savepoint continues no job's output.
-              if (origin == null) {
-                return reserveId(planned)
-                    .thenCompose(_ -> restore.importState(planned, linkPrefix))
-                    .thenCompose(bases -> addJob(planned, createRecords(planned, bases)));
-              }
-              var history =
-                  new RestoreHistory(source, context.services.store().getObjectStore(), planned);
-              return pendingRestores.runRestore(
-                  planned,
-                  origin,
-                  repetitionAllowed,
-                  () ->
-                      reserveId(planned)
-                          .thenCompose(
-                              _ -> runUnless(repetitionAllowed, history::checkFirstRestore))
-                          .thenCompose(_ -> restore.importState(planned, linkPrefix))
-                          .thenCompose(
-                              bases ->
-                                  claimOutput(planned, bases, history, repetitionAllowed)
-                                      .thenCompose(records -> addJob(planned, records))));
-            });
+            planned ->
+                restore
+                    .importState(planned, linkPrefix)
+                    .thenCompose(bases -> checkSinks(planned, bases))
+                    .thenCompose(records -> addJob(planned, records)));
   }
 
-  /** Returns the job's records. A refusal discards the imported state, and records no restore. */
-  private CompletableFuture<List<JobRecord>> claimOutput(
-      PlannedRegions planned,
-      Map<String, Deployment.Base> bases,
-      RestoreHistory history,
-      boolean repetitionAllowed) {
-    return CompletableFuture.allOf(
-            planned.regions().stream()
-                .filter(
-                    region ->
-                        !repetitionAllowed && bases.containsKey(region.spec().region().name()))
-                .map(
-                    region ->
-                        planning.checkRestore(
-                            region, requireNonNull(bases.get(region.spec().region().name()))))
-                .toArray(CompletableFuture<?>[]::new))
-        .thenApplyAsync(_ -> createRecords(planned, bases), context)
-        .thenCompose(
-            records ->
-                context
-                    .runInStore(
-                        repetitionAllowed ? history::recordRestore : history::recordFirstRestore)
-                    .thenApply(_ -> records))
+  private static PlannedRegions checkResetSinks(PlannedRegions planned) {
+    List<String> sinkIds =
+        planned.regions().stream()
+            .flatMap(region -> region.plan().vertices().stream())
+            .filter(vertex -> vertex.kind() == JobPlan.VertexKind.SINK)
+            .map(JobPlan.Vertex::id)
+            .toList();
+    for (String id :
+        RuntimeParameters.listResetSinkIds(planned.regions().getFirst().spec().parameters())) {
+      if (!sinkIds.contains(id)) {
+        throw new RefusalException(
+            "--reset-sink \"%s\" is none of the job's sinks %s".formatted(id, sinkIds));
+      }
+    }
+    return planned;
+  }
+
+  /** Returns the job's records. A refusal discards the imported state. */
+  private CompletableFuture<List<JobRecord>> checkSinks(
+      PlannedRegions planned, Map<String, Deployment.Base> bases) {
+    var checks = new ArrayList<CompletableFuture<JobChange>>();
+    for (JobChange region : planned.regions()) {
+      Deployment.Base base = bases.get(region.spec().region().name());
+      // A built savepoint continues no job's output.
+      checks.add(
+          base == null || base.origin() == null
+              ? CompletableFuture.completedFuture(region)
+              : planning.checkRestore(region, base));
+    }
+    return CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new))
+        .thenApplyAsync(
+            _ -> {
+              List<JobChange> regions = checks.stream().map(CompletableFuture::join).toList();
+              return createRecords(
+                  new PlannedRegions(regions, planned.readParameterNames()), bases);
+            },
+            context)
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null) {
@@ -228,13 +218,6 @@ final class JobLauncher {
               }
             },
             context);
-  }
-
-  /** The result completes in the mailbox. */
-  private CompletableFuture<?> runUnless(boolean skipped, LeaderContext.BlockingAction action) {
-    return skipped
-        ? CompletableFuture.completedFuture(null)
-        : context.runInStore(action).thenRunAsync(() -> {}, context);
   }
 
   private static JobSpec applyChannelDefaults(

@@ -172,8 +172,8 @@ final class JobPlanning {
             });
   }
 
-  /** Fails if a sink of {@code region} would repeat output after the savepoint {@code base}. */
-  CompletableFuture<?> checkRestore(JobChange region, Deployment.Base base) {
+  /** See {@link io.weir.protocol.job.JobHost#checkRestore}. */
+  CompletableFuture<JobChange> checkRestore(JobChange region, Deployment.Base base) {
     List<NodeAddress> workers = context.listAvailableWorkers();
     if (workers.isEmpty()) {
       return CompletableFuture.failedFuture(new RefusalException("no worker is available"));
@@ -186,10 +186,11 @@ final class JobPlanning {
             Placer.placeTasks(region.plan(), workers.subList(0, 1), null),
             base);
     return callAnyWorker(
-        region.spec(),
-        requestId -> new ControlMessage.RestoreCheckRequest(requestId, deployment),
-        RESTORE_CHECK_TIMEOUT_SECONDS,
-        MAX_WORKER_COUNT);
+            region.spec(),
+            requestId -> new ControlMessage.RestoreCheckRequest(requestId, deployment),
+            RESTORE_CHECK_TIMEOUT_SECONDS,
+            MAX_WORKER_COUNT)
+        .thenApply(checked -> new JobChange(region.spec(), checked.plan(), region.statePlan()));
   }
 
   /**

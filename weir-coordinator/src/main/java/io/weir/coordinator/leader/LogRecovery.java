@@ -131,7 +131,7 @@ final class LogRecovery {
                       : "The job's record is outdated too, so stop all nodes and restore the whole later store")
                   + (missing.hasEarlierState
                       ? describeReset(jobId)
-                      : ", or run `weir job cancel %s --allow-dropped-output`. Then submit its savepoint with --allow-repeated-output, or repair the job that it replaced if `weir job list` shows that"
+                      : ", or run `weir job cancel %s --allow-dropped-output`. Then submit its savepoint with --reset-sink for each sink, or repair the job that it replaced if `weir job list` shows that"
                           .formatted(jobId));
           default ->
               CheckpointLogs.isUsed(deployment)

@@ -76,7 +76,6 @@ record PlannedRegions(List<JobChange> regions, List<String> readParameterNames) 
     List<PlannedJob> all = plans.values().stream().map(CompletableFuture::join).toList();
     var parameters = new LinkedHashMap<>(spec.parameters());
     parameters.remove(RuntimeParameters.UNCHANGED_SINKS);
-    parameters.remove(RuntimeParameters.IDENTIFY_DESTINATIONS);
     parameters
         .keySet()
         .removeIf(name -> name.startsWith(RuntimeParameters.SAVED_DESTINATION_PREFIX));

@@ -5,9 +5,9 @@ import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
-import io.weir.protocol.job.LimitRemovals;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.SavepointLink;
+import io.weir.protocol.job.SavepointMarkers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -95,7 +95,7 @@ final class SavepointImport {
     copies.add(
         context.runInStore(
             () ->
-                LimitRemovals.readFrom(source, Savepoint.JOB_ID)
+                SavepointMarkers.readFrom(source, Savepoint.JOB_ID)
                     .writeTo(
                         context.services.store().getObjectStore(), planned.describeJob().jobId())));
     // A saved checkpoint can itself be an assembled one, at the end of its attempt's ids.

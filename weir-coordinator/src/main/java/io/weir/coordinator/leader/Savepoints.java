@@ -2,16 +2,14 @@ package io.weir.coordinator.leader;
 
 import static java.util.Objects.requireNonNull;
 
-import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.JobStore;
 import io.weir.protocol.job.Deployment;
-import io.weir.protocol.job.DisplacedProgressCopies;
 import io.weir.protocol.job.JobSpec;
-import io.weir.protocol.job.LimitRemovals;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.job.SavepointLink;
+import io.weir.protocol.job.SavepointMarkers;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.CheckpointCopy;
 import io.weir.state.checkpoint.CheckpointReferences;
@@ -137,8 +135,6 @@ final class Savepoints {
             : context.runInStore(
                 () -> {
                   JumpDecisionLog.copyDecisions(source, Savepoint.JOB_ID, target.store(), jobId);
-                  DisplacedProgressCopies.readFrom(source, Savepoint.JOB_ID)
-                      .writeTo(target.store(), jobId);
                 });
     return CompletableFuture.allOf(linked, decided)
         .thenCompose(
@@ -206,7 +202,7 @@ final class Savepoints {
     CompletableFuture<?> recorded =
         context.runInStore(
             () -> {
-              exportLimitRemovals(regions, target);
+              exportMarkers(regions, target);
               JumpDecisionLog.copyDecisions(
                   jobStore.getObjectStore(),
                   record.deployment().job().getSubmissionId(),
@@ -224,32 +220,19 @@ final class Savepoints {
                         _ -> exportCheckpoint(record, base.withPlan(plan), target, names)));
   }
 
-  /**
-   * Also exports the {@link DisplacedProgressCopies}. A region without a checkpoint of its own has
-   * the limits of the job's savepoint.
-   */
-  private void exportLimitRemovals(List<PinnedRegion> regions, ObjectStore target)
-      throws IOException {
+  /** A region without a checkpoint of its own needs the markers of the job's savepoint. */
+  private void exportMarkers(List<PinnedRegion> regions, ObjectStore target) throws IOException {
     if (regions.stream().noneMatch(region -> region.base().unpublished())) {
       return;
     }
     ObjectStore store = jobStore.getObjectStore();
     String jobId = regions.getFirst().record().deployment().job().getSubmissionId();
-    int minAttempt =
-        regions.stream()
-            .mapToInt(region -> region.record().deployment().attempt())
-            .min()
-            .orElseThrow();
-    // A worker may still run an earlier attempt.
-    store.putObject(
-        StoreLayout.getLimitFencePrefix(jobId) + minAttempt, ObjectContent.wrapBytes(new byte[0]));
     var markerNames = new ArrayList<String>();
     store.scanObjects(StoreLayout.getClaimPrefix(jobId), marker -> markerNames.add(marker.name()));
     if (regions.stream().anyMatch(region -> region.base().savepoint())) {
-      markerNames.addAll(LimitRemovals.readFrom(store, jobId).markerNames());
+      markerNames.addAll(SavepointMarkers.readFrom(store, jobId).markerNames());
     }
-    new LimitRemovals(markerNames).writeTo(target, Savepoint.JOB_ID);
-    DisplacedProgressCopies.collectObjects(store, jobId).writeTo(target, Savepoint.JOB_ID);
+    new SavepointMarkers(markerNames).writeTo(target, Savepoint.JOB_ID);
   }
 
   private CompletableFuture<Savepoint> exportCheckpoint(

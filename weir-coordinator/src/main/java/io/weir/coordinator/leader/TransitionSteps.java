@@ -114,32 +114,12 @@ final class TransitionSteps {
     return switch (successor.state()) {
       case RUNNING -> {
         Deployment placed =
-            placeNextAttempt(
-                successor.change(),
-                assignOrigin(base, successor.mode()),
-                rebalance,
-                attempt,
-                siblings);
+            placeNextAttempt(successor.change(), base, rebalance, attempt, siblings);
         yield placed == null ? null : placed.withMode(successor.mode());
       }
       case STOPPED -> new Deployment(old.job(), attempt, old.plan(), old.placement(), base);
       case FINISHED, CANCELLED -> old.withBase(base);
     };
-  }
-
-  /** Keeps the number of the stopped attempt in {@code base} until the job resumes. */
-  private Deployment.@Nullable Base assignOrigin(
-      Deployment.@Nullable Base base, Deployment.Mode mode) {
-    if (base == null || base.savepoint()) {
-      return base;
-    }
-    if (mode != Deployment.Mode.PUBLISH_STOPPED) {
-      return base.withOrigin(null);
-    }
-    return base.origin() != null
-        ? base
-        : base.withOrigin(
-            new Deployment.Origin(old.job().name(), old.job().sequence(), old.attempt(), false));
   }
 
   private @Nullable Deployment placeNextAttempt(

@@ -292,8 +292,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
               requestId,
               jobHost
                   .checkRestore(deployment)
-                  .thenApply(
-                      _ -> new PlannedJob(deployment.job().id(), deployment.plan(), List.of())));
+                  .thenApply(plan -> new PlannedJob(deployment.job().id(), plan, List.of())));
       case ControlMessage.ConnectionCheckRequest(long requestId, JobSpec job) ->
           sendPlan(
               sender,

@@ -77,7 +77,7 @@ public record Deployment(
    *
    * @param savepoint true if another job wrote it
    * @param origin that job; null if the savepoint does not name it, and then its output is
-   *     published. For another base, see {@link Deployment#findWriterOrigin}.
+   *     published.
    * @param unaligned true if it may have channel state, which needs a plan that {@link
    *     JobPlan#keepsChannelsOf} {@code plan}
    * @param unpublished true if the destinations may lack some of its output
@@ -104,18 +104,6 @@ public record Deployment(
           placement,
           savepoint,
           origin,
-          unaligned,
-          unpublished,
-          unequalOffsets);
-    }
-
-    public Base withOrigin(@Nullable Origin replacement) {
-      return new Base(
-          checkpointId,
-          plan,
-          placement,
-          savepoint,
-          replacement,
           unaligned,
           unpublished,
           unequalOffsets);
@@ -199,22 +187,6 @@ public record Deployment(
         true,
         true,
         !job.region().sharedSourceIds().isEmpty());
-  }
-
-  /**
-   * Returns the job and attempt under which the sinks record their progress, or null for this one.
-   * An attempt that only publishes uses those that the savepoints of its base name, since any later
-   * progress would count as a continuation. A repair or permitted repetition needs its own
-   * progress.
-   */
-  public @Nullable Origin findWriterOrigin() {
-    if (base == null || !mode.isPublishing() || !repairs.isEmpty()) {
-      return null;
-    }
-    return base.savepoint()
-            && "true".equals(job.parameters().get(RuntimeParameters.ALLOW_REPEATED_OUTPUT))
-        ? null
-        : base.origin();
   }
 
   public boolean startsFromSavepoint() {

@@ -32,9 +32,10 @@ public interface JobHost {
 
   /**
    * Fails with a message for the user if a sink of {@code deployment}, which starts from a
-   * savepoint, would repeat output. Changes no destination's progress.
+   * savepoint, does not match its destination's progress. Changes no progress. The result is the
+   * plan, in which a sink that is reset in a new destination has the partition count of that.
    */
-  CompletableFuture<?> checkRestore(Deployment deployment);
+  CompletableFuture<JobPlan> checkRestore(Deployment deployment);
 
   /** Fails unless this worker can connect to the servers of the region {@code job}. */
   CompletableFuture<?> checkConnections(JobSpec job);

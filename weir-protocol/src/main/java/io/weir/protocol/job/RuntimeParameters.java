@@ -16,10 +16,10 @@ public final class RuntimeParameters {
   public static final String ALLOW_DROPPED_OUTPUT = "weir.allow-dropped-output";
 
   /**
-   * Lets a job start from the savepoint of one that continued, and so repeat that job's later
-   * output.
+   * The ids of the sinks, with commas between them, that a job from a savepoint continues whatever
+   * their progress is.
    */
-  public static final String ALLOW_REPEATED_OUTPUT = "weir.allow-repeated-output";
+  public static final String RESET_SINKS = "weir.reset-sinks";
 
   /** The overrides with which one request accepts incomplete results. See {@code UpdateCheck}. */
   public static final String ALLOW_PARTIAL_RESULTS = "weir.allow-partial-results";
@@ -69,9 +69,6 @@ public final class RuntimeParameters {
    */
   public static final String UNCHANGED_SINKS = "weir.unchanged-sinks";
 
-  /** Only the leader sets it, to plan a restore. Each sink then gets a {@link DestinationEntry}. */
-  public static final String IDENTIFY_DESTINATIONS = "weir.identify-destinations";
-
   /**
    * Only the leader sets it, to plan a restore. With a sink id appended, it names that sink's
    * destination in the savepoint.
@@ -87,7 +84,6 @@ public final class RuntimeParameters {
           ALLOW_DROPPED_OUTPUT,
           ALLOW_DROPPED_STATE,
           ALLOW_PARTIAL_RESULTS,
-          ALLOW_REPEATED_OUTPUT,
           ALLOW_UNEQUAL_OFFSETS,
           CHECKPOINT_LOG,
           CONSOLIDATION_INTERVAL,
@@ -96,6 +92,7 @@ public final class RuntimeParameters {
           PREVIOUS_LATENESS,
           RELAY_MIN_WORKERS,
           REPARTITION_SINKS,
+          RESET_SINKS,
           SMALL_REGION_MIN_WORKERS,
           STORE_READ_MEGABYTES,
           STORE_READ_REQUESTS,
@@ -136,6 +133,11 @@ public final class RuntimeParameters {
                     + name
                     + suggestName(name, knownNames))
         .toList();
+  }
+
+  public static List<String> listResetSinkIds(Map<String, String> jobParameters) {
+    String sinkIds = jobParameters.get(RESET_SINKS);
+    return sinkIds == null ? List.of() : List.of(sinkIds.split(",", -1));
   }
 
   public static int readSmallRegionMinWorkers(Map<String, String> jobParameters) {

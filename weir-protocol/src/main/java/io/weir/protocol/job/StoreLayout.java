@@ -61,7 +61,7 @@ public final class StoreLayout {
     return getJobPrefix(jobId) + "claims/";
   }
 
-  /** Returns the empty object that ends the publication limit which {@code attempt} has set. */
+  /** Starts the names of a shard's markers. In release 0.3.0, it also ended a publication limit. */
   public static String getClaimObject(String jobId, String sinkId, int shard, int attempt) {
     return "%s%s-%s-%s"
         .formatted(
@@ -91,42 +91,19 @@ public final class StoreLayout {
             lastSequence);
   }
 
-  /**
-   * Returns the prefix of the empty objects that keep earlier attempts from removing a publication
-   * limit. Each name ends with "-" and the first attempt that still may. They outlast the job, as a
-   * paused worker can.
-   */
-  public static String getLimitFencePrefix(String jobId) {
-    return "coordinator/limit-fences/" + jobId + "/attempt-";
-  }
-
-  /** Returns an empty object that ends a savepoint's publication limit. It outlasts the job. */
-  public static String getCheckedChunksObject(String jobId, UUID digest) {
-    return "restores/checked-chunks/" + jobId + "/" + digest;
-  }
-
-  /** Returns the object with the sink progress that a job has displaced. It outlasts the job. */
-  public static String getDisplacedProgressObject(String jobId, String shardKey) {
-    return getDisplacedProgressPrefix(jobId)
-        + UUID.nameUUIDFromBytes(shardKey.getBytes(StandardCharsets.UTF_8));
-  }
-
-  static String getDisplacedProgressPrefix(String jobId) {
-    return "restores/displaced-progress/" + jobId + "/";
-  }
-
-  static String getDisplacedProgressCopiesObject(String jobId) {
-    return getJobPrefix(jobId) + "displaced-progress";
+  /** Precedes the shard index in the name of the empty object that follows a shard's claim. */
+  public static String getClaimBarrierPrefix(String jobId, String sinkId, int attempt) {
+    return "%sclaim-barriers/%s@%s@".formatted(getJobPrefix(jobId), sinkId, attempt);
   }
 
   /** Returns the empty object that precedes a shard's diversions. It outlasts the job. */
   public static String getDiversionObject(
-      long jobSequence, String sinkId, int shard, long divertSequence, int revision) {
+      long jobSequence, String sinkId, int shard, long divertSequence, long revision) {
     return "restores/diversions/%s/%s-%s-%s-%s"
         .formatted(jobSequence, sinkId, shard, divertSequence, revision);
   }
 
-  static String getLimitRemovalsObject(String jobId) {
+  static String getSavepointMarkersObject(String jobId) {
     return getJobPrefix(jobId) + "limit-removals";
   }
 

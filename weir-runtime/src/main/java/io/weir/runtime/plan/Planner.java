@@ -7,7 +7,6 @@ import io.weir.api.connector.Sink;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.api.graph.RegionDeclaration;
-import io.weir.protocol.job.DestinationEntry;
 import io.weir.protocol.job.InitialIdentities;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
@@ -122,7 +121,7 @@ public final class Planner {
       JoinPathRules.checkConsumers(previousPlan, InputCatalog.describeInputs(regions), refusals);
     }
     refusals.throwIfRefused();
-    return identifyDestinations(identifyLogs(plan));
+    return identifyLogs(plan);
   }
 
   private static List<String> listUntimedSources(List<PhysicalGraph> regions) {
@@ -143,22 +142,6 @@ public final class Planner {
         vertices.set(
             index,
             InitialIdentities.addIdentities(vertices.get(index), read.source(), previousPlan));
-      }
-    }
-    return plan.withVertices(vertices);
-  }
-
-  private JobPlan identifyDestinations(JobPlan plan) throws IOException {
-    if (!job.parameters().containsKey(RuntimeParameters.IDENTIFY_DESTINATIONS)) {
-      return plan;
-    }
-    var vertices = new ArrayList<>(plan.vertices());
-    for (int index = 0; index < vertices.size(); index++) {
-      if (graph.getVertices().get(index).head().operation() instanceof Operation.Write<?> write) {
-        vertices.set(
-            index,
-            DestinationEntry.addIdentity(
-                vertices.get(index), write.sink().fetchDestinationIdentity()));
       }
     }
     return plan.withVertices(vertices);

@@ -1,9 +1,13 @@
 package io.weir.runtime.worker;
 
+import static java.util.Objects.requireNonNull;
+
+import io.weir.api.connector.Sink;
 import io.weir.api.graph.Operation;
 import io.weir.api.io.Backoff;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.SecretMask;
 import io.weir.runtime.channel.TaskSignals;
 import io.weir.runtime.operator.OperatorContext;
@@ -15,6 +19,8 @@ import io.weir.state.checkpoint.JobStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +37,7 @@ final class SavepointSinks {
   private final JobStorage storage;
   private final BaseCheckpoint base;
   private final Executor executor;
-  private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private final CompletableFuture<JobPlan> result = new CompletableFuture<>();
 
   SavepointSinks(WorkerServices services, Deployment deployment) {
     this.services = services;
@@ -41,8 +47,8 @@ final class SavepointSinks {
     executor = new BoundedExecutor(services.scheduler(), MAX_CONCURRENT_CHECKS);
   }
 
-  /** The result fails if a shard would repeat output, or cannot be checked. */
-  CompletableFuture<?> checkShards() {
+  /** Implements {@link io.weir.protocol.job.JobHost#checkRestore}. */
+  CompletableFuture<JobPlan> checkShards() {
     runWithRetries(this::startChecks, 0);
     return result;
   }
@@ -51,30 +57,83 @@ final class SavepointSinks {
     void runStep() throws IOException;
   }
 
+  /** The checks of one sink's shards. */
+  private record SinkCheck(
+      int vertexIndex, Sink<?> sink, List<CompletableFuture<RestoreCheck.Result>> shards) {
+    Optional<String> findRefusal() {
+      return shards.stream()
+          .map(CompletableFuture::join)
+          .filter(RestoreCheck.Refused.class::isInstance)
+          .map(refused -> ((RestoreCheck.Refused) refused).message())
+          .findFirst();
+    }
+
+    boolean isProgressAbsent() {
+      return shards.stream()
+          .map(CompletableFuture::join)
+          .allMatch(new RestoreCheck.Accepted(true)::equals);
+    }
+  }
+
   private void startChecks() throws IOException {
     PhysicalGraph graph = services.buildGraph(deployment.job());
-    var checks = new ArrayList<CompletableFuture<?>>();
+    var checks = new ArrayList<SinkCheck>();
     for (int vertexIndex = 0; vertexIndex < graph.getVertices().size(); vertexIndex++) {
       if (graph.getVertices().get(vertexIndex).head().operation()
           instanceof Operation.Write<?> write) {
-        JobPlan.Vertex vertex = deployment.plan().vertices().get(vertexIndex);
-        for (int shard = 0; shard < vertex.parallelism(); shard++) {
-          var task = new TaskId(vertexIndex, shard);
-          var check = new CompletableFuture<Void>();
-          checks.add(check);
-          runWithRetries(
-              () -> {
-                RestoreCheck.findRepetition(createContext(task, vertex, graph), write.sink())
-                    .ifPresent(this::refuseJob);
-                check.complete(null);
-              },
-              0);
-        }
+        checks.add(startSinkCheck(graph, vertexIndex, write.sink()));
       }
     }
     var _ =
-        CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new))
-            .thenRun(() -> result.complete(null));
+        CompletableFuture.allOf(
+                checks.stream()
+                    .flatMap(check -> check.shards().stream())
+                    .toArray(CompletableFuture<?>[]::new))
+            .thenRun(() -> runWithRetries(() -> completeChecks(checks), 0));
+  }
+
+  private SinkCheck startSinkCheck(PhysicalGraph graph, int vertexIndex, Sink<?> sink) {
+    JobPlan.Vertex vertex = deployment.plan().vertices().get(vertexIndex);
+    var shards = new ArrayList<CompletableFuture<RestoreCheck.Result>>();
+    for (int shard = 0; shard < vertex.parallelism(); shard++) {
+      var task = new TaskId(vertexIndex, shard);
+      var check = new CompletableFuture<RestoreCheck.Result>();
+      shards.add(check);
+      runWithRetries(
+          () -> check.complete(RestoreCheck.checkShard(createContext(task, vertex, graph), sink)),
+          0);
+    }
+    return new SinkCheck(vertexIndex, sink, shards);
+  }
+
+  private void completeChecks(List<SinkCheck> checks) throws IOException {
+    List<String> refusals = checks.stream().flatMap(check -> check.findRefusal().stream()).toList();
+    if (!refusals.isEmpty()) {
+      refuseJob(String.join("; ", refusals));
+      return;
+    }
+    Deployment.Base savepoint = requireNonNull(deployment.base());
+    List<String> resetIds = RuntimeParameters.listResetSinkIds(deployment.job().parameters());
+    var vertices = new ArrayList<>(deployment.plan().vertices());
+    for (SinkCheck check : checks) {
+      JobPlan.Vertex vertex = vertices.get(check.vertexIndex());
+      // A key's later records must follow the partition of its chunks in the savepoint.
+      if (resetIds.contains(vertex.id())
+          && check.isProgressAbsent()
+          && !savepoint.unaligned()
+          && !savepoint.unpublished()) {
+        vertices.set(
+            check.vertexIndex(),
+            new JobPlan.Vertex(
+                vertex.id(),
+                vertex.kind(),
+                vertex.parallelism(),
+                check.sink().fetchPartitionCount(),
+                vertex.operatorNames(),
+                vertex.states()));
+      }
+    }
+    result.complete(deployment.plan().withVertices(vertices));
   }
 
   private void runWithRetries(Step step, int failureCount) {
@@ -86,7 +145,7 @@ final class SavepointSinks {
             }
           } catch (IOException | UncheckedIOException exception) {
             if (failureCount >= MAX_FAILURE_COUNT) {
-              refuseJob("cannot check whether the job would repeat output: " + exception);
+              refuseJob("cannot check the sinks' progress: " + exception);
             }
             services
                 .scheduler()
@@ -94,7 +153,7 @@ final class SavepointSinks {
                     TimeUnit.MILLISECONDS.toNanos(BACKOFF.computeDelayMillis(failureCount)),
                     () -> runWithRetries(step, failureCount + 1));
           } catch (RuntimeException | Error failure) {
-            refuseJob("cannot check whether the job would repeat output: " + failure);
+            refuseJob("cannot check the sinks' progress: " + failure);
           }
         });
   }

@@ -207,7 +207,7 @@ public final class WorkerRuntime implements JobHost {
   }
 
   @Override
-  public CompletableFuture<?> checkRestore(Deployment deployment) {
+  public CompletableFuture<JobPlan> checkRestore(Deployment deployment) {
     return new SavepointSinks(services.withScope(deployment.job()), deployment).checkShards();
   }
 

@@ -8,7 +8,6 @@ import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.KeyGroupRange;
-import io.weir.protocol.job.LimitRemovals;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.Blob;
 import io.weir.state.CheckpointPart;
@@ -25,13 +24,10 @@ import io.weir.state.keyed.LayeredStore;
 import io.weir.state.keyed.StateResources;
 import io.weir.state.memory.NativeMemory;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -152,22 +148,6 @@ public final class CheckpointStorage implements JobStorage {
   }
 
   @Override
-  public Optional<String> findRestore(String restoreKey) throws IOException {
-    try {
-      return Optional.of(
-          new String(store.readObject(getRestoreObject(restoreKey)), StandardCharsets.UTF_8));
-    } catch (NoSuchFileException _) {
-      return Optional.empty();
-    }
-  }
-
-  @Override
-  public void recordRestore(String restoreKey, String content) throws IOException {
-    var _ =
-        store.putIfAbsent(getRestoreObject(restoreKey), content.getBytes(StandardCharsets.UTF_8));
-  }
-
-  @Override
   public void putMarker(String objectName) throws IOException {
     store.putObject(objectName, ObjectContent.wrapBytes(new byte[0]));
   }
@@ -180,11 +160,6 @@ public final class CheckpointStorage implements JobStorage {
   @Override
   public List<String> listMarkers(String prefix) throws IOException {
     return store.listObjects(prefix, "").stream().map(ObjectInfo::name).toList();
-  }
-
-  @Override
-  public LimitRemovals readLimitRemovals(String submissionId) throws IOException {
-    return LimitRemovals.readFrom(store, submissionId);
   }
 
   @Override
@@ -297,9 +272,5 @@ public final class CheckpointStorage implements JobStorage {
 
   private List<Blob> openBlobs(List<BlobLocation> locations) {
     return locations.stream().<Blob>map(location -> new StoredBlob(this, location)).toList();
-  }
-
-  private static String getRestoreObject(String restoreKey) {
-    return "restores/" + UUID.nameUUIDFromBytes(restoreKey.getBytes(StandardCharsets.UTF_8));
   }
 }

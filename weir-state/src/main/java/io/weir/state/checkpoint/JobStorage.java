@@ -3,7 +3,6 @@ package io.weir.state.checkpoint;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.KeyGroupRange;
-import io.weir.protocol.job.LimitRemovals;
 import io.weir.state.Blob;
 import io.weir.state.CheckpointPart;
 import io.weir.state.KeyedSnapshot;
@@ -13,7 +12,6 @@ import io.weir.state.keyed.BulkLoader;
 import io.weir.state.keyed.KeyedStore;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * One job's state on one worker, across attempts. Thread-safe. Methods that throw IOException block
@@ -75,23 +73,12 @@ public interface JobStorage {
    */
   void writeDivertedRecords(String name, byte[] content) throws IOException;
 
-  /**
-   * Returns the content that {@link #recordRestore} first got for {@code restoreKey}, in any job.
-   */
-  Optional<String> findRestore(String restoreKey) throws IOException;
-
-  /** Durably records that a job has continued a savepoint's output. The record outlasts the job. */
-  void recordRestore(String restoreKey, String content) throws IOException;
-
   /** Durably writes an empty object. */
   void putMarker(String objectName) throws IOException;
 
   boolean hasMarker(String objectName) throws IOException;
 
   List<String> listMarkers(String prefix) throws IOException;
-
-  /** Returns those of the savepoint from which the job {@code submissionId} has started. */
-  LimitRemovals readLimitRemovals(String submissionId) throws IOException;
 
   /** Reads the index of one object. Each call returns new blobs, which load on demand. */
   List<TaskSnapshot> readCheckpoint(long checkpointId, int objectIndex) throws IOException;

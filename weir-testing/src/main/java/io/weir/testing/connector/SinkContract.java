@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.abort;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.weir.api.connector.ChunkBuilder;
-import io.weir.api.connector.ClaimableSink;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.FencedException;
 import io.weir.api.connector.ShardClaim;
@@ -178,9 +176,7 @@ public abstract class SinkContract {
     writer.publishChunks(List.of(createChunk(sink, 0, 10)), 1);
     deleteProgress();
     assertThatThrownBy(() -> writer.publishChunks(second, 2)).isInstanceOf(IOException.class);
-    if (sink instanceof ClaimableSink) {
-      assertThat(readProgress(sink)).isNull();
-    }
+    assertThat(readProgress(sink)).isNull();
     assertThat(openWriter(sink, 1, 1, 0).getPublishedSequence()).isZero();
     assertOutput(createSamples(0, 10));
   }
@@ -264,21 +260,18 @@ public abstract class SinkContract {
   /** Opens a writer, and retries transient errors as the runtime does. */
   protected final SinkWriter openWriter(Sink<?> sink, long jobSequence, int attempt, int shard)
       throws IOException {
-    return retryOpening(sink, () -> sink.openWriter(createContext(jobSequence, attempt), shard));
+    return retryOpening(
+        sink, () -> SinkWriters.openWriter(sink, createContext(jobSequence, attempt), shard));
   }
 
-  /** Claims shard 0. Skips the test unless {@code sink} is a {@link ClaimableSink}. */
+  /** Claims shard 0. */
   protected final SinkWriter claimShard(
       Sink<?> sink, long jobSequence, int attempt, ShardClaim claim) throws IOException {
-    assumeTrue(sink instanceof ClaimableSink, "the sink is not claimable");
-    return retryOpening(
-        sink,
-        () -> ((ClaimableSink<?>) sink).claimShard(createContext(jobSequence, attempt), 0, claim));
+    return retryOpening(sink, () -> sink.claimShard(createContext(jobSequence, attempt), 0, claim));
   }
 
   /** Returns the progress of shard 0 that a later job sees, whose claim is then refused. */
   private @Nullable SinkProgress readProgress(Sink<?> sink) {
-    assumeTrue(sink instanceof ClaimableSink, "the sink is not claimable");
     var progress = new AtomicReference<@Nullable SinkProgress>();
     var refusal = new IllegalStateException("refused");
     ShardClaim claim =

@@ -111,13 +111,15 @@ final class EmbeddedWorker implements CoordinatorClient {
           PreviousCode.MISSING_MESSAGE
               + ". A JobTestDriver takes them as previousJob and previousParameters");
     }
-    var parameters = new HashMap<>(spec.parameters());
-    // A driver's sinks start without the savepoint's progress.
-    parameters.put(RuntimeParameters.ALLOW_REPEATED_OUTPUT, "true");
-    spec = spec.withParameters(parameters);
     Deployment.Base base = saved.createBase();
     JobPlan plan = planJob(base.plan());
     checkWaitingRecords(base, plan, saved.hasCodeOf(spec));
+    // A driver's sinks start without the savepoint's progress.
+    var parameters = new HashMap<>(spec.parameters());
+    parameters.put(
+        RuntimeParameters.RESET_SINKS,
+        String.join(",", plan.vertices().stream().map(JobPlan.Vertex::id).toList()));
+    spec = spec.withParameters(parameters);
     deployPlan(plan, base, CheckpointIds.getAttempt(base.checkpointId()) + 1);
   }
 

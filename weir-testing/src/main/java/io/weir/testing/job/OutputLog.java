@@ -2,14 +2,16 @@ package io.weir.testing.job;
 
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
+import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.runtime.record.TypedValue;
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,7 @@ final class OutputLog {
   private final Map<Integer, Object> unpublishedValues = new HashMap<>();
   private final boolean alwaysKeyed;
   private final List<Object> unreadValues = new ArrayList<>();
-  private final long[] publishedSequences = new long[MAX_SHARD_COUNT];
+  private final Map<Integer, SinkProgress> progressByShard = new HashMap<>();
 
   /** The shard count that the replaced sink declares, or 0. */
   private int declaredShardCount;
@@ -51,7 +53,7 @@ final class OutputLog {
   }
 
   long getPublishedSequence() {
-    return Arrays.stream(publishedSequences).sum();
+    return progressByShard.values().stream().mapToLong(SinkProgress::sequence).sum();
   }
 
   <T> List<T> takeValues(Class<T> type) {
@@ -128,8 +130,14 @@ final class OutputLog {
       }
 
       @Override
-      public SinkWriter openWriter(ConnectorContext context, int shard) {
-        return new Writer(shard);
+      public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim)
+          throws IOException {
+        long sequence = claim.resolveSequence(progressByShard.get(shard), _ -> null);
+        var claimed =
+            new SinkProgress(
+                context.jobSequence(), context.attempt(), sequence, claim.createMetadata());
+        progressByShard.put(shard, claimed);
+        return new Writer(shard, claimed);
       }
     };
   }
@@ -150,14 +158,16 @@ final class OutputLog {
 
   private final class Writer implements SinkWriter {
     private final int shard;
+    private final SinkProgress claimed;
 
-    Writer(int shard) {
+    Writer(int shard, SinkProgress claimed) {
+      this.claimed = claimed;
       this.shard = shard;
     }
 
     @Override
     public long getPublishedSequence() {
-      return publishedSequences[shard];
+      return claimed.sequence();
     }
 
     @Override
@@ -173,7 +183,7 @@ final class OutputLog {
           unreadValues.add(unpublishedValues.remove(id));
         }
       }
-      publishedSequences[shard] = lastSequence;
+      progressByShard.put(shard, claimed.withSequence(lastSequence));
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.weir.api.SourceStream;
 import io.weir.api.Windows;
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
@@ -42,7 +43,7 @@ class JobTestDriverTest {
     }
 
     @Override
-    public SinkWriter openWriter(ConnectorContext context, int shard) {
+    public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim) {
       throw new AssertionError();
     }
   }

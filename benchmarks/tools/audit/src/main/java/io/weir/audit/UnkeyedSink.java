@@ -2,6 +2,7 @@ package io.weir.audit;
 
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
@@ -35,7 +36,8 @@ record UnkeyedSink<T>(Sink<T> sink) implements Sink<T> {
   }
 
   @Override
-  public SinkWriter openWriter(ConnectorContext context, int shard) throws IOException {
-    return sink.openWriter(context, shard);
+  public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim)
+      throws IOException {
+    return sink.claimShard(context, shard, claim);
   }
 }

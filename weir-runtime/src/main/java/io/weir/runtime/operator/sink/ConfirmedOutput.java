@@ -2,9 +2,9 @@ package io.weir.runtime.operator.sink;
 
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.SavepointMarkers;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.runtime.operator.OperatorContext;
-import io.weir.runtime.operator.sink.ShardOwnership.Predecessor;
 import java.io.IOException;
 
 /**
@@ -34,23 +34,27 @@ final class ConfirmedOutput {
     return confirmed ? restored.getLastSequence() : 0;
   }
 
+  /** Returns true if the job that has written the attempt's base had the marker {@code name}. */
+  static boolean hasBaseMarker(OperatorContext context, String name) throws IOException {
+    Deployment deployment = context.deployment();
+    return deployment.startsFromSavepoint()
+        ? SavepointMarkers.readFrom(
+                context.storage().getObjectStore(), deployment.job().getSubmissionId())
+            .markerNames()
+            .contains(name)
+        : context.storage().hasMarker(name);
+  }
+
   private static boolean hasMarker(
       OperatorContext context, Deployment.Base base, ShardState restored) throws IOException {
     String jobId = context.deployment().job().getSubmissionId();
     long checkpointId = base.checkpointId();
     long lastSequence = restored.getLastSequence();
     if (base.savepoint()) {
-      if (base.origin() == null) {
-        return false;
-      }
-      // Only an attempt that publishes as the savepoint's job keeps that job's numbering.
-      if (context.deployment().findWriterOrigin() == null) {
-        Predecessor origin = restored.ownership().predecessors().getLast();
-        lastSequence += origin.sequenceOffset();
-      }
-      String markerName =
-          getMarkerName(context, base.origin().getJobId(), checkpointId, lastSequence);
-      return context.storage().readLimitRemovals(jobId).markerNames().contains(markerName);
+      return base.origin() != null
+          && hasBaseMarker(
+              context,
+              getMarkerName(context, base.origin().getJobId(), checkpointId, lastSequence));
     }
     // The first recovery from a crash needs no listing, since no attempt has halted at its base.
     boolean mayHaveHalted =

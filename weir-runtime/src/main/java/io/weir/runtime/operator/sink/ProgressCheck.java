@@ -1,178 +1,148 @@
 package io.weir.runtime.operator.sink;
 
-import io.weir.api.connector.ShardClaim;
+import io.weir.api.connector.ShardClaim.History;
 import io.weir.api.connector.SinkProgress;
-import io.weir.protocol.job.Repair;
+import io.weir.runtime.operator.sink.ShardIdentity.Phase;
+import io.weir.runtime.operator.sink.ShardOwnership.Alias;
 import io.weir.runtime.operator.sink.ShardOwnership.Permission;
-import io.weir.runtime.operator.sink.ShardOwnership.Predecessor;
-import io.weir.runtime.operator.sink.ShardOwnership.Status;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares a destination's progress with what a shard knows, at one opening of its writer.
+ * Raft's log matching for one shard: it continues only if the sequence and id of the destination's
+ * last chunk are those of its own last released chunk, or of one of its unpublished chunks.
  *
- * @param minSequence the last chunk that is known to be published
- * @param maxSequence the last chunk that may have been published
- * @param confirmedSequence the last chunk whose publication the destination has confirmed. It
- *     exceeds {@code minSequence} if that followed the job's last checkpoint, as at a stop.
- * @param shutdownTest see {@link ShutdownMarker#coversProgress}
+ * @param releasedSequence the last chunk that is known to be published
+ * @param confirmedSequence the last chunk of the base if the destination has confirmed it, or 0
+ * @param lastSequence the last chunk that may have been published
  */
 record ProgressCheck(
     ShardIdentity shard,
     ShardOwnership ownership,
-    long minSequence,
-    long maxSequence,
+    ChunkIds chunkIds,
+    long releasedSequence,
     long confirmedSequence,
-    Predicate<SinkProgress> shutdownTest)
-    implements ShardClaim {
-  ProgressCheck(
-      ShardIdentity shard,
-      ShardOwnership ownership,
-      long minSequence,
-      long maxSequence,
-      long confirmedSequence) {
-    this(shard, ownership, minSequence, maxSequence, confirmedSequence, _ -> false);
+    long lastSequence) {
+  sealed interface Result {}
+
+  /** The writer continues after {@code sequence}, for which {@code progress} is the evidence. */
+  record Continuation(long sequence, @Nullable SinkProgress progress) implements Result {}
+
+  record Refusal(String message) implements Result {}
+
+  /** Takes the arguments of {@link io.weir.api.connector.ShardClaim#resolveSequence}. */
+  Result compareProgress(@Nullable SinkProgress current, History history) throws IOException {
+    if (current != null && !matchesChunk(current) && isReplaceable(current)) {
+      return new Continuation(releasedSequence, null);
+    }
+    boolean foreign = current != null && !belongsToLog(current);
+    SinkProgress progress = current == null || foreign ? findFormerProgress(history) : current;
+    Result result = compareChunks(progress);
+    if (current == null || (!foreign && current.jobSequence() <= shard.jobSequence())) {
+      return result;
+    }
+    // The other job may continue a savepoint of a stopped job, which can be newer than the repair.
+    boolean stopped = shard.phase() == Phase.CANCELLATION;
+    if (result instanceof Continuation && ownership.permission() != Permission.NONE && !stopped) {
+      return result;
+    }
+    String cause =
+        "job %s-%d has claimed the destination"
+            .formatted(ownership.progressName(), current.jobSequence());
+    String message =
+        result instanceof Continuation && shard.phase() != Phase.SUBMISSION
+            ? shard.formatTakeOverMessage(cause)
+            : shard.formatResetMessage(cause + ": " + describePositions(current));
+    return new Refusal(message + (stopped ? " and resume this job" : ""));
   }
 
-  @Override
-  public long resolveSequence(@Nullable SinkProgress current, History history) throws IOException {
-    if (current != null && isOwn(current) && current.attempt() > shard.attempt()) {
-      throw new ProgressConflictException(
-          "the destination's progress is from attempt=%d, after attempt=%d"
-              .formatted(current.attempt(), shard.attempt()),
-          current.attempt());
+  /** Returns the shard's sequence for the last chunk of {@code progress}, if it knows that pair. */
+  OptionalLong locateChunk(SinkProgress progress) {
+    long sequence = progress.sequence();
+    OptionalLong id = readChunkIds(progress).findId(sequence);
+    if (hasPair(sequence, id) || hasPair(sequence, ShardMigration.findLimitedChunkId(progress))) {
+      return OptionalLong.of(sequence);
     }
-    SinkProgress progress = selectProgress(current, history);
-    if (progress != null) {
-      return ownership.status() == Status.ADDED ? progress.sequence() : checkSequence(progress);
-    }
-    if (isRecorded() && !allowsRepetition()) {
-      throw shard.createResetError(
-          "the destination's progress is absent, and the job has published up to sequence="
-              + toRecordedSequence(minSequence)
-              + ": the progress was deleted, or the destination replaced. Restore it"
-              + (ownership.listContinuedPredecessors().isEmpty()
-                  ? ""
-                  : ", or for a new destination submit the savepoint with --allow-repeated-output"));
-    }
-    if (ownership.listContinuedPredecessors().size() < ownership.predecessors().size()) {
-      checkSavepointOutput(current, history);
-    }
-    return minSequence;
+    return ownership.inheritance().aliases().stream()
+        .filter(alias -> id.equals(OptionalLong.of(alias.id())) && sequence <= alias.lastSequence())
+        .mapToLong(Alias::sequenceOffset)
+        .map(offset -> sequence - offset)
+        .findFirst();
   }
 
-  @Override
-  public boolean inheritsChunksOf(SinkProgress progress) {
-    return !allowsRepetition()
-        && findPredecessor(progress)
-            .filter(predecessor -> progress.sequence() < predecessor.lastSequence())
-            .isPresent();
+  /** Returns true if the shard may continue although {@code progress} is none of its chunks. */
+  boolean mayDiscard(SinkProgress progress) {
+    return isReset() || isReplaceable(progress);
   }
 
-  @Override
-  public boolean mayHoldChunk(SinkProgress progress) {
-    if (isOwn(progress)) {
-      return ownership.status() != Status.ADDED && progress.sequence() > minSequence;
-    }
-    return findPredecessor(progress)
-        .filter(predecessor -> progress.sequence() > minSequence + predecessor.sequenceOffset())
-        .isPresent();
-  }
-
-  @Override
-  public boolean isPublicationUnconfirmed(SinkProgress progress) {
-    return mayHoldChunk(progress)
-        && !isPublicationConfirmed(progress)
-        && progress.sequence()
-            <= findPredecessor(progress).map(Predecessor::lastSequence).orElse(maxSequence)
-        && !shutdownTest.test(progress);
-  }
-
-  @Override
-  public boolean isPublicationConfirmed(SinkProgress progress) {
-    long sequence = Math.max(minSequence, confirmedSequence);
-    if (isOwn(progress)) {
-      return ownership.status() != Status.ADDED && progress.sequence() <= sequence;
-    }
-    return findPredecessor(progress)
-        .filter(
-            job ->
-                progress.sequence()
-                    <= Math.min(job.lastSequence(), sequence + job.sequenceOffset()))
-        .isPresent();
-  }
-
-  @Override
-  public boolean isReset() {
+  boolean isReset() {
     return ownership.permission() == Permission.RESET;
   }
 
-  @Override
-  public String formatResetCommand() {
-    return shard.formatCommand(Repair.Action.RESET_SINK);
+  boolean isOwn(SinkProgress progress) {
+    return progress.jobSequence() == shard.jobSequence();
   }
 
-  /** Returns this check, which also accepts the job's progress up to {@code attempt}. */
-  ProgressCheck acceptAttempt(int attempt) {
-    return new ProgressCheck(
-        new ShardIdentity(
-            shard.jobName(),
-            shard.jobSequence(),
-            attempt,
-            shard.sinkId(),
-            shard.index(),
-            shard.keyed(),
-            shard.stopped()),
-        ownership,
-        minSequence,
-        maxSequence,
-        confirmedSequence,
-        shutdownTest);
-  }
-
-  /** Returns a check that only reads the progress under {@code name}. */
-  ProgressCheck selectProgressName(String name) {
-    return new ProgressCheck(shard, ownership.selectProgressName(name), 0, 0, 0);
-  }
-
-  static ProgressConflictException createRepetitionError(String evidence) {
-    return new ProgressConflictException(
-        evidence
-            + ", so this job would repeat output. Use a later savepoint, or"
-            + " --allow-repeated-output");
-  }
-
-  /** Returns the progress that the shard continues, or null. */
-  @Nullable SinkProgress selectProgress(@Nullable SinkProgress current, History history)
-      throws IOException {
-    return current != null && (isOwn(current) || findPredecessor(current).isPresent())
-        ? current
-        : findFormerProgress(current, history);
-  }
-
-  /** Searches the history if the shard may be taken from its {@code owner}. */
-  private @Nullable SinkProgress findFormerProgress(@Nullable SinkProgress owner, History history)
-      throws IOException {
-    boolean repairing = ownership.permission() == Permission.TAKE_OVER || isReset();
-    // The owner may continue a stopped job's savepoint, which can be newer than the repair.
-    if (owner != null && (!repairing || shard.stopped())) {
-      checkDisplacement(owner);
+  private Result compareChunks(@Nullable SinkProgress progress) {
+    if (progress == null) {
+      return isFresh() || isReset()
+          ? new Continuation(releasedSequence, null)
+          : createRefusal(
+              "the destination's progress is absent, since it was deleted or the destination is new",
+              null);
     }
-    var jobSequences = new ArrayList<Long>();
-    if (repairing) {
-      jobSequences.add(shard.jobSequence());
+    if (matchesChunk(progress)) {
+      return new Continuation(locateChunk(progress).orElseThrow(), progress);
     }
-    if (owner == null || ownership.permission() != Permission.NONE) {
-      ownership
-          .listContinuedPredecessors()
-          .reversed()
-          .forEach(job -> jobSequences.add(job.jobSequence()));
+    if (isReset()) {
+      return new Continuation(findLastCommonChunk(progress), progress);
     }
-    for (long jobSequence : jobSequences) {
+    return createRefusal(
+        locateChunk(progress).orElse(progress.sequence()) < releasedSequence
+            ? "the destination's progress has gone back, as after a failover or a restored backup"
+            : "the destination has output that the checkpoint lacks, as after the restore of an earlier savepoint or of the store's backup",
+        progress);
+  }
+
+  private boolean matchesChunk(SinkProgress progress) {
+    return locateChunk(progress).orElse(-1) >= releasedSequence;
+  }
+
+  private boolean hasPair(long sequence, OptionalLong id) {
+    return id.isPresent() && chunkIds.hasPair(sequence, id.getAsLong());
+  }
+
+  /** Returns false for the progress of an unrelated job, whatever chunks that has published. */
+  private boolean belongsToLog(SinkProgress progress) {
+    return isOwn(progress)
+        || readChunkIds(progress).logId() == chunkIds.logId()
+        || ownership.inheritance().jobSequences().contains(progress.jobSequence());
+  }
+
+  private boolean isFresh() {
+    return ownership.fresh() && releasedSequence == 0;
+  }
+
+  /** A fresh shard replaces the progress of an earlier job, or of a removed sink with its id. */
+  private boolean isReplaceable(SinkProgress progress) {
+    if (!isFresh()) {
+      return false;
+    }
+    if (isOwn(progress) && ownership.inheritance().jobSequences().isEmpty()) {
+      return readChunkIds(progress).logId() != chunkIds.logId();
+    }
+    return progress.jobSequence() < shard.jobSequence()
+        && ownership.inheritance().jobSequences().stream()
+            .allMatch(jobSequence -> progress.jobSequence() < jobSequence);
+  }
+
+  /** Returns the retained progress of this job, or else of the latest job that it continues. */
+  private @Nullable SinkProgress findFormerProgress(History history) throws IOException {
+    var jobSequences = new ArrayList<>(ownership.inheritance().jobSequences());
+    jobSequences.add(shard.jobSequence());
+    for (long jobSequence : jobSequences.reversed()) {
       SinkProgress progress = history.findProgress(jobSequence);
       if (progress != null) {
         return progress;
@@ -181,113 +151,32 @@ record ProgressCheck(
     return null;
   }
 
-  /** Only a job's first claim displaces another job, and only an earlier one. */
-  private void checkDisplacement(SinkProgress owner) {
-    String evidence =
-        "job %s-%d has claimed the destination"
-            .formatted(ownership.progressName(), owner.jobSequence());
-    boolean repeating = ownership.permission() == Permission.REPEAT_OUTPUT;
-    if (!repeating
-        && !ownership.listContinuedPredecessors().isEmpty()
-        && owner.jobSequence() > ownership.listContinuedPredecessors().getFirst().jobSequence()) {
-      throw createRepetitionError(evidence + " since the savepoint");
+  /** Returns the last chunk that {@code progress} or a confirmation shows as published. */
+  private long findLastCommonChunk(SinkProgress progress) {
+    ChunkIds storedIds = readChunkIds(progress);
+    long sequence = Math.min(lastSequence, progress.sequence());
+    while (sequence > Math.max(releasedSequence, confirmedSequence)
+        && !hasPair(sequence, storedIds.findId(sequence))) {
+      sequence--;
     }
-    if (owner.jobSequence() > shard.jobSequence() || (isRecorded() && !repeating)) {
-      throw shard.createTakeOverError(evidence);
-    }
+    return Math.max(sequence, releasedSequence);
   }
 
-  private long checkSequence(SinkProgress stored) {
-    Optional<Predecessor> predecessor = findPredecessor(stored);
-    if (!allowsRepetition()
-        && predecessor.isPresent()
-        && ProgressMetadata.decodeText(stored.metadata())
-            .hasDiverged(predecessor.get().resetCount(), stored.sequence())) {
-      throw createRepetitionError("the savepoint's job has continued after a later reset-sink");
-    }
-    SinkProgress progress = predecessor.map(job -> job.excludeLaterResets(stored)).orElse(stored);
-    long offset = predecessor.map(Predecessor::sequenceOffset).orElse(0L);
-    long lowest = minSequence + offset;
-    long highest = predecessor.map(Predecessor::lastSequence).orElse(maxSequence);
-    checkLowestSequence(progress, lowest);
-    if (!isReset() && predecessor.isEmpty() && progress.sequence() > highest) {
-      throw new ProgressConflictException(
-          "the destination holds sequence=%d, beyond the job's committedSequence=%d"
-              .formatted(progress.sequence(), highest));
-    }
-    if (!allowsRepetition()) {
-      predecessor.ifPresent(job -> checkStopped(job, progress));
-    }
-    return Math.max(lowest, Math.min(highest, progress.sequence())) - offset;
+  private Refusal createRefusal(String cause, @Nullable SinkProgress progress) {
+    return new Refusal(shard.formatResetMessage(cause + ": " + describePositions(progress)));
   }
 
-  /** The permission to repeat output does not cover the loss of output before the savepoint. */
-  void checkSavepointOutput(@Nullable SinkProgress owner, History history) throws IOException {
-    for (Predecessor job : ownership.predecessors().reversed()) {
-      SinkProgress progress =
-          owner != null && owner.jobSequence() == job.jobSequence()
-              ? owner
-              : history.findProgress(job.jobSequence());
-      if (progress != null) {
-        checkLowestSequence(job.excludeLaterResets(progress), job.sequenceOffset());
-        return;
-      }
-    }
-    // Unlike a new destination, a backup from before a job's first claim has an earlier owner.
-    // One that follows the displaced job has never owned the savepoint's destination.
-    for (Predecessor job : ownership.listCheckOnlyPredecessors()) {
-      if (owner != null
-          && owner.jobSequence() < job.jobSequence()
-          && owner.jobSequence() <= job.displacedJobSequence()
-          && ownership.sharesProgressName(job)) {
-        checkLowestSequence(
-            new SinkProgress(job.jobSequence(), job.attempt(), 0), job.sequenceOffset());
-      }
-    }
+  private String describePositions(@Nullable SinkProgress progress) {
+    return "the destination ends at %s, and the checkpoint continues after %s%s"
+        .formatted(
+            progress == null ? "no chunk" : readChunkIds(progress).formatPair(progress.sequence()),
+            chunkIds.formatPair(releasedSequence),
+            lastSequence > releasedSequence
+                ? " with the chunks up to " + chunkIds.formatPair(lastSequence)
+                : "");
   }
 
-  private void checkLowestSequence(SinkProgress progress, long lowest) {
-    if (!isReset() && progress.sequence() < lowest) {
-      throw shard.createResetError(
-          ("the destination's progress has gone back from sequence=%d to sequence=%d, as after a"
-                  + " failover or a restored backup, so it lacks published output. Restore that")
-              .formatted(lowest, progress.sequence()));
-    }
-  }
-
-  /** An unkeyed sink may have published this shard's next records through any other shard. */
-  private void checkStopped(Predecessor predecessor, SinkProgress progress) {
-    if (progress.sequence() > predecessor.lastSequence()
-        || (!shard.keyed()
-            && predecessor.sequenceOffset() == predecessor.lastSequence()
-            && progress.attempt() > predecessor.attempt())) {
-      throw createRepetitionError(
-          "the savepoint's job has continued after its sequence=%d, with attempt=%d and sequence=%d"
-              .formatted(predecessor.lastSequence(), progress.attempt(), progress.sequence()));
-    }
-  }
-
-  boolean allowsRepetition() {
-    return isReset() || ownership.permission() == Permission.REPEAT_OUTPUT;
-  }
-
-  private boolean isRecorded() {
-    return ownership.status() == Status.RECORDED || minSequence > 0;
-  }
-
-  boolean isOwn(SinkProgress progress) {
-    return progress.jobSequence() == shard.jobSequence();
-  }
-
-  Optional<Predecessor> findPredecessor(SinkProgress progress) {
-    return ownership.listContinuedPredecessors().stream()
-        .filter(predecessor -> predecessor.jobSequence() == progress.jobSequence())
-        .findFirst();
-  }
-
-  private long toRecordedSequence(long sequence) {
-    return ownership.listContinuedPredecessors().isEmpty()
-        ? sequence
-        : sequence + ownership.listContinuedPredecessors().getLast().sequenceOffset();
+  private static ChunkIds readChunkIds(SinkProgress progress) {
+    return ProgressMetadata.decodeProgress(progress).chunkIds();
   }
 }

@@ -1,50 +1,80 @@
 package io.weir.runtime.operator.sink;
 
 import io.weir.api.connector.Sink;
+import io.weir.api.connector.SinkProgress;
 import io.weir.runtime.operator.OperatorContext;
 import java.io.IOException;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The check of one shard before a job starts from a savepoint. Another shard's output may be the
- * only evidence of a repetition, so no shard may claim its destination before all have passed.
+ * The {@link ProgressCheck} of one shard before a job starts from a savepoint. It changes no
+ * progress, so a refused submission displaces no job.
  */
 public final class RestoreCheck {
-  private RestoreCheck() {}
+  /** What the shard's first claim would do now. */
+  public sealed interface Result {}
 
-  /** Returns why the shard would repeat output. Changes no progress. Blocks. */
-  public static Optional<String> findRepetition(OperatorContext context, Sink<?> sink)
-      throws IOException {
-    return findRepetition(context, sink, false);
+  /** {@code absent} is true if the destination has no progress for the savepoint's shard. */
+  public record Accepted(boolean absent) implements Result {}
+
+  public record Refused(String message) implements Result {}
+
+  /** Only an exception makes a sink abandon a claim. */
+  private static final class WithdrawalException extends RuntimeException {
+    private static final long serialVersionUID = 1;
   }
 
-  /** The import of another cluster's {@link CheckedChunks} can end the savepoint's limit. */
-  private static Optional<String> findRepetition(
-      OperatorContext context, Sink<?> sink, boolean imported) throws IOException {
+  private static final class TrialClaim extends CheckedClaim {
+    private boolean absent;
+
+    TrialClaim(OperatorContext context, ProgressCheck check) {
+      super(context, check, 0);
+    }
+
+    @Override
+    public long resolveSequence(@Nullable SinkProgress current, History history)
+        throws IOException {
+      absent = current == null;
+      return super.resolveSequence(
+          current,
+          jobSequence -> {
+            SinkProgress progress = history.findProgress(jobSequence);
+            absent &= progress == null;
+            return progress;
+          });
+    }
+
+    @Override
+    public String createMetadata() {
+      throw new WithdrawalException();
+    }
+  }
+
+  private RestoreCheck() {}
+
+  /** Blocks. */
+  public static Result checkShard(OperatorContext context, Sink<?> sink) throws IOException {
     ShardState state = ShardState.restoreState(context);
-    ShardOwnership ownership = state.ownership();
-    var shard = ShardIdentity.of(context, sink.isKeyed());
-    if (ownership.predecessors().isEmpty()
-        || ownership.permission() != ShardOwnership.Permission.NONE) {
-      return Optional.empty();
+    if (!state.ownership().awaitsShards()) {
+      // The savepoint has no state for this sink.
+      return new Accepted(false);
     }
-    var claimer = new ShardClaimer(context, sink, state);
+    var check =
+        new ProgressCheck(
+            ShardIdentity.of(context, ShardIdentity.Phase.SUBMISSION),
+            state.ownership(),
+            state.chunkIds(),
+            state.releasedSequence(),
+            ConfirmedOutput.readConfirmedSequence(context, state),
+            state.getLastSequence());
+    var claim = new TrialClaim(context, check);
     try {
-      claimer.checkShard(
-          new ProgressCheck(
-              shard,
-              ownership,
-              0,
-              state.getLastSequence(),
-              ConfirmedOutput.readConfirmedSequence(context, state)));
-    } catch (ProgressConflictException conflict) {
-      if (!imported && claimer.importCheckedChunks(ownership.predecessors().getLast())) {
-        return findRepetition(context, sink, true);
-      }
-      return Optional.of(shard + ": " + conflict.getMessage());
-    } catch (IllegalStateException _) {
-      // The job reports this error, whose repair needs a job.
+      claim.claimShard(sink.withDefaultShardCount(context.vertex().parallelism())).close();
+      return new Refused(check.shard() + ": claimShard did not call ShardClaim.createMetadata");
+    } catch (WithdrawalException _) {
+      return new Accepted(claim.absent);
+    } catch (IllegalStateException refusal) {
+      return new Refused(String.valueOf(refusal.getMessage()));
     }
-    return Optional.empty();
   }
 }

@@ -5,50 +5,52 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
 import io.weir.runtime.operator.OperatorContext;
 
-/**
- * One shard of a sink in one attempt, and the errors that name the commands for it.
- *
- * @param stopped true if the attempt only publishes a stopped job's output for its cancellation
- */
+/** One shard of a sink in one attempt, and the messages that name the commands for it. */
 record ShardIdentity(
-    String jobName,
-    long jobSequence,
-    int attempt,
-    String sinkId,
-    int index,
-    boolean keyed,
-    boolean stopped) {
-  static ShardIdentity of(OperatorContext context, boolean keyed) {
+    String jobName, long jobSequence, int attempt, String sinkId, int index, Phase phase) {
+  /** The point in the job's life at which the shard reads its progress. */
+  enum Phase {
+    /** The job does not exist yet, so it takes no repair. */
+    SUBMISSION,
+    EXECUTION,
+    /** The attempt only publishes the output of a stopped job. */
+    CANCELLATION
+  }
+
+  static ShardIdentity of(OperatorContext context) {
+    boolean stopped = context.deployment().mode() == Deployment.Mode.PUBLISH_STOPPED;
+    return of(context, stopped ? Phase.CANCELLATION : Phase.EXECUTION);
+  }
+
+  static ShardIdentity of(OperatorContext context, Phase phase) {
     JobSpec job = context.deployment().job();
-    Deployment.Origin origin = context.deployment().findWriterOrigin();
     return new ShardIdentity(
         job.name(),
-        origin == null ? job.sequence() : origin.jobSequence(),
-        origin == null ? context.deployment().attempt() : origin.attempt(),
+        job.sequence(),
+        context.deployment().attempt(),
         context.vertex().id(),
         context.getTaskIndex(),
-        keyed,
-        context.deployment().mode() == Deployment.Mode.PUBLISH_STOPPED);
+        phase);
   }
 
   String formatCommand(Repair.Action action) {
     return action.formatCommand(jobName, sinkId);
   }
 
-  IllegalStateException createResetError(String cause) {
-    return new IllegalStateException(
-        "%s: %s. To continue although output may be missing or repeated, run `%s`"
-            .formatted(this, cause, formatCommand(Repair.Action.RESET_SINK)));
+  String formatResetCommand() {
+    return phase == Phase.SUBMISSION
+        ? "weir job submit --reset-sink " + sinkId
+        : formatCommand(Repair.Action.RESET_SINK);
   }
 
-  IllegalStateException createTakeOverError(String cause) {
-    return new IllegalStateException(
-        "%s: %s. To displace that job and continue exactly, run `%s`%s"
-            .formatted(
-                this,
-                cause,
-                formatCommand(Repair.Action.TAKE_OVER_SINK),
-                stopped ? " and resume this job" : ""));
+  String formatResetMessage(String cause) {
+    return "%s: %s. To continue although output may repeat or be missing, run `%s`"
+        .formatted(this, cause, formatResetCommand());
+  }
+
+  String formatTakeOverMessage(String cause) {
+    return "%s: %s. To displace that job and continue exactly, run `%s`"
+        .formatted(this, cause, formatCommand(Repair.Action.TAKE_OVER_SINK));
   }
 
   @Override

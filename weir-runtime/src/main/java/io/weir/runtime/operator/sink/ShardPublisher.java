@@ -1,7 +1,5 @@
 package io.weir.runtime.operator.sink;
 
-import static java.util.Objects.requireNonNull;
-
 import io.weir.api.connector.FencedException;
 import io.weir.api.connector.PipelinedWriter;
 import io.weir.api.connector.RecordDiverter.RefusedRecord;
@@ -38,11 +36,31 @@ final class ShardPublisher {
   /** A call that lasts this long is reported, since its own timeout may take minutes. */
   private static final long STALLED_CALL_SECONDS = 5;
 
+  /** The retries of about a second, in which the other shards normally make their claims. */
+  private static final int SILENT_BARRIER_RETRY_COUNT = 8;
+
+  private static final String BARRIER_CAUSE =
+      "the shard waits until the sink's other shards have checked their progress";
+
+  /** The outcome of one step of a publication. */
+  private enum PublicationResult {
+    PUBLISHED,
+    /** The rest needs a new writer, or other metadata in the progress. */
+    CLAIM_REQUIRED,
+    /** The {@link ClaimBarrier} lacks another shard. */
+    SHARDS_UNCLAIMED
+  }
+
+  /** Only an exception from its diverter makes a writer abandon a publication. */
+  private static final class RecordsDivertedException extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final OperatorContext context;
+  private final Sink<?> sink;
   private final ShardIdentity shard;
-  private final ShardClaimer claimer;
-  private final PublicationLimit limit;
-  private final ShutdownMarker shutdownMarker;
+  private final ChunkIds chunkIds;
+  private final ClaimBarrier barrier;
   private final long divertSequence;
 
   /** The last restored chunk if the previous attempt has published all of them, and otherwise 0. */
@@ -62,6 +80,9 @@ final class ShardPublisher {
   private volatile long publishedSequence;
   private volatile long confirmedSequence;
 
+  /** The last chunk whose id the writer's claim has stored. */
+  private volatile long claimedSequence;
+
   /** The last chunk that this attempt or an earlier one may have published. */
   private long attemptedSequence;
 
@@ -79,8 +100,7 @@ final class ShardPublisher {
 
   /**
    * Creates a publisher that calls {@code listener} in the task, with the last published sequence,
-   * after each publication and after a conflict, and {@code confirmationListener} after each
-   * confirmation.
+   * after each publication, and {@code confirmationListener} after each confirmation.
    */
   ShardPublisher(
       OperatorContext context,
@@ -91,27 +111,21 @@ final class ShardPublisher {
     this.confirmationListener = confirmationListener;
     this.context = context;
     this.listener = listener;
-    shard = ShardIdentity.of(context, sink.isKeyed());
+    this.sink = sink.withDefaultShardCount(context.vertex().parallelism());
+    shard = ShardIdentity.of(context);
+    chunkIds = state.chunkIds();
     ownership = state.ownership();
     publishedSequence = state.releasedSequence();
     attemptedSequence = state.getLastSequence();
-    limit = new PublicationLimit(context, state);
+    barrier = new ClaimBarrier(context, sink.isKeyed(), ownership);
     divertSequence = state.divertSequence();
     restoredState = state;
-    shutdownMarker = new ShutdownMarker(context);
-    claimer = new ShardClaimer(context, sink, state);
     mailbox = new Mailbox(context.scheduler()::executeBlocking);
   }
 
-  PublicationLimit getLimit() {
-    return limit;
-  }
-
-  /**
-   * Checks the progress without a claim, and runs {@code passListener} in the task if it passes.
-   */
-  void checkProgress(Runnable passListener) {
-    executeCall(() -> attemptCheck(passListener));
+  /** Returns true if other shards wait for this one's claim. Must precede all other calls. */
+  boolean hasBarrier() {
+    return !barrier.isPassed();
   }
 
   /**
@@ -169,7 +183,7 @@ final class ShardPublisher {
     mailbox.execute(
         () -> {
           try {
-            shutdownMarker.writeMarker();
+            new ShutdownMarker(context).writeMarker();
           } catch (IOException | UncheckedIOException exception) {
             LOGGER.warn("{} cannot record its shutdown: {}", shard, exception.toString());
           }
@@ -183,7 +197,7 @@ final class ShardPublisher {
   }
 
   void announceChunk(byte[] chunk, long sequence) {
-    if (writer instanceof PipelinedWriter pipelined) {
+    if (writer instanceof PipelinedWriter pipelined && sequence <= claimedSequence) {
       pipelined.announceChunk(chunk, sequence);
     }
   }
@@ -229,33 +243,24 @@ final class ShardPublisher {
         });
   }
 
-  private void attemptCheck(Runnable passListener) {
-    try {
-      if (!closed) {
-        claimer.checkShard(createCheck());
-        failureCount = 0;
-        setStallCause(null);
-        context.taskExecutor().execute(passListener);
-      }
-    } catch (IOException | UncheckedIOException exception) {
-      scheduleRetry(exception, () -> attemptCheck(passListener));
-    } catch (RuntimeException | Error exception) {
-      stopPublishing(exception);
-    }
-  }
-
-  private void scheduleRetry(Exception failure, Runnable call) {
+  private void scheduleRetry(String cause, ChunkRange chunks) {
     long backoffMillis = BACKOFF.computeDelayMillis(failureCount++);
-    logRetry(backoffMillis, failure);
+    if (!cause.isEmpty()) {
+      logRetry(backoffMillis, cause);
+    }
     context
         .scheduler()
-        .scheduleAction(TimeUnit.MILLISECONDS.toNanos(backoffMillis), () -> executeCall(call));
+        .scheduleAction(TimeUnit.MILLISECONDS.toNanos(backoffMillis), () -> publishChunks(chunks));
   }
 
   private void attemptPreparation(ChunkRange chunks, long committedSequence) {
     long lastSequence = chunks.lastSequence();
     try {
-      if (!closed && writer != null && committedSequence == publishedSequence) {
+      if (!closed
+          && writer != null
+          && committedSequence == publishedSequence
+          && lastSequence <= claimedSequence
+          && barrier.isPassed()) {
         writer.prepareChunks(chunks.readChunksAfter(committedSequence), lastSequence);
         context
             .scheduler()
@@ -281,28 +286,42 @@ final class ShardPublisher {
 
   private void attemptPublication(ChunkRange chunks) {
     try {
-      if (!closed) {
-        long startNanos = context.scheduler().getNanoTime();
-        writeChunks(chunks);
-        LOGGER.debug(
-            "sink={} publishMicros={}",
-            context.vertex().id(),
-            TimeUnit.NANOSECONDS.toMicros(context.scheduler().getNanoTime() - startNanos));
-        failureCount = 0;
-        scheduleConfirmation(publishedSequence);
-        setStallCause(null);
-        notifyListener();
+      long startNanos = context.scheduler().getNanoTime();
+      PublicationResult result = PublicationResult.CLAIM_REQUIRED;
+      while (!closed && result == PublicationResult.CLAIM_REQUIRED) {
+        result = writeChunks(chunks);
+        switch (result) {
+          case PUBLISHED -> completePublication(startNanos);
+          case CLAIM_REQUIRED -> closeWriter();
+          case SHARDS_UNCLAIMED -> {
+            scheduleRetry(failureCount < SILENT_BARRIER_RETRY_COUNT ? "" : BARRIER_CAUSE, chunks);
+            return;
+          }
+        }
       }
     } catch (FencedException exception) {
-      stopPublishing(new UncheckedIOException(exception.getMessage(), exception));
+      failTask(new UncheckedIOException(exception.getMessage(), exception));
     } catch (IOException | UncheckedIOException exception) {
       closeWriter();
-      scheduleRetry(exception, () -> attemptPublication(chunks));
+      scheduleRetry(exception.toString(), chunks);
       return;
     } catch (RuntimeException | Error exception) {
-      stopPublishing(exception);
+      failTask(exception);
     }
     chunks.releaseBlobs();
+  }
+
+  private void completePublication(long startNanos) {
+    LOGGER.debug(
+        "sink={} publishMicros={}",
+        context.vertex().id(),
+        TimeUnit.NANOSECONDS.toMicros(context.scheduler().getNanoTime() - startNanos));
+    failureCount = 0;
+    scheduleConfirmation(publishedSequence);
+    setStallCause(null);
+    ShardOwnership current = ownership;
+    long sequence = publishedSequence;
+    context.taskExecutor().execute(() -> listener.accept(current, sequence));
   }
 
   /** A later publication makes the confirmation unnecessary. */
@@ -333,131 +352,120 @@ final class ShardPublisher {
         }
       }
     } catch (FencedException exception) {
-      stopPublishing(new UncheckedIOException(exception.getMessage(), exception));
+      failTask(new UncheckedIOException(exception.getMessage(), exception));
     } catch (IOException | UncheckedIOException exception) {
       closeWriter();
-      logRetry(TimeUnit.NANOSECONDS.toMillis(CONFIRMATION_DELAY_NANOS), exception);
+      logRetry(TimeUnit.NANOSECONDS.toMillis(CONFIRMATION_DELAY_NANOS), exception.toString());
       scheduleConfirmation(publishedSequence);
     } catch (RuntimeException | Error exception) {
-      stopPublishing(exception);
+      failTask(exception);
     }
   }
 
-  private void logRetry(long delayMillis, Exception exception) {
-    setStallCause(exception);
+  private void logRetry(long delayMillis, String cause) {
+    setStallCause(cause);
     LOGGER.warn("{} retries in {} ms: {}", shard, delayMillis, stallCause);
   }
 
-  private void setStallCause(@Nullable Throwable failure) {
-    if (failure != null || stallCause != null) {
+  private void setStallCause(@Nullable String cause) {
+    if (cause != null || stallCause != null) {
       var mask = new SecretMask(context.deployment().job().parameters());
-      stallCause = failure == null ? null : mask.maskText(failure.toString());
+      stallCause = cause == null ? null : mask.maskText(cause);
       context.wakeUp().run();
     }
   }
 
   /** Returns the open writer, or a new one. */
   private SinkWriter openWriter() throws IOException {
-    if (writer == null) {
-      attemptedSequence = Math.max(attemptedSequence, announcedSequence);
-      ShardClaimer.Claim claim = claimShard();
-      writer = claim.writer();
-      failureCount = claim.sequence() > publishedSequence ? 0 : failureCount;
-      publishedSequence = claim.sequence();
-      attemptedSequence = Math.max(attemptedSequence, publishedSequence);
-      ownership =
-          ownership
-              .withResetCount(claim.resetCount())
-              .withDisplacedJob(claim.displacedJobSequence());
-      ownership = claim.isRecorded() ? ownership.withRecordedProgress() : ownership;
+    SinkWriter current = writer;
+    if (current != null) {
+      return current;
     }
-    return writer;
-  }
-
-  private ProgressCheck createCheck() throws IOException {
     if (restoredState != null) {
       confirmedBaseSequence = ConfirmedOutput.readConfirmedSequence(context, restoredState);
       restoredState = null;
     }
-    return new ProgressCheck(
-        shard,
-        ownership,
-        publishedSequence,
-        limit.applyLimit(attemptedSequence),
-        confirmedBaseSequence,
-        shutdownMarker::coversProgress);
+    attemptedSequence = Math.max(attemptedSequence, announcedSequence);
+    var check =
+        new ProgressCheck(
+            shard,
+            ownership,
+            chunkIds,
+            publishedSequence,
+            confirmedBaseSequence,
+            attemptedSequence);
+    var claim = new CheckedClaim(context, check, divertSequence);
+    current = claim.claimShard(sink);
+    long sequence = current.getPublishedSequence();
+    failureCount = sequence > publishedSequence ? 0 : failureCount;
+    publishedSequence = sequence;
+    claimedSequence = chunkIds.findLastClaimedSequence(sequence);
+    ownership = ownership.withClaim(false);
+    writer = current;
+    barrier.checkClaim(claim);
+    return current;
   }
 
-  private ShardClaimer.Claim claimShard() throws IOException {
-    var _ = limit.refreshLimit();
-    String checkedDigest = limit.computeCheckedDigest();
-    ShardClaimer.Claim claim;
-    try {
-      claim = claimer.claimShard(createCheck(), divertSequence, checkedDigest);
-    } catch (ProgressConflictException conflict) {
-      // A writer of an earlier attempt may have published since the refresh.
-      if (!limit.refreshLimit()) {
-        throw conflict;
-      }
-      claim = claimer.claimShard(createCheck(), divertSequence, checkedDigest);
-    }
-    try {
-      limit.removeLimit();
-      shutdownMarker.deleteOriginMarker();
-    } catch (IOException | RuntimeException exception) {
-      claim.writer().close();
-      throw exception;
-    }
-    return claim;
-  }
-
-  private void writeChunks(ChunkRange range) throws IOException {
+  private PublicationResult writeChunks(ChunkRange range) throws IOException {
     SinkWriter current = openWriter();
-    List<byte[]> chunks = range.readChunksAfter(publishedSequence);
-    attemptedSequence = Math.max(attemptedSequence, range.lastSequence());
+    if (!barrier.tryPass()) {
+      return PublicationResult.SHARDS_UNCLAIMED;
+    }
+    ownership = ownership.withClaim(true);
+    long lastSequence = Math.min(range.lastSequence(), claimedSequence);
+    List<byte[]> chunks =
+        new ChunkRange(lastSequence, range.packs()).readChunksAfter(publishedSequence);
+    attemptedSequence = Math.max(attemptedSequence, lastSequence);
     while (!chunks.isEmpty()) {
       boolean diverting = publishedSequence < Math.min(refusedSequence, divertSequence);
-      long sequence = diverting ? publishedSequence + 1 : range.lastSequence();
-      if (diverting) {
-        publishAcceptedRecords(current, chunks.getFirst(), sequence);
-      } else {
-        publishAllRecords(current, chunks, sequence);
+      long sequence = diverting ? publishedSequence + 1 : lastSequence;
+      PublicationResult result =
+          diverting
+              ? publishAcceptedRecords(current, chunks.getFirst(), sequence)
+              : publishAllRecords(current, chunks, sequence);
+      if (result != PublicationResult.PUBLISHED) {
+        return result;
       }
       chunks = diverting ? chunks.subList(1, chunks.size()) : List.of();
       publishedSequence = sequence;
-      ownership = ownership.withRecordedProgress();
     }
+    return publishedSequence < range.lastSequence()
+        ? PublicationResult.CLAIM_REQUIRED
+        : PublicationResult.PUBLISHED;
   }
 
-  /**
-   * Fails once after it has stored the refused records. The retry's claim then adds a marker to the
-   * progress that only a store with those records has, as {@link MetadataClaim} requires.
-   */
-  private void publishAcceptedRecords(SinkWriter current, byte[] chunk, long sequence)
-      throws IOException {
-    current.publishAcceptedRecords(
-        chunk,
-        sequence,
-        records -> {
-          List<String> contents = records.stream().map(RefusedRecord::content).toList();
-          if (divertedSequence != sequence || !divertedContents.equals(contents)) {
-            new DivertedRecords(context, sequence).divertRecords(records);
-            divertedContents = contents;
-            divertedSequence = sequence;
-            throw new IOException("diverting a record: a claim must record sequence=" + sequence);
-          }
-        });
-    failureCount = 0;
-  }
-
-  private void publishAllRecords(SinkWriter current, List<byte[]> chunks, long lastSequence)
+  /** Requires a claim once it has stored the refused records: see {@link Diversion}. */
+  private PublicationResult publishAcceptedRecords(SinkWriter current, byte[] chunk, long sequence)
       throws IOException {
     try {
+      current.publishAcceptedRecords(
+          chunk,
+          sequence,
+          records -> {
+            List<String> contents = records.stream().map(RefusedRecord::content).toList();
+            if (divertedSequence != sequence || !divertedContents.equals(contents)) {
+              new DivertedRecords(context, sequence).divertRecords(records);
+              divertedContents = contents;
+              divertedSequence = sequence;
+              throw new RecordsDivertedException();
+            }
+          });
+    } catch (RecordsDivertedException _) {
+      return PublicationResult.CLAIM_REQUIRED;
+    }
+    failureCount = 0;
+    return PublicationResult.PUBLISHED;
+  }
+
+  private PublicationResult publishAllRecords(
+      SinkWriter current, List<byte[]> chunks, long lastSequence) throws IOException {
+    try {
       current.publishChunks(chunks, lastSequence);
+      return PublicationResult.PUBLISHED;
     } catch (RecordRefusedException exception) {
       refusedSequence = lastSequence;
       if (publishedSequence < divertSequence) {
-        throw new IOException("diverting a record: " + exception.getMessage(), exception);
+        return PublicationResult.CLAIM_REQUIRED;
       }
       throw new RecordRefusedException(
           "%s: the destination refuses a committed record. Make it accept the record, or run `%s` to move the record to the store's %s and publish the rest: %s"
@@ -470,26 +478,8 @@ final class ShardPublisher {
     }
   }
 
-  private void notifyListener() {
-    ShardOwnership current = ownership;
-    long sequence = publishedSequence;
-    context.taskExecutor().execute(() -> listener.accept(current, sequence));
-  }
-
-  /** A pending reset outlasts a conflict, so that a later attempt applies it. */
-  private void stopPublishing(Throwable failure) {
-    closed = true;
-    if (failure instanceof ProgressConflictException
-        && ownership.permission() != ShardOwnership.Permission.RESET) {
-      setStallCause(failure);
-      ownership = ownership.withConflict(requireNonNull(failure.getMessage()));
-      notifyListener();
-    } else {
-      failTask(failure);
-    }
-  }
-
   private void failTask(Throwable failure) {
+    closed = true;
     context
         .taskExecutor()
         .execute(

@@ -7,7 +7,6 @@ import io.weir.protocol.job.StoreLayout;
 import io.weir.runtime.operator.OperatorContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 
 /**
  * Records that an attempt's shard has ended at its worker's shutdown, after the destination had
@@ -29,19 +28,6 @@ record ShutdownMarker(OperatorContext context) {
           && context.storage().hasMarker(getMarkerName(job.getSubmissionId(), progress.attempt()));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
-    }
-  }
-
-  /**
-   * Must precede a publication under the earlier attempt of {@link Deployment#findWriterOrigin}.
-   */
-  void deleteOriginMarker() throws IOException {
-    Deployment.Origin origin = context.deployment().findWriterOrigin();
-    if (origin != null) {
-      String markerName = getMarkerName(origin.getJobId(), origin.attempt());
-      if (context.storage().hasMarker(markerName)) {
-        context.storage().getObjectStore().deleteObjects(List.of(markerName));
-      }
     }
   }
 

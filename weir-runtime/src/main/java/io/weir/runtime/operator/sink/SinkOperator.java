@@ -7,7 +7,6 @@ import io.weir.protocol.job.Deployment;
 import io.weir.runtime.operator.ChunkHeaders;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
-import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.pacing.Transfer;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Records;
@@ -39,13 +38,13 @@ public final class SinkOperator implements Operator {
 
   private final OperatorContext context;
   private final boolean reordered;
-  private final ShardIdentity shard;
+  private final boolean keyed;
   private final ChunkBuilder currentBuilder;
   private final ChunkHeaders headers;
   private final StagedChunks staged;
   private final ShardPublisher publisher;
   private final long divertSequence;
-  private final FormerDestinations formerDestinations;
+  private final ChunkIds chunkIds;
 
   /** The last chunk that an earlier attempt has published, or 0 if that is unconfirmed. */
   private final long restoredSequence;
@@ -54,9 +53,6 @@ public final class SinkOperator implements Operator {
   private ShardOwnership ownership;
   private ChunkBuilder builder;
   private int headerIndex = ChunkHeaders.CURRENT_INDEX;
-
-  /** The first checkpoint that stores a conflict. The task fails once that has committed. */
-  private long conflictCheckpointId = Long.MAX_VALUE;
 
   private @Nullable ShardState snapshotState;
   private boolean snapshotUnconfirmed;
@@ -78,13 +74,14 @@ public final class SinkOperator implements Operator {
   private boolean publishing;
 
   /**
-   * True until a job from a savepoint has passed the check and committed. It claims only then, so
-   * that a job that never commits leaves its savepoint restorable.
+   * True until a job from a savepoint has committed. It claims only then, so that a job that never
+   * commits does not displace the original one.
    */
   private boolean claimDeferred;
 
-  private boolean checkPassed;
-  private boolean hasCommitted;
+  /** True while an attempt that only publishes must not end, as other shards need its claim. */
+  private boolean claimAwaited;
+
   private long publicationStartNanos;
   private Transfer published = Transfer.NONE;
   private @Nullable Runnable backlogListener;
@@ -97,20 +94,15 @@ public final class SinkOperator implements Operator {
   public SinkOperator(OperatorContext context, Sink<?> sink, boolean reordered) {
     this.context = context;
     this.reordered = reordered;
-    shard = ShardIdentity.of(context, sink.isKeyed());
+    keyed = sink.isKeyed();
     currentBuilder = sink.createChunkBuilder(context.vertex().partitionCount());
     builder = currentBuilder;
     headers = new ChunkHeaders(context);
     ShardState state = ShardState.restoreState(context);
     ownership = state.ownership();
     boolean unconfirmed = inheritsUnconfirmedPublication(context);
-    boolean needsWriter =
-        unconfirmed || !context.deployment().mode().isPublishing() || !state.packs().isEmpty();
-    if (needsWriter && !ownership.conflict().isEmpty()) {
-      throw createConflictError();
-    }
     divertSequence = state.divertSequence();
-    formerDestinations = state.formerDestinations();
+    chunkIds = state.chunkIds();
     restoredSequence = unconfirmed ? 0 : state.releasedSequence();
     state.packs().forEach(pack -> pack.blob().retainBlob());
     staged =
@@ -123,23 +115,21 @@ public final class SinkOperator implements Operator {
     committedCheckpointId = base == null ? 0 : base.checkpointId();
     backlogBytes = staged.getByteCount();
     context.signals().setShutdownHandler(this::prepareShutdown);
+    boolean onlyPublishes = context.deployment().mode().isPublishing();
     claimDeferred =
-        context.deployment().startsFromSavepoint()
-            && !context.deployment().mode().isPublishing()
-            && !ownership.predecessors().isEmpty();
+        !onlyPublishes && context.deployment().startsFromSavepoint() && ownership.awaitsShards();
+    claimAwaited = onlyPublishes && publisher.hasBarrier();
     if (claimDeferred) {
       publishing = true;
-      publisher.checkProgress(this::handlePassedCheck);
-    } else if (needsWriter) {
+    } else if (!onlyPublishes || unconfirmed || claimAwaited || !state.packs().isEmpty()) {
       startPublication();
     }
   }
 
   @Override
   public boolean acceptsInput(int port) {
-    return !isAwaitingClaim()
-        && ((backlogBytes < MAX_BACKLOG_BYTES && staged.getByteCount() < MAX_STAGED_BYTES)
-            || context.signals().isDraining());
+    return (backlogBytes < MAX_BACKLOG_BYTES && staged.getByteCount() < MAX_STAGED_BYTES)
+        || context.signals().isDraining();
   }
 
   /**
@@ -150,7 +140,7 @@ public final class SinkOperator implements Operator {
     while (cursor.hasNext()) {
       // Even an unkeyed sink gets those that its reorder buffer held before an update.
       boolean stamped = Records.hasStamp(cursor.getArray(), cursor.getPosition());
-      if (!stamped && (!shard.keyed() || cursor.skipChunkPrefix())) {
+      if (!stamped && (!keyed || cursor.skipChunkPrefix())) {
         // The builder may hold earlier records of the chunk's keys.
         finishChunk();
         ByteReader chunk = cursor.readBareRecord();
@@ -201,9 +191,9 @@ public final class SinkOperator implements Operator {
         new ShardState(
             staged.getReleasedSequence(),
             staged.takeSnapshot(),
+            chunkIds,
             ownership,
-            divertSequence,
-            formerDestinations);
+            divertSequence);
     snapshotState.writeTo(snapshot);
     snapshotUnconfirmed = hasUnconfirmedPublication();
     if (snapshotUnconfirmed) {
@@ -211,10 +201,6 @@ public final class SinkOperator implements Operator {
           UNCONFIRMED_SECTION,
           UnconfirmedPublication.class,
           new UnconfirmedPublication(staged.getReleasedSequence()));
-    }
-    publisher.getLimit().writeTo(snapshot, staged.getLastSequence());
-    if (!ownership.conflict().isEmpty()) {
-      conflictCheckpointId = Math.min(conflictCheckpointId, snapshot.getCheckpointId());
     }
     long lastSequence = staged.getLastSequence();
     boolean earlierChunksCommitted =
@@ -231,16 +217,15 @@ public final class SinkOperator implements Operator {
     if (shuttingDown) {
       return;
     }
-    if (checkpointId >= conflictCheckpointId) {
-      throw createConflictError();
-    }
     committedCheckpointId = Math.max(committedCheckpointId, checkpointId);
     NavigableMap<Long, Long> covered = sequenceByCheckpoint.headMap(checkpointId, true);
     if (!covered.isEmpty()) {
       committedSequence = Math.max(committedSequence, covered.lastEntry().getValue());
       covered.clear();
-      hasCommitted = true;
-      continueDeferredClaim();
+      if (claimDeferred) {
+        claimDeferred = false;
+        startPublication();
+      }
       publisher.announceCommit(committedSequence);
       continuePublication();
     }
@@ -256,10 +241,10 @@ public final class SinkOperator implements Operator {
     long checkpointId = committedCheckpointId;
     backlogListener =
         () -> {
-          if (sequence <= restoredSequence || isVisible(sequence)) {
+          if (!claimAwaited && (sequence <= restoredSequence || isVisible(sequence))) {
             backlogListener = null;
             reportConfirmation(checkpointId, sequence, listener);
-          } else {
+          } else if (!claimAwaited) {
             requestConfirmation(sequence);
           }
         };
@@ -302,29 +287,6 @@ public final class SinkOperator implements Operator {
   public void close() {
     publisher.close();
     staged.releaseBlobs();
-  }
-
-  /**
-   * An added shard does not know its sequence yet. One from a savepoint may be refused, and should
-   * then have no output that a cancellation would drop.
-   */
-  private boolean isAwaitingClaim() {
-    return ownership.status() == ShardOwnership.Status.ADDED
-        || (!checkPassed
-            && !ownership.listContinuedPredecessors().isEmpty()
-            && staged.getLastSequence() == 0);
-  }
-
-  private void handlePassedCheck() {
-    checkPassed = true;
-    continueDeferredClaim();
-  }
-
-  private void continueDeferredClaim() {
-    if (claimDeferred && checkPassed && hasCommitted) {
-      claimDeferred = false;
-      startPublication();
-    }
   }
 
   private void selectBuilder(int index) {
@@ -393,12 +355,7 @@ public final class SinkOperator implements Operator {
 
   private void handlePublication(ShardOwnership current, long publishedSequence) {
     ownership = current;
-    if (!ownership.conflict().isEmpty()) {
-      if (context.deployment().mode().isPublishing()) {
-        throw createConflictError();
-      }
-      return;
-    }
+    claimAwaited = false;
     long stagedBytes = staged.getByteCount();
     staged.releaseChunks(publishedSequence);
     published =
@@ -406,8 +363,6 @@ public final class SinkOperator implements Operator {
             new Transfer(
                 stagedBytes - staged.getByteCount(),
                 context.scheduler().getNanoTime() - publicationStartNanos));
-    // An added shard continues after the destination's sequence.
-    committedSequence = Math.max(committedSequence, publishedSequence);
     publishing = false;
     continuePublication();
     confirmAtEnd();
@@ -459,11 +414,9 @@ public final class SinkOperator implements Operator {
             .isEmpty();
   }
 
-  /** After a conflict, the shard has no writer that could confirm anything. */
   private boolean hasUnconfirmedPublication() {
-    return ownership.conflict().isEmpty()
-        && staged.getReleasedSequence()
-            > Math.max(restoredSequence, publisher.getConfirmedSequence());
+    return staged.getReleasedSequence()
+        > Math.max(restoredSequence, publisher.getConfirmedSequence());
   }
 
   private boolean isVisible(long sequence) {
@@ -471,7 +424,7 @@ public final class SinkOperator implements Operator {
   }
 
   private void confirmAtEnd() {
-    if (inputTime == Times.END && builderBytes == 0) {
+    if (inputTime == Times.END && builderBytes == 0 && !claimDeferred) {
       requestConfirmation(staged.getLastSequence());
     }
   }
@@ -482,11 +435,5 @@ public final class SinkOperator implements Operator {
       confirmationSequence = sequence;
       publisher.confirmPublication();
     }
-  }
-
-  private OperatorException createConflictError() {
-    context.record().setDerived(0, 0);
-    return OperatorException.attribute(
-        shard.sinkId(), shard.createResetError(ownership.conflict()));
   }
 }

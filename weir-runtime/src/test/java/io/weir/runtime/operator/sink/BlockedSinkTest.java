@@ -44,7 +44,7 @@ final class BlockedSinkTest {
                 createStub(
                     Scheduler.class, Map.of("getNanoTime", getTime, "executeBlocking", addAction)),
                 1024),
-            createStub(Sink.class, Map.of("openWriter", openSlowly)),
+            createStub(Sink.class, Map.of("claimShard", openSlowly)),
             false));
 
     while (!actions.isEmpty()) {

@@ -1,176 +1,175 @@
 package io.weir.runtime.operator.sink;
 
-import static io.weir.runtime.operator.sink.ShardOwnership.UNKNOWN_JOB_SEQUENCE;
+import static io.weir.runtime.TestTasks.createStub;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkProgress;
+import io.weir.protocol.concurrent.Scheduler;
+import io.weir.runtime.TestTasks;
+import io.weir.runtime.operator.sink.ShardIdentity.Phase;
+import io.weir.runtime.operator.sink.ShardOwnership.Inheritance;
 import io.weir.runtime.operator.sink.ShardOwnership.Permission;
-import io.weir.runtime.operator.sink.ShardOwnership.Predecessor;
-import io.weir.runtime.operator.sink.ShardOwnership.Status;
+import io.weir.runtime.snapshot.RestoredState;
+import io.weir.state.checkpoint.JobStorage;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Progress is written {@code JOB_SEQUENCE/ATTEMPT/SEQUENCE}. The shard's own starts with 20/3. */
+/**
+ * The shard belongs to attempt 3 of job 20, and to log 10. Unless it is fresh, it has released
+ * chunk 5 and holds the chunks 6 and 7. Those up to 6 have id 1, chunk 7 has id 2, and later ones
+ * id 3. Progress has the form {@code JOB/ATTEMPT/SEQUENCE/ID/LOG}.
+ */
 final class ProgressCheckTest {
-  private static final ShardIdentity SHARD =
-      new ShardIdentity("job", 20, 3, "output", 0, true, false);
+  private static final ChunkIds IDS = ChunkIds.of(10, 1).startRange(7, 2).startRange(8, 3);
 
-  /** The shard has published chunk 5, and possibly up to chunk 7. */
   @ParameterizedTest
   @CsvSource({
-    "NONE,      20/2/5, ,       5",
-    "NONE,      20/3/7, ,       7",
-    "NONE,      20/3/4, ,       gone back.*reset-sink job --operator output",
-    "NONE,      20/3/8, ,       beyond",
-    "NONE,      20/4/6, ,       from attempt=4",
-    "NONE,      ,       20/3/6, absent.*reset-sink",
-    "NONE,      30/1/6, 20/3/6, job-30.*take-over-sink job --operator output",
-    "NONE,      10/1/6, ,       job-10.*take-over-sink",
-    "TAKE_OVER, 30/1/9, 20/2/6, 6",
-    "TAKE_OVER, 30/1/9, 20/2/4, gone back",
-    "TAKE_OVER, 10/1/9, ,       absent.*reset-sink",
-    "RESET,     ,       ,       5",
-    "RESET,     20/3/1, ,       5",
-    "RESET,     20/3/6, ,       6",
-    "RESET,     20/3/9, ,       7",
-    "RESET,     30/1/9, 20/2/6, 6",
-    "RESET,     20/4/9, ,       from attempt=4"
+    "NONE,      20/2/5/1/10, ,            5",
+    "NONE,      20/2/7/2/10, ,            7",
+    "NONE,      10/9/6/1/10, ,            6",
+    "NONE,      15/9/6/1/10, ,            6",
+    "NONE,      ,            10/9/6/1/10, 6",
+    "NONE,      ,            ,            is absent",
+    "NONE,      20/2/4/1/10, ,            has gone back",
+    "NONE,      20/2/6/9/10, ,            output that the checkpoint lacks",
+    "NONE,      20/2/7/1/10, ,            output that the checkpoint lacks",
+    "NONE,      20/2/8/2/10, ,            output that the checkpoint lacks",
+    "NONE,      15/1/9/9/10, 10/9/6/1/10, output that the checkpoint lacks",
+    "NONE,      20/4/5/1/10, ,            from attempt=4",
+    "NONE,      20/3/5/9/10, ,            from attempt=3",
+    "NONE,      30/1/5/1/10, ,            take-over-sink",
+    "NONE,      30/1/2/9/30, 20/2/6/1/10, take-over-sink",
+    "NONE,      5/1/5/9/5,   ,            reset-sink",
+    "TAKE_OVER, 30/1/5/1/10, ,            5",
+    "TAKE_OVER, 30/1/2/9/30, 20/2/6/1/10, 6",
+    "TAKE_OVER, 30/1/2/9/30, 20/2/4/1/10, reset-sink",
+    "TAKE_OVER, 30/1/2/9/30, ,            reset-sink",
+    "TAKE_OVER, 30/1/9/9/10, 20/2/6/1/10, reset-sink",
+    "RESET,     ,            ,            5",
+    "RESET,     20/2/4/1/10, ,            5",
+    "RESET,     20/2/7/2/10, ,            7",
+    "RESET,     20/9/9/1/10, ,            6",
+    "RESET,     20/2/7/9/10, ,            5",
+    "RESET,     30/1/7/9/30, ,            5"
   })
-  void checksTheProgressOfARunningJob(
+  void continuesOnlyAtAMatchingPair(
       Permission permission, @Nullable String current, @Nullable String retained, String expected)
       throws IOException {
-    var ownership = ShardOwnership.of("job", Status.RECORDED).withPermission(permission);
-    assertOutcome(new ProgressCheck(SHARD, ownership, 5, 7, 0), current, retained, expected);
+    assertOutcome(createClaim(permission, 0), current, retained, expected);
   }
 
-  /** The savepoint of job 10 holds its unpublished chunks 6 and 7. */
   @ParameterizedTest
   @CsvSource({
-    "NONE,          10/9/5, ,       0",
-    "NONE,          10/9/6, ,       1",
-    "NONE,          20/2/2, ,       2",
-    "NONE,          10/9/4, ,       gone back from sequence=5",
-    "NONE,          10/9/8, ,       --allow-repeated-output",
-    "NONE,          15/2/0, 10/9/5, --allow-repeated-output",
-    "NONE,          ,       ,       absent",
-    "REPEAT_OUTPUT, 10/9/8, ,       2",
-    "REPEAT_OUTPUT, 15/2/4, 10/9/6, 1",
-    "REPEAT_OUTPUT, ,       ,       0",
-    "REPEAT_OUTPUT, 10/9/4, ,       gone back",
-    "REPEAT_OUTPUT, 30/1/0, ,       take-over-sink"
+    ",             0",
+    "15/1/9/9/15,  0",
+    "20/2/0/20/20, 0",
+    "20/2/9/9/21,  0",
+    "20/2/9/9/20,  output that the checkpoint lacks",
+    "30/1/9/9/30,  take-over-sink"
   })
-  void checksTheProgressOfASavepoint(
-      Permission permission, @Nullable String current, @Nullable String retained, String expected)
+  void replacesOnlyAnEarlierJobOrSinkWhenFresh(@Nullable String current, String expected)
       throws IOException {
-    var predecessor = new Predecessor("job-10", 10, 9, 5, 7, "job", 0, UNKNOWN_JOB_SEQUENCE);
-    var ownership =
-        new ShardOwnership(
-            "job", Status.RECORDED, List.of(predecessor), permission, "", 0, UNKNOWN_JOB_SEQUENCE);
-    assertOutcome(new ProgressCheck(SHARD, ownership, 0, 2, 0), current, retained, expected);
+    var check =
+        new ProgressCheck(
+            createShard(),
+            ShardOwnership.createFresh("job"),
+            ChunkIds.of(20, 20).startRange(1, 3),
+            0,
+            0,
+            0);
+
+    assertOutcome(createClaim(check), current, null, expected);
   }
 
-  /** Job 10 had published all of its 7 chunks at the savepoint. */
+  @Test
+  void namesBothPositionsInARefusal() throws IOException {
+    assertOutcome(
+        createClaim(Permission.NONE, 0),
+        "20/2/6/9/10",
+        null,
+        "ends at sequence=6 id=9, and the checkpoint continues after sequence=5 id=1 with the chunks up"
+            + " to sequence=7 id=2. To continue although output may repeat or be missing, run `weir job"
+            + " repair reset-sink job --operator sink`");
+  }
+
   @ParameterizedTest
   @CsvSource({
-    "10/9/7, ,       0",
-    "10/9/9, ,       0",
-    ",       ,       0",
-    "15/1/2, ,       0",
-    "5/1/2,  10/9/7, 0",
-    "10/9/6, ,       gone back from sequence=7 to sequence=6",
-    "15/1/2, 10/9/6, gone back from sequence=7 to sequence=6",
-    "5/1/9,  ,       gone back from sequence=7 to sequence=0"
+    "NONE,  20/2/5/1/10, false",
+    "NONE,  10/9/6/1/10, true",
+    "NONE,  20/2/6/9/10, true",
+    "RESET, 20/2/6/1/10, true",
+    "RESET, 20/2/6/9/10, false"
   })
-  void checksAPermittedRepetitionForLostOutput(
-      @Nullable String current, @Nullable String retained, String expected) throws IOException {
-    ShardOwnership repeating = createRepeatingOwnership();
-    for (var ownership : List.of(repeating, repeating.withPermission(Permission.TAKE_OVER))) {
-      assertOutcome(new ProgressCheck(SHARD, ownership, 0, 0, 0), current, retained, expected);
-    }
-    ShardOwnership reset = repeating.withPermission(Permission.RESET);
-    assertOutcome(new ProgressCheck(SHARD, reset, 0, 0, 0), current, retained, "0");
+  void reportsTheChunksThatASinkMustVerify(Permission permission, String text, boolean expected) {
+    assertThat(createClaim(permission, 0).mayHoldChunk(parseProgress(text))).isEqualTo(expected);
   }
 
-  /** The shard has published its chunk 1, which is chunk 6 of job 10. */
   @ParameterizedTest
   @CsvSource({
-    "RECORDED, 20/3/1, false",
-    "RECORDED, 20/3/2, true",
-    "RECORDED, 20/4/9, true",
-    "RECORDED, 10/9/6, false",
-    "RECORDED, 10/9/7, true",
-    "RECORDED, 15/1/7, false",
-    "ADDED,    20/2/9, false"
-  })
-  void reportsTheChunksThatTheWriterMayReceive(Status status, String progress, boolean expected) {
-    var predecessor = new Predecessor("job-10", 10, 9, 5, 7, "job", 0, UNKNOWN_JOB_SEQUENCE);
-    var ownership =
-        new ShardOwnership(
-            "job", status, List.of(predecessor), Permission.NONE, "", 0, UNKNOWN_JOB_SEQUENCE);
-    assertThat(new ProgressCheck(SHARD, ownership, 1, 2, 0).mayHoldChunk(parseProgress(progress)))
-        .isEqualTo(expected);
-  }
-
-  /** The shard has published its chunk 1, which is chunk 6 of job 10, and holds up to chunk 3. */
-  @ParameterizedTest
-  @CsvSource({
-    "0, 20/3/1, false",
-    "0, 20/3/2, true",
-    "0, 20/3/4, false",
-    "3, 20/3/3, false",
-    "0, 10/9/7, true",
-    "0, 10/9/8, false",
-    "2, 10/9/7, false"
+    "0, 20/2/5/1/10, false",
+    "0, 20/2/6/1/10, true",
+    "0, 20/3/8/3/10, false",
+    "7, 20/2/7/2/10, false",
+    "0, 10/9/6/1/10, true",
+    "0, 10/9/7/1/10, false"
   })
   void reportsTheCommittedChunksWithoutAConfirmation(
-      long confirmedSequence, String progress, boolean expected) {
-    var predecessors =
-        List.of(new Predecessor("job-10", 10, 9, 5, 7, "job", 0, UNKNOWN_JOB_SEQUENCE));
-    var ownership =
-        new ShardOwnership(
-            "job", Status.RECORDED, predecessors, Permission.NONE, "", 0, UNKNOWN_JOB_SEQUENCE);
-    var check = new ProgressCheck(SHARD, ownership, 1, 3, confirmedSequence);
-    assertThat(check.isPublicationUnconfirmed(parseProgress(progress))).isEqualTo(expected);
-  }
+      long confirmedSequence, String text, boolean expected) {
+    ShardClaim claim = createClaim(Permission.NONE, confirmedSequence);
 
-  private static ShardOwnership createRepeatingOwnership() {
-    var job = new Predecessor("job-10", 10, 9, 7, 7, "job", 0, UNKNOWN_JOB_SEQUENCE);
-    return new ShardOwnership(
-        "job",
-        Status.UNRECORDED,
-        List.of(job.toCheckOnly(), job),
-        Permission.REPEAT_OUTPUT,
-        "",
-        0,
-        UNKNOWN_JOB_SEQUENCE);
+    assertThat(claim.isPublicationUnconfirmed(parseProgress(text))).isEqualTo(expected);
   }
 
   private static void assertOutcome(
-      ProgressCheck check, @Nullable String current, @Nullable String retained, String expected)
+      ShardClaim claim, @Nullable String current, @Nullable String retained, String expected)
       throws IOException {
-    SinkProgress former = parseProgress(retained);
-    ShardClaim.History history =
-        jobSequence -> former != null && former.jobSequence() == jobSequence ? former : null;
-    if (expected.matches("[0-9]")) {
-      assertThat(check.resolveSequence(parseProgress(current), history))
-          .isEqualTo(Long.parseLong(expected));
-    } else {
-      assertThatThrownBy(() -> check.resolveSequence(parseProgress(current), history))
-          .hasMessageFindingMatch(expected);
+    SinkProgress former = retained == null ? null : parseProgress(retained);
+    try {
+      long sequence =
+          claim.resolveSequence(
+              current == null ? null : parseProgress(current),
+              job -> former != null && former.jobSequence() == job ? former : null);
+      assertThat(Long.toString(sequence)).isEqualTo(expected);
+    } catch (IllegalStateException refusal) {
+      assertThat(expected).as(refusal.getMessage()).doesNotMatch("[0-9]+");
+      assertThat(refusal).hasMessageContaining(expected);
     }
   }
 
-  private static @Nullable SinkProgress parseProgress(@Nullable String text) {
-    if (text == null) {
-      return null;
-    }
-    String[] parts = text.split("/", -1);
+  private static ShardIdentity createShard() {
+    return new ShardIdentity("job", 20, 3, "sink", 0, Phase.EXECUTION);
+  }
+
+  private static ShardClaim createClaim(Permission permission, long confirmedSequence) {
+    var ownership =
+        new ShardOwnership("job", false, permission, Inheritance.NONE.addJob(10, 6), false);
+    return createClaim(new ProgressCheck(createShard(), ownership, IDS, 5, confirmedSequence, 7));
+  }
+
+  private static ShardClaim createClaim(ProgressCheck check) {
+    return new CheckedClaim(
+        TestTasks.createContext(
+            new RestoredState(List.of(), false),
+            createStub(JobStorage.class, Map.of()),
+            createStub(Scheduler.class, Map.of()),
+            1024),
+        check,
+        0);
+  }
+
+  private static SinkProgress parseProgress(String text) {
+    String[] fields = text.split("/", -1);
+    var ids = ChunkIds.of(Long.parseLong(fields[4]), Long.parseLong(fields[3]));
     return new SinkProgress(
-        Long.parseLong(parts[0]), Integer.parseInt(parts[1]), Long.parseLong(parts[2]));
+        Long.parseLong(fields[0]),
+        Integer.parseInt(fields[1]),
+        Long.parseLong(fields[2]),
+        new ProgressMetadata(Diversion.NONE, ids).encodeText());
   }
 }

@@ -3,7 +3,9 @@ package io.weir.runtime.operator.sink;
 import static io.weir.runtime.TestTasks.createStub;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.Sink;
+import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.TestTasks;
@@ -33,7 +35,7 @@ final class StoredSinkStateTest {
 
   private static final class RecordingWriter implements SinkWriter {
     private final List<byte[]> publishedChunks = new ArrayList<>();
-    private long publishedSequence = 5;
+    private long publishedSequence;
 
     @Override
     public long getPublishedSequence() {
@@ -64,8 +66,17 @@ final class StoredSinkStateTest {
     var snapshot = new TaskSnapshot(0, 0, HexFormat.of().parseHex(metadata), blobs, null);
     var writer = new RecordingWriter();
 
+    InvocationHandler claimShard =
+        (_, _, arguments) -> {
+          writer.publishedSequence =
+              ((ShardClaim) arguments[2]).resolveSequence(new SinkProgress(1, 0, 5), _ -> null);
+          return writer;
+        };
+
     new SinkOperator(
-            createContext(snapshot), createStub(Sink.class, Map.of("openWriter", writer)), false)
+            createContext(snapshot),
+            createStub(Sink.class, Map.of("claimShard", claimShard)),
+            false)
         .close();
 
     assertThat(writer.publishedChunks).containsExactly(new byte[] {6}, new byte[] {7});

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
+import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.Bytes;
 import io.weir.nexmark.model.Digest;
@@ -18,8 +20,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 
 /**
- * Keeps the {@link Digest} of each shard's committed results in a file, followed by the last
- * chunk's number. It survives a killed worker, but does not fence a paused one.
+ * Keeps the {@link Digest} of each shard's committed results in a file, followed by the shard's
+ * progress. It survives a killed worker, but does not fence a paused one.
  */
 final class DigestSink implements Sink<Result> {
   private final Path directory;
@@ -72,26 +74,38 @@ final class DigestSink implements Sink<Result> {
   }
 
   @Override
-  public SinkWriter openWriter(ConnectorContext context, int shard) throws IOException {
+  public SinkWriter claimShard(ConnectorContext context, int shard, ShardClaim claim)
+      throws IOException {
     Path file = Files.createDirectories(directory).resolve(shard + Digest.FILE_SUFFIX);
-    String text = Files.exists(file) ? Files.readString(file) : new Digest() + " 0";
-    Digest digest = Digest.parseText(text);
-    return new SinkWriter() {
-      @Override
-      public long getPublishedSequence() {
-        return Long.parseLong(text.substring(text.lastIndexOf(' ') + 1));
-      }
+    String text = Files.exists(file) ? Files.readString(file) : null;
+    Digest digest = text == null ? new Digest() : Digest.parseText(text);
+    long sequence = claim.resolveSequence(text == null ? null : parseProgress(text), _ -> null);
+    String owner = context.jobSequence() + " " + context.attempt() + " " + claim.createMetadata();
+    var writer =
+        new SinkWriter() {
+          @Override
+          public long getPublishedSequence() {
+            return sequence;
+          }
 
-      @Override
-      public void publishChunks(List<byte[]> chunks, long lastSequence) throws IOException {
-        chunks.forEach(chunk -> digest.addDigest(Digest.parseText(new String(chunk, UTF_8))));
-        Path temporary = directory.resolve(shard + "." + context.attempt());
-        Files.writeString(temporary, digest + " " + lastSequence);
-        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-      }
+          @Override
+          public void publishChunks(List<byte[]> chunks, long lastSequence) throws IOException {
+            chunks.forEach(chunk -> digest.addDigest(Digest.parseText(new String(chunk, UTF_8))));
+            Path temporary = directory.resolve(shard + "." + context.attempt());
+            Files.writeString(temporary, digest + " " + lastSequence + " " + owner);
+            Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+          }
 
-      @Override
-      public void close() {}
-    };
+          @Override
+          public void close() {}
+        };
+    writer.publishChunks(List.of(), sequence);
+    return writer;
+  }
+
+  private static SinkProgress parseProgress(String text) {
+    String[] words = text.split(" ", 6);
+    return new SinkProgress(
+        Long.parseLong(words[3]), Integer.parseInt(words[4]), Long.parseLong(words[2]), words[5]);
   }
 }

@@ -48,8 +48,9 @@ class LiveRun:
         """`kind` is alert, ack or window. A row of the timeline covers the second from its epoch_ms on."""
         return max(row[f"max_{kind}_delay_ms"] for row in self.timeline if (start_ms or self.range_start_ms) - 1000 < row["epoch_ms"] < end_ms)
 
-    def find_usual_window_delay(self):
-        return self.find_max_delay("window", self.warmup_end_ms, self.range_start_ms - 1000)
+    def find_usual_delay(self, kind):
+        """Returns the largest delay between the warm-up and the measured range."""
+        return self.find_max_delay(kind, self.warmup_end_ms, self.range_start_ms - 1000)
 
     def find_catch_up_seconds(self, start_ms):
         """Returns the time from `start_ms` until both a second's alerts and a close's windows have arrived as current output."""

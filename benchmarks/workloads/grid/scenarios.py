@@ -19,6 +19,7 @@ STORM = ("--workload", "gridcheck.workload.measured.AlertBurstLoad")
 S3 = ("--store", "s3")
 # A fault that outlasts the load, whose last 60 s it occupies.
 UNTIL_END = 63
+DEFECT_COUNTS = ("duplicate", "unexpected", "wrong", "order_violations", "surplus")
 
 
 class InexactOutputError(Exception):
@@ -53,6 +54,13 @@ class Scenario:
     """The default of --seconds, in a scenario whose length can change."""
 
 
+def has_wrong_records(value):
+    """Returns whether a JSON value of gridcheck's counts a defect other than missing records, which may only be late."""
+    if isinstance(value, dict):
+        return any(value.get(name) for name in DEFECT_COUNTS) or has_wrong_records(list(value.values()))
+    return isinstance(value, list) and any(map(has_wrong_records, value))
+
+
 class Runner:
     """Runs benchmarks/grid with the command line's options. Each run has a numbered directory of logs."""
 
@@ -80,7 +88,7 @@ class Runner:
         results = [json.loads(line) for line in output.splitlines() if line.startswith("{")]
         # A summary with an error is that of a failed tool, and says nothing about the output.
         if any(result.get("ok") is False and "error" not in result for result in results):
-            raise InexactOutputError
+            raise InexactOutputError("wrong" if has_wrong_records(results) else "incomplete")
         if process.returncode != 0:
             raise InvalidRunError(f"benchmarks/grid ended with exit_code={process.returncode}")
         return directory, results
@@ -99,7 +107,8 @@ def list_context(run):
 
 
 def list_fault_figures(run, target_ms):
-    return [Figure("max_alert_delay_ms", run.find_max_delay("alert"), target_ms), Figure("rollbacks", count_rollbacks(run.select_samples())), *list_context(run)]
+    return [Figure("max_alert_delay_ms", run.find_max_delay("alert"), target_ms), Figure("max_window_delay_ms", run.find_max_delay("window")),
+            Figure("rollbacks", count_rollbacks(run.select_samples())), Figure("usual_alert_ms", run.find_usual_delay("alert")), *list_context(run)]
 
 
 def measure_live(runner):
@@ -177,7 +186,7 @@ def define_operations(description, *operations):
     def measure_operations(runner):
         faults = " ".join(f"{operation}@{60 + 20 * index}" for index, operation in enumerate(operations))
         run = runner.run_live(100 + 20 * len(operations), *S3, "--faults", faults)
-        usual_ms = run.find_usual_window_delay()
+        usual_ms = run.find_usual_delay("window")
         return [Figure("window_above_usual_ms", run.find_max_delay("window") - usual_ms, 3000), *list_fault_figures(run, 1000), Figure("usual_window_ms", usual_ms)]
 
     return Scenario(description, measure_operations)
@@ -256,8 +265,8 @@ def main():
     with tempfile.TemporaryDirectory(prefix="weir-scenario.") as directory:
         try:
             figures = scenario.measure(Runner(arguments, Path(os.environ.get("WEIR_LOG_DIRECTORY", directory))))
-        except InexactOutputError:
-            print(heading, "exact=false result=failed")
+        except InexactOutputError as error:
+            print(heading, f"exact=false result={error}")
             return 1
         except InvalidRunError as error:
             print(error, file=sys.stderr)

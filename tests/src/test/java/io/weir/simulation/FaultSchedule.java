@@ -133,7 +133,7 @@ final class FaultSchedule {
         cluster.listRecords().stream()
             .flatMap(record -> record.deployment().plan().listOperatorIds().stream())
             .distinct()
-            .map(id -> id + ":components")
+            .map(id -> id + ":components," + id + ":code")
             .collect(Collectors.joining(","));
     return new JobSpec(
         spec.id(),

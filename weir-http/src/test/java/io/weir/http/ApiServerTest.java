@@ -249,6 +249,8 @@ class ApiServerTest {
         "{",
         "{\"x\":1}",
         "{\"jar\":\"../a\"}",
+        "{\"previous_jar\":\"../a\"}",
+        "{\"previous_parameters\":{\"a\":\"b\"}}",
         "{\"parallelism\":-1}",
         "{\"transports\":[null]}",
         "{\"parameters\":{\"a\":null}}"

@@ -1,0 +1,131 @@
+package io.weir.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.DataStream;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Retention;
+import io.weir.protocol.job.Savepoint;
+import io.weir.protocol.update.PreviousCode;
+import io.weir.simulation.ScriptedLog.Item;
+import io.weir.store.MemoryStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks from where the leader takes the code that wrote a state, while records wait in a join. */
+final class PreviousCodeTest {
+  @TempDir Path directory;
+
+  /** While true, the graph builds only with the parameter "rebuilt". */
+  private boolean needsRebuild;
+
+  @Test
+  void updatesAJobWhoseStoredJarNoLongerBuildsOnlyWithThePreviousCode() {
+    UpdateScenario scenario = startJob(Map.of(), true);
+    scenario.callLeader(leader -> leader.stopJob("job")).join();
+    needsRebuild = true;
+    var rebuilt = new PreviousCode("", Map.of("rebuilt", "true"));
+
+    assertThat(updateJob(scenario, rebuilt.parameters(), null).exceptionNow())
+        .hasMessageContainingAll("NoClassDefFoundError", "--previous-jar");
+    assertThat(
+            updateJob(scenario, Map.of("rebuilt", "true", "moved", "true"), rebuilt).exceptionNow())
+        .hasMessageContaining("--allow-dropped-state=rows:input");
+    assertThat(updateJob(scenario, rebuilt.parameters(), rebuilt)).isCompleted();
+    checkRows(scenario);
+  }
+
+  @Test
+  void takesNoCodeFromAJobThatWasUpdatedAfterItsSavepoint() throws IOException {
+    UpdateScenario scenario = startJob(Map.of(), true);
+    MemoryStore store = saveJob(scenario);
+    Savepoint saved = Savepoint.readFrom(store);
+    JobPlan plan = saved.plan().withOperators(List.of());
+    saved
+        .withPlan(
+            plan.withVertices(plan.vertices().stream().map(Retention::removeEntries).toList()))
+        .writeTo(store);
+    // An earlier release saw no change in this plan.
+    scenario.cluster.planning.omitsDescriptions = true;
+    scenario.updateJob(Map.of("moved", "true", "weir.allow-dropped-state", "rows:input")).join();
+    scenario.cluster.planning.omitsDescriptions = false;
+    scenario.advanceClock(2000);
+    scenario.callLeader(leader -> leader.stopJob("job")).join();
+    scenario.callLeader(leader -> leader.cancelJob("job", false)).join();
+
+    assertThat(restoreJob(scenario, store, Map.of("moved", "true")).exceptionNow())
+        .hasMessageContaining("--previous-jar");
+  }
+
+  @Test
+  void restoresABypassedJoinOnlyWithTheCodeOfItsSavepoint() {
+    UpdateScenario scenario = startJob(Map.of("split", "0"), false);
+    MemoryStore store = saveJob(scenario);
+    scenario.callLeader(leader -> leader.cancelJob("job", false)).join();
+
+    assertThat(restoreJob(scenario, store, Map.of("split", "1")).exceptionNow())
+        .hasMessageContaining("--allow-partial-results=join:code");
+    assertThat(restoreJob(scenario, store, Map.of("split", "0"))).isCompleted();
+    checkRows(scenario);
+  }
+
+  private UpdateScenario startJob(Map<String, String> parameters, boolean omitsDescriptions) {
+    var scenario = new UpdateScenario(1, directory, (_, graph) -> declareOperators(graph));
+    scenario.cluster.planning.omitsDescriptions = omitsDescriptions;
+    scenario.submitJob(parameters);
+    scenario.cluster.planning.omitsDescriptions = false;
+    scenario.appendReading(0);
+    scenario.appendReading(0);
+    return scenario;
+  }
+
+  private void declareOperators(UpdateScenario.Builder graph) {
+    if (needsRebuild && !graph.isEnabled("rebuilt")) {
+      throw new NoClassDefFoundError("RemovedInterface");
+    }
+    DataStream<Item> joined = graph.joinReadings(true);
+    graph.writeRows(joined, "joined", Item.class);
+    DataStream<Item> rows = graph.isEnabled("moved") ? graph.getReadings() : joined;
+    int remainder = graph.parameters.getInt("split", -1, -1);
+    if (remainder >= 0) {
+      rows =
+          joined
+              .filter(item -> item.id() % 2 == remainder)
+              .union(graph.getReadings().filter(item -> item.id() % 2 != remainder));
+    }
+    graph.writeRows(rows, "rows", Item.class);
+  }
+
+  private static MemoryStore saveJob(UpdateScenario scenario) {
+    var store = new MemoryStore(() -> {});
+    scenario.callLeader(leader -> leader.stopJob("job")).join();
+    scenario.callLeader(leader -> leader.createSavepoint("job", store)).join();
+    return store;
+  }
+
+  private static CompletableFuture<?> updateJob(
+      UpdateScenario scenario,
+      Map<String, String> parameters,
+      @Nullable PreviousCode previousCode) {
+    return scenario.callLeader(
+        leader -> leader.updateJob("job", spec -> spec.withParameters(parameters), previousCode));
+  }
+
+  private static CompletableFuture<?> restoreJob(
+      UpdateScenario scenario, MemoryStore store, Map<String, String> parameters) {
+    var spec = new JobSpec("", 0, "job", "", parameters, List.of(), 0);
+    return scenario.callLeader(leader -> leader.restoreJob(spec, store, null));
+  }
+
+  private static void checkRows(UpdateScenario scenario) {
+    scenario.releaseAllReadings();
+    scenario.checkReadings("rows");
+  }
+}

@@ -10,4 +10,4 @@
 
 **Test.** `JoinProgressTest.pausesNoBufferThatCanStopItsOwnVersions`.
 
-**Cost.** Only the local disk limits those buffers.
+**Cost.** Only the local disk limited those buffers, until [sources could pause single partitions](waiting-records.md). `WaitingBuffers` has replaced `WaitCycles`.

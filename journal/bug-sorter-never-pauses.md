@@ -8,3 +8,4 @@
 - **Open.** A limit in the sorter alone would deadlock: one channel can carry both the partition that is ahead and the one that the records wait for.
   A fix must pause single partitions at the source, which `SourceReader` cannot do.
 - **Test.** `SorterLimitTest.pausesItsInputAtTheLimitOfAReorderBuffer`
+- **Closed** by [a pause of single partitions at the source](waiting-records.md), and a limit at which the input stops. `WaitLimitTest` replaces the test.

@@ -10,9 +10,11 @@ import io.weir.api.Graph;
 import io.weir.api.Job;
 import io.weir.api.KeyedStream;
 import io.weir.api.Windows;
+import io.weir.api.graph.Node;
+import io.weir.api.graph.Operation;
 import io.weir.operator.TimeJobs.Event;
 import io.weir.runtime.plan.PhysicalGraph;
-import io.weir.runtime.plan.WaitCycles;
+import io.weir.runtime.plan.WaitingBuffers;
 import io.weir.testing.job.JobTestDriver;
 import java.time.Duration;
 import java.util.List;
@@ -50,9 +52,9 @@ final class JoinProgressTest {
   }
 
   @Test
-  void pausesNoBufferThatCanStopItsOwnVersions() {
+  void pausesNoJoinThatCanStopItsOwnVersions() {
     assertThat(
-            listUnlimitedBuffers(
+            listJoinsThatCannotPause(
                 (graph, _) -> {
                   DataStream<Event> events = readEvents(graph, "events");
                   DataStream<Event> counts =
@@ -66,23 +68,34 @@ final class JoinProgressTest {
                   writeTimes("self-sink", joinEvents("self", events, counts));
                   writeTimes("plain-sink", joinEvents("plain", readEvents(graph, "other"), counts));
                 }))
-        .containsExactlyInAnyOrder("self", "self-sink");
+        .containsExactlyInAnyOrder("self");
     assertThat(
-            listUnlimitedBuffers(
+            listJoinsThatCannotPause(
                 (graph, _) -> {
                   DataStream<Event> left = readEvents(graph, "left");
                   DataStream<Event> right = readEvents(graph, "right");
                   writeTimes("first-sink", joinEvents("first", left, right));
                   joinEvents("second", right, left).discard();
                 }))
-        .containsExactlyInAnyOrder("first", "first-sink", "second");
+        .containsExactlyInAnyOrder("first", "second");
+    assertThat(
+            listJoinsThatCannotPause(
+                (graph, _) -> {
+                  // The sorter pauses the versions while it waits for the records of "plain".
+                  DataStream<Event> versions = readEvents(graph, "versions");
+                  DataStream<Event> latest =
+                      keyEvents(joinEvents("plain", readEvents(graph, "events"), versions).union(versions))
+                          .reduce("latest", (_, next) -> next);
+                  writeTimes("sink", joinEvents("last", readEvents(graph, "other"), latest));
+                }))
+        .containsExactly("plain");
   }
 
-  private static List<String> listUnlimitedBuffers(Job job) {
-    var graph = new PhysicalGraph(job, Map.of());
-    return graph.getVertices().stream()
-        .filter(vertex -> WaitCycles.canBlockAwaitedVersions(graph, vertex.head()))
-        .map(vertex -> vertex.head().name())
+  private static List<String> listJoinsThatCannotPause(Job job) {
+    return WaitingBuffers.listBuffers(new PhysicalGraph(job, Map.of())).stream()
+        .map(WaitingBuffers.Buffer::node)
+        .filter(node -> node.operation() instanceof Operation.TemporalJoin)
+        .map(Node::name)
         .toList();
   }
 

@@ -284,6 +284,7 @@ final class SimulatedSource<T> implements Source<T> {
         List<Entry<T>> entries = partitions.get(position.getKey());
         while (position.getValue() < entries.size()
             && entries.get(position.getValue()).logTime() <= queue.getMillis()
+            && !output.shouldPausePartition(position.getKey())
             && !output.shouldDeferRecord(
                 position.getKey(), entries.get(position.getValue()).logTime())) {
           Entry<T> entry = entries.get(position.setValue(position.getValue() + 1));

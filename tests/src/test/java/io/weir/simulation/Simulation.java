@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -43,8 +44,41 @@ final class Simulation {
 
   /** Returns the number of events, which is the same for every run of a seed. */
   long runSimulation() {
-    try {
-      submitJob();
+    return runScenario(this::runDrawnScenario);
+  }
+
+  /** Requires that pauses alone never stall the job: it finishes, or asks for a higher limit. */
+  long runWithSmallWaitLimit() {
+    parameters.put(RuntimeParameters.MAX_WAITING_BYTES, Long.toString(2048L << seed % 6));
+    return runScenario(
+        () -> {
+          raiseReachedWaitLimit();
+          runWithAllFaults();
+        });
+  }
+
+  private void raiseReachedWaitLimit() {
+    var _ =
+        cluster.callLeader(
+            leader ->
+                leader.getJob("job").reports().stream()
+                        .filter(Objects::nonNull)
+                        .flatMap(report -> report.tasks().stream())
+                        .anyMatch(task -> Objects.toString(task.fullBuffer()).contains("stops"))
+                    ? leader.updateJob("job", Simulation::raiseWaitLimit).thenApply(_ -> true)
+                    : CompletableFuture.completedFuture(false));
+    queue.scheduleAfterMillis(3000, this::raiseReachedWaitLimit);
+  }
+
+  private static JobSpec raiseWaitLimit(JobSpec spec) {
+    var raised = new TreeMap<>(spec.parameters());
+    raised.put(
+        RuntimeParameters.MAX_WAITING_BYTES,
+        Long.toString(2 * RuntimeParameters.readMaxWaitingBytes(spec.parameters())));
+    return spec.withParameters(raised);
+  }
+
+  private void runDrawnScenario() {
       switch (queue.random.nextInt(
           cluster.job instanceof RegionJob
                   || (cluster.job instanceof RandomJob job && job.derivesVersions())
@@ -64,6 +98,12 @@ final class Simulation {
         case 6, 7, 8 -> runWithPermanentFault();
         default -> runWithAllFaults();
       }
+  }
+
+  private long runScenario(Runnable scenario) {
+    try {
+      submitJob();
+      scenario.run();
       return queue.getEventCount();
     } catch (AssertionError | RuntimeException failure) {
       throw new AssertionError(

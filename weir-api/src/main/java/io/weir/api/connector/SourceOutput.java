@@ -41,6 +41,15 @@ public interface SourceOutput<T> {
   }
 
   /**
+   * Returns true while the records of {@code partition} would only fill a buffer that waits for a
+   * slower partition. The reader should then read its other partitions, and ask again in each poll,
+   * which the runtime schedules. Otherwise the job stops at that buffer's limit.
+   */
+  default boolean shouldPausePartition(int partition) {
+    return false;
+  }
+
+  /**
    * Returns false while the next checkpoint can have a snapshot that another task took before
    * {@code partition} was added. A reader whose partitions can take over each other's records waits
    * for true, so that {@link SourceReader#getLogIdentity} of their former owner prevents the

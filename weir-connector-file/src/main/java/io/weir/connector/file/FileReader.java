@@ -113,7 +113,8 @@ final class FileReader<T extends Record> implements SourceReader<T> {
     }
     for (int count = partitions.size(); count > 0; count--) {
       FilePartition<T> partition = partitions.getFirst();
-      if (!output.mayStartPartition(partition.getIndex())) {
+      if (!output.mayStartPartition(partition.getIndex())
+          || (!partition.hasRows() && output.shouldPausePartition(partition.getIndex()))) {
         partitions.add(partitions.removeFirst());
         continue;
       }

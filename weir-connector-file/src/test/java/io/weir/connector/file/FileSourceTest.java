@@ -64,6 +64,24 @@ class FileSourceTest extends SourceContract {
   }
 
   @Test
+  void readsOtherFilesWhileOneIsPaused() throws IOException {
+    Source<Sample> source = createSource(2);
+    appendRecords(0, createSamples(0, 10));
+    appendRecords(1, createSamples(10, 20));
+    SourceReader<Sample> reader = openReader(source);
+    reader.addPartition(1, SourceReader.EARLIEST_OFFSET);
+
+    output.pausedPartitions.add(0);
+    while (reader.pollRecords(output)) {}
+    assertThat(output.listValues()).isEqualTo(createSamples(10, 20));
+
+    output.entries.clear();
+    output.pausedPartitions.clear();
+    while (reader.pollRecords(output)) {}
+    assertThat(output.listValues()).isEqualTo(createSamples(0, 10));
+  }
+
+  @Test
   void followsAFileThatGrowsByteByByte() throws IOException {
     Files.createFile(getFile(0));
     SourceReader<Sample> reader = openReader(FileSource.followFiles(directory, getFormat()));

@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ final class KafkaReader<T> implements SourceReader<T> {
   /** By partition, the batch before the position, unless that lies inside {@link #current}. */
   private final Map<Integer, BatchSignature> lastBatches = new HashMap<>();
 
+  private final Set<PartitionCursor> pausedCursors = new HashSet<>();
   private final RecordDecoder records = new RecordDecoder();
   private final DeferringCursor cursor = new DeferringCursor(records);
   private final DeferredBatches deferred;
@@ -94,6 +97,9 @@ final class KafkaReader<T> implements SourceReader<T> {
       partitionCount = fetcher.getPartitionCount();
       output.updatePartitionCount(partitionCount);
     }
+    if (!pausedCursors.isEmpty()) {
+      pausedCursors.removeIf(paused -> !updatePause(paused, output));
+    }
     FetchedBatches fetched = current;
     if (fetched == null) {
       fetched = pollReadyBatches(output);
@@ -124,9 +130,11 @@ final class KafkaReader<T> implements SourceReader<T> {
       return true;
     }
     output.advanceOffset(fetched.partition(), fetched.nextOffset());
-    requireNonNull(cursors.get(fetched.partition()))
-        .tombstoneExpiry
-        .advanceOffset(fetched.nextOffset());
+    PartitionCursor partitionCursor = requireNonNull(cursors.get(fetched.partition()));
+    partitionCursor.tombstoneExpiry.advanceOffset(fetched.nextOffset());
+    if (updatePause(partitionCursor, output)) {
+      pausedCursors.add(partitionCursor);
+    }
     setLastBatch(fetched.partition(), fetched.lastBatch());
     if (fetched.finished()) {
       output.finishPartition(fetched.partition());
@@ -191,6 +199,13 @@ final class KafkaReader<T> implements SourceReader<T> {
       ready = deferred.admitBatches(fetched, output::shouldDeferRecord);
     }
     return ready;
+  }
+
+  /** Returns true if the fetcher must skip the partition. */
+  private boolean updatePause(PartitionCursor partitionCursor, SourceOutput<T> output) {
+    boolean paused = output.shouldPausePartition(partitionCursor.partition);
+    partitionCursor.paused = paused;
+    return paused;
   }
 
   private void setLastBatch(int partition, @Nullable BatchSignature batch) {

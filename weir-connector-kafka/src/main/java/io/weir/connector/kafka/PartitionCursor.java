@@ -29,6 +29,9 @@ final class PartitionCursor {
   Validation validation = Validation.PENDING;
   boolean fetching;
 
+  /** True while the task wants no further records of the partition. */
+  volatile boolean paused;
+
   /** The start of the last fetch. */
   long requestNanos = System.nanoTime();
 

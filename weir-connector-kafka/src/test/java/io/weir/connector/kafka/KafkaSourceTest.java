@@ -123,6 +123,26 @@ final class KafkaSourceTest {
     }
   }
 
+  /** The paused partition has the older backlog, which otherwise holds the other one back. */
+  @Test
+  void readsOtherPartitionsWhileOneIsPaused() throws Exception {
+    String topic = kafka.createTopic(2);
+    try (var producer = kafka.createProducer(Map.of())) {
+      for (long time = 0; time < 2000; time++) {
+        var _ = producer.send(new ProducerRecord<>(topic, 0, time, null, "x".repeat(1000)));
+        var _ = producer.send(new ProducerRecord<>(topic, 1, 2000 + time, null, "x".repeat(1000)));
+      }
+    }
+    try (var reader = new TestReader(createSource(topic), 0, 0)) {
+      reader.pausedPartition = 0;
+      reader.pollUntil(() -> reader.nextOffsets.getOrDefault(1, 0L) == 2000);
+      assertThat(reader.nextOffsets.getOrDefault(0, 0L)).isLessThan(500);
+
+      reader.pausedPartition = -1;
+      assertThat(reader.readValues(4000)).hasSize(4000);
+    }
+  }
+
   /** brod 659. The second start lies inside an aborted transaction. */
   @ParameterizedTest
   @ValueSource(longs = {0, 1})

@@ -38,6 +38,7 @@ final class TestReader implements SourceOutput<String>, AutoCloseable {
   final Map<Integer, Long> nextOffsets = new HashMap<>();
   final Set<Integer> finishedPartitions = new HashSet<>();
   long minDeferredTimestamp = Long.MAX_VALUE;
+  int pausedPartition = -1;
   long skippedOffset = -1;
   private final Semaphore wakeUps = new Semaphore(0);
   private int partitionCount;
@@ -98,6 +99,11 @@ final class TestReader implements SourceOutput<String>, AutoCloseable {
   @Override
   public boolean shouldDeferRecord(int partition, long timestamp) {
     return timestamp >= minDeferredTimestamp;
+  }
+
+  @Override
+  public boolean shouldPausePartition(int partition) {
+    return partition == pausedPartition;
   }
 
   @Override

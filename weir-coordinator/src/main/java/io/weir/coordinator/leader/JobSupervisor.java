@@ -367,7 +367,7 @@ final class JobSupervisor {
           readHistory().findRepeatedLoss(context.services.scheduler().getEpochMillis());
       return repeatedLoss != null
           ? repeatedLoss
-          : reports.findMisdatedRecord(record.deployment().job().name());
+          : reports.findWait(record.deployment().job().name());
     }
     if (root.verifier.getStoreError() != null) {
       return root.verifier.getStoreError();

@@ -45,11 +45,20 @@ record TaskReports(JobPlan plan, List<@Nullable AttemptReport> reports) {
     return describeFirstStall(streamSinks().filter(task -> task.bufferedBytes() > 0));
   }
 
+  /** Describes a misdated record or a full buffer that delays the output, or returns null. */
+  @Nullable String findWait(String jobName) {
+    return Stream.concat(
+            Stream.ofNullable(findMisdatedRecord(jobName)),
+            streamTasks().flatMap(task -> Stream.ofNullable(task.fullBuffer())))
+        .findFirst()
+        .orElse(null);
+  }
+
   /**
    * Describes a record that blocks ordered output and is far ahead of its own partition, with the
    * repair, or returns null. A record of an accepted time is never ahead of its partition.
    */
-  @Nullable String findMisdatedRecord(String jobName) {
+  private @Nullable String findMisdatedRecord(String jobName) {
     return streamTasks()
         .map(AttemptReport.TaskReport::waitingRecord)
         .filter(Objects::nonNull)

@@ -29,6 +29,7 @@ public record AttemptReport(
    * @param partitions a source's partitions
    * @param stallCause the error after which a source or sink retries a call, or null
    * @param waitingRecord a record in a temporal join that ordered output waits for, or null
+   * @param fullBuffer describes the waiting records for which sources are paused, or is null
    */
   public record TaskReport(
       int vertexIndex,
@@ -44,7 +45,8 @@ public record AttemptReport(
       List<EdgeReport> outputs,
       List<PartitionReport> partitions,
       @Nullable String stallCause,
-      @Nullable WaitingRecordReport waitingRecord) {
+      @Nullable WaitingRecordReport waitingRecord,
+ @Nullable String fullBuffer) {
     /** Creates the report of a task without a waiting record. */
     public TaskReport(
         int vertexIndex,
@@ -74,6 +76,7 @@ public record AttemptReport(
           outputs,
           partitions,
           stallCause,
+          null,
           null);
     }
   }

@@ -49,6 +49,9 @@ public final class RuntimeParameters {
    */
   public static final String REPARTITION_SINKS = "weir.repartition-sinks";
 
+  /** The limit of the records that wait in one task for log time or for earlier records. */
+  public static final String MAX_WAITING_BYTES = "weir.max-waiting-bytes";
+
   public static final String NARROW_PARALLELISM = "weir.narrow-parallelism";
 
   /** The number of workers from which a vertex counts as wide. */
@@ -88,6 +91,7 @@ public final class RuntimeParameters {
           CHECKPOINT_LOG,
           CONSOLIDATION_INTERVAL,
           LINK_SAVEPOINT,
+          MAX_WAITING_BYTES,
           NARROW_PARALLELISM,
           PREVIOUS_LATENESS,
           RELAY_MIN_WORKERS,
@@ -138,6 +142,10 @@ public final class RuntimeParameters {
   public static List<String> listResetSinkIds(Map<String, String> jobParameters) {
     String sinkIds = jobParameters.get(RESET_SINKS);
     return sinkIds == null ? List.of() : List.of(sinkIds.split(",", -1));
+  }
+
+  public static long readMaxWaitingBytes(Map<String, String> jobParameters) {
+    return new Parameters(jobParameters).getLong(MAX_WAITING_BYTES, 4L << 30, 1024);
   }
 
   public static int readSmallRegionMinWorkers(Map<String, String> jobParameters) {

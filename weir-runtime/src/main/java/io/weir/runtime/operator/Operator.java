@@ -76,6 +76,11 @@ public interface Operator {
     return 0;
   }
 
+  /** Returns the part of {@link #getBufferedBytes} that waits for time or for earlier records. */
+  default long getWaitingBytes() {
+    return 0;
+  }
+
   /** Returns the error, without secrets, after which the operator is retrying a call, or null. */
   default @Nullable String getStallCause() {
     return null;

@@ -7,6 +7,7 @@ import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.protocol.job.Repair;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.runtime.channel.TaskSignals;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.snapshot.RestoredState;
@@ -41,6 +42,11 @@ public record OperatorContext(
    */
   public long memoryBytes() {
     return memoryLimit.getAsLong();
+  }
+
+  /** Returns the limit of the task's waiting records, on the heap and on disk together. */
+  public long readMaxWaitingBytes() {
+    return RuntimeParameters.readMaxWaitingBytes(deployment.job().parameters());
   }
 
   public int getTaskIndex() {

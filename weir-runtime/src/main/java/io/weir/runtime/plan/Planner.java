@@ -74,6 +74,7 @@ public final class Planner {
   public JobPlan createPlan(
       int threadCount, BiFunction<String, String, TransportScope> prepareTransport)
       throws IOException {
+    var _ = RuntimeParameters.readMaxWaitingBytes(job.parameters());
     var _ = StoreReadLimit.parseLimit(job);
     var _ = UnknownLateness.parseDeclarations(job.parameters());
     List<PhysicalGraph> regions = graph.listRegionGraphs();

@@ -143,12 +143,13 @@ final class InputGate {
     markerCount = 0;
   }
 
-  /** Passes some records of one channel to {@code operator}. */
-  Outcome processRecords(Operator operator) {
+  /** Passes some records of one channel to {@code operator}. {@code limit} applies to port 0. */
+  Outcome processRecords(Operator operator, @Nullable WaitLimit limit) {
     for (int remaining = readyChannels.size(); remaining > 0; remaining--) {
       ReadyChannel ready = readyChannels.removeFirst();
       InputChannel channel = ready.channel();
       if (!operator.acceptsInput(ready.port())
+          || (limit != null && ready.port() == 0 && !limit.acceptsRecords())
           || !operator.acceptsChannel(channel.getFrontier())
           || !channel.openRecords(cursor)) {
         requeueChannel(ready);

@@ -29,6 +29,8 @@ import io.weir.runtime.operator.order.OrderedOperator;
 import io.weir.runtime.operator.order.ResultSequencer;
 import io.weir.runtime.operator.order.Stamper;
 import io.weir.runtime.operator.sink.SinkOperator;
+import io.weir.runtime.operator.source.BacklogLimits;
+import io.weir.runtime.operator.source.BufferWaits;
 import io.weir.runtime.operator.source.SourceOperator;
 import io.weir.runtime.operator.source.SourceSetup;
 import io.weir.runtime.operator.window.WindowOperators;
@@ -37,7 +39,7 @@ import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.SourceRules;
 import io.weir.runtime.plan.StreamProperties;
 import io.weir.runtime.plan.VersionOrder;
-import io.weir.runtime.plan.WaitCycles;
+import io.weir.runtime.plan.WaitingBuffers;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Times;
@@ -78,6 +80,12 @@ final class OperatorChain {
   /** Null unless the chain has a temporal join whose waiting records delay others. */
   @Nullable JoinWaitReporter joinWaitReporter;
 
+  /** Null unless the chain has one of the {@link WaitingBuffers}. */
+  final @Nullable WaitLimit waitLimit;
+
+  /** Applies only to a source. */
+  final LeadLimit leadLimit;
+
   private final Emitter.Targets headTargets;
   private final @Nullable Stamper stamper;
   private final ResultSequencer sequencer;
@@ -93,6 +101,16 @@ final class OperatorChain {
     this.vertex = setup.graph().getVertices().get(setup.vertexIndex());
     this.store = setup.store();
     sorted = VersionOrder.needsLogTimeOrder(setup.graph(), setup.vertexIndex());
+    List<WaitingBuffers.Buffer> buffers = WaitingBuffers.listBuffers(setup.graph());
+    leadLimit = new LeadLimit(vertex.head().name(), buffers);
+    waitLimit =
+        buffers.stream()
+            .filter(
+                buffer ->
+                    vertex.nodes().stream().anyMatch(node -> node.index() == buffer.node().index()))
+            .map(buffer -> new WaitLimit(setup.context(), buffer, this::getWaitingBytes))
+            .findFirst()
+            .orElse(null);
     stamper = createStamper();
     sequencer = new ResultSequencer(setup.context());
     Emitter.Targets targets = createTargets(vertex.head(), 1);
@@ -142,6 +160,20 @@ final class OperatorChain {
     }
   }
 
+  /** Returns the task's part of a checkpoint's limits. Call it once for each checkpoint. */
+  BacklogLimits reportLimits() {
+    BufferWaits waits = waitLimit == null ? BufferWaits.NONE : waitLimit.reportWaits();
+    return source == null
+        ? BacklogLimits.NONE.withWaits(waits)
+        : source
+            .reportBacklogLimit()
+            .withWaits(waits.mergeWith(leadLimit.reportTime(source.findMinLogTime())));
+  }
+
+  private long getWaitingBytes() {
+    return operators.getLast().getWaitingBytes();
+  }
+
   private @Nullable Stamper createStamper() {
     Node head = vertex.head();
     if (!setup.graph().emitsStamps(head)) {
@@ -186,7 +218,6 @@ final class OperatorChain {
     var rules =
         new OrderedOperator.Rules(
             resets,
-            !WaitCycles.canBlockAwaitedVersions(setup.graph(), head),
             !head.inputs().isEmpty()
                 && setup.graph().getInputProperties(head, 0).statefulDepth() > 0,
             RestoredStamps.selectBufferRule(context.deployment(), setup.graph(), head));
@@ -274,7 +305,7 @@ final class OperatorChain {
             getStore(),
             new Emitter(setup.context().record(), targets),
             RestoredStamps.selectJoinRule(setup.context().deployment(), setup.graph(), node),
-            !WaitCycles.canBlockAwaitedVersions(setup.graph(), node));
+            waitLimit == null);
     if (hasOrderedOutput(node)) {
       joinWaitReporter =
           new JoinWaitReporter(node, join, setup.context().scheduler().getNanoTime());

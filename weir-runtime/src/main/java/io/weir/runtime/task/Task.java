@@ -76,6 +76,7 @@ public final class Task {
   public void triggerCheckpoint(Marker marker, BacklogLimits limits) {
     if (chain.source != null) {
       chain.source.applyBacklogLimits(limits);
+      chain.source.setLeadLimit(chain.leadLimit.computeLimit(limits.waits()));
     }
     if (gate.getChannels().isEmpty() || marker.requiresEmptyChannels()) {
       checkpointer.acceptMarker(marker);
@@ -164,7 +165,8 @@ public final class Task {
         chain.outputEdges.values().stream().map(OutputEdge::createReport).toList(),
         source == null ? List.of() : source.createPartitionReports(),
         findStallCause(),
-        chain.joinWaitReporter == null ? null : chain.joinWaitReporter.createReport(sliceEndNanos));
+        chain.joinWaitReporter == null ? null : chain.joinWaitReporter.createReport(sliceEndNanos),
+ chain.waitLimit == null ? null : chain.waitLimit.describeWait());
   }
 
   private @Nullable String findStallCause() {
@@ -255,9 +257,12 @@ public final class Task {
     if (isOverBudget() || (store != null && store.isPrefetching())) {
       return false;
     }
-    InputGate.Outcome input = gate.processRecords(inputOperator);
+    InputGate.Outcome input = gate.processRecords(inputOperator, chain.waitLimit);
     boolean worked = input == InputGate.Outcome.CONSUMED_INPUT;
-    for (int index = 0; index < chain.operators.size() && !signals.isBlocked(); index++) {
+    // A source is the input of the broadcast join in its task.
+    boolean pausesSource =
+        chain.source != null && chain.waitLimit != null && !chain.waitLimit.acceptsRecords();
+    for (int index = pausesSource ? 1 : 0; index < chain.operators.size() && !signals.isBlocked(); index++) {
       Operator operator = chain.operators.get(index);
       worked |= !operator.hasOnlyBackgroundWork() && !isReadingAhead() && operator.runPendingWork();
     }

@@ -141,7 +141,8 @@ public final class TaskActor {
         report.outputs(),
         report.partitions(),
         report.stallCause(),
-        report.waitingRecord());
+        report.waitingRecord(),
+ report.fullBuffer());
   }
 
   private void runSlice() {

@@ -7,7 +7,6 @@ import io.weir.runtime.channel.OutputChannel;
 import io.weir.runtime.checkpoint.CheckpointSummary;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.order.OrderedOperator;
-import io.weir.runtime.operator.source.BacklogLimits;
 import io.weir.runtime.pacing.Workload;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
@@ -230,7 +229,7 @@ final class TaskCheckpointer {
         CheckpointSummary.describeTask(
             finished,
             snapshot.load(),
-            chain.source == null ? BacklogLimits.NONE : chain.source.reportBacklogLimit(),
+            chain.reportLimits(),
             channelBytes);
     setup
         .host()

@@ -229,6 +229,7 @@ final class TaskPacer {
       }
     }
     return (chain.store != null && chain.store.needsSnapshot())
+        || (chain.waitLimit != null && chain.waitLimit.needsSnapshot())
         || (!reportedFinished && isFinished());
   }
 

@@ -26,6 +26,9 @@ public final class RecordingOutput<T> implements SourceOutput<T> {
 
   public final Set<Integer> finishedPartitions = new HashSet<>();
 
+  /** The partitions for which {@link #shouldPausePartition} returns true. */
+  public final Set<Integer> pausedPartitions = new HashSet<>();
+
   /** The last reported partition count, or 0. */
   public int partitionCount;
 
@@ -44,6 +47,11 @@ public final class RecordingOutput<T> implements SourceOutput<T> {
       errors.add(String.valueOf(exception.getMessage()));
     }
     return accepting;
+  }
+
+  @Override
+  public boolean shouldPausePartition(int partition) {
+    return pausedPartitions.contains(partition);
   }
 
   @Override

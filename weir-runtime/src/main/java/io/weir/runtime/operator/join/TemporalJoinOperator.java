@@ -73,8 +73,8 @@ public final class TemporalJoinOperator implements Operator {
 
   /**
    * Creates the operator of {@code node}. {@code latenessMillis} is that of port 0, and {@code
-   * stampRule} adapts the restored records. Unless it {@code pausesInput}, only the disk limits
-   * those that wait.
+   * stampRule} adapts the restored records. Unless it {@code pausesInput}, its task limits those
+   * that wait.
    */
   @SuppressWarnings("unchecked")
   public TemporalJoinOperator(
@@ -86,7 +86,7 @@ public final class TemporalJoinOperator implements Operator {
       Emitter output,
       UnaryOperator<byte[]> stampRule,
       boolean pausesInput) {
-    this.maxWaitingBytes = pausesInput ? MAX_WAITING_BYTES : Long.MAX_VALUE;
+    this.maxWaitingBytes = pausesInput ? Math.min(MAX_WAITING_BYTES, context.readMaxWaitingBytes()) : Long.MAX_VALUE;
     var join = (Operation.TemporalJoin<Object, Object, Object>) node.operation();
     this.current = context.record();
     this.signals = context.signals();
@@ -256,6 +256,11 @@ public final class TemporalJoinOperator implements Operator {
 
   @Override
   public long getBufferedBytes() {
+    return waiting.getByteCount();
+  }
+
+  @Override
+  public long getWaitingBytes() {
     return waiting.getByteCount();
   }
 

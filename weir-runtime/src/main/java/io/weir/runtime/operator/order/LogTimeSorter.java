@@ -209,6 +209,11 @@ public final class LogTimeSorter implements Operator {
   }
 
   @Override
+  public long getWaitingBytes() {
+    return held.getByteCount();
+  }
+
+  @Override
   public void close() {
     held.releaseBlobs();
     delegate.close();

@@ -38,28 +38,26 @@ public final class OrderedOperator implements Operator {
   private static final int MAX_CHUNK_BYTES = 4 * 1024 * 1024;
 
   /**
-   * The disk budget. Refusing a channel can block the task that the frontier waits for, so records
-   * spill first.
-   */
-  private static final long MAX_SPILLED_BYTES = 4L << 30;
-
-  /**
    * What the buffer's position in the graph implies.
    *
-   * @param pausesInput false if only the disk may limit the buffer
    * @param followsStatefulFunction true if the input can have the results of a stateful function
    * @param stampRule adapts the restored records
    */
   public record Rules(
       TimeResets resets,
-      boolean pausesInput,
       boolean followsStatefulFunction,
       UnaryOperator<byte[]> stampRule) {
-    public static final Rules DEFAULT = new Rules(TimeResets.NONE, true, true, records -> records);
+    public static final Rules DEFAULT = new Rules(TimeResets.NONE, true, records -> records);
   }
 
   private final OperatorContext context;
+
+  /**
+   * Refusing a channel can block the task that the frontier waits for, so records spill first. The
+   * rest of the task's limit is left for the channels that hold the frontier back.
+   */
   private final long maxSpilledBytes;
+
   private final Operator delegate;
   private final IntToLongFunction inputFrontier;
   private final @Nullable Supplier<Stamp> inputStamp;
@@ -96,7 +94,7 @@ public final class OrderedOperator implements Operator {
       @Nullable Supplier<Stamp> inputStamp,
       boolean forwardsBareRecords,
       Rules rules) {
-    this.maxSpilledBytes = rules.pausesInput() ? MAX_SPILLED_BYTES : Long.MAX_VALUE;
+    this.maxSpilledBytes = context.readMaxWaitingBytes() / 4 * 3;
     this.followsStatefulFunction = rules.followsStatefulFunction();
     this.inputStamp = inputStamp;
     this.forwardsBareRecords = forwardsBareRecords;
@@ -290,10 +288,12 @@ public final class OrderedOperator implements Operator {
 
   @Override
   public long getBufferedBytes() {
-    return buffer.getHeldRecords().getPosition()
-        + spilled.getByteCount()
-        + stamped.getByteCount()
-        + delegate.getBufferedBytes();
+    return getHeldBytes() + delegate.getBufferedBytes();
+  }
+
+  @Override
+  public long getWaitingBytes() {
+    return getHeldBytes() + delegate.getWaitingBytes();
   }
 
   @Override
@@ -301,6 +301,10 @@ public final class OrderedOperator implements Operator {
     spilled.listBlobs().forEach(Blob::releaseBlob);
     stamped.releaseBlobs();
     delegate.close();
+  }
+
+  private long getHeldBytes() {
+    return buffer.getHeldRecords().getPosition() + spilled.getByteCount() + stamped.getByteCount();
   }
 
   /** Returns true if an update has removed a {@link LogTimeSorter} that held records. */

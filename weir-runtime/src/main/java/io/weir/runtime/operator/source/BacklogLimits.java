@@ -13,9 +13,10 @@ import java.util.stream.Stream;
  * backlog. It merges up the checkpoint tree, and returns with the next trigger.
  *
  * @param maxTimeBySource the highest times of each source with {@link SequentialPartitions}
+ * @param waits the further limits for full buffers
  */
 public record BacklogLimits(
-    Map<Integer, Long> limitByGroup, Map<String, MaxTimes> maxTimeBySource) {
+    Map<Integer, Long> limitByGroup, Map<String, MaxTimes> maxTimeBySource, BufferWaits waits) {
   /** The lowest time of an idle partition whose records are all undecided jumps. */
   public record FirstJump(int partition, long time) {}
 
@@ -50,7 +51,11 @@ public record BacklogLimits(
   public static final BacklogLimits NONE = new BacklogLimits(Map.of());
 
   public BacklogLimits(Map<Integer, Long> limitByGroup) {
-    this(limitByGroup, Map.of());
+    this(limitByGroup, Map.of(), BufferWaits.NONE);
+  }
+
+  public BacklogLimits withWaits(BufferWaits newWaits) {
+    return new BacklogLimits(limitByGroup, maxTimeBySource, newWaits);
   }
 
   public long getLimit(int group) {
@@ -65,6 +70,6 @@ public record BacklogLimits(
     other.limitByGroup.forEach((group, limit) -> merged.merge(group, limit, Math::min));
     var maxTimes = new TreeMap<>(maxTimeBySource);
     other.maxTimeBySource.forEach((id, time) -> maxTimes.merge(id, time, MaxTimes::mergeWith));
-    return new BacklogLimits(merged, maxTimes);
+    return new BacklogLimits(merged, maxTimes, waits.mergeWith(other.waits));
   }
 }

@@ -325,6 +325,11 @@ final class LimitedReader implements SourceReader<Object> {
     }
 
     @Override
+    public boolean shouldPausePartition(int partition) {
+      return output.shouldPausePartition(partition);
+    }
+
+    @Override
     public void advanceOffset(int partition, long nextOffset) {
       finishAtEnd(partition, nextOffset);
       if (admitDecided(partition, nextOffset - 1) && admitOffset(partition, nextOffset)) {

@@ -53,6 +53,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private SourcePartition lastPartition;
   private @Nullable TemporalJoinOperator fusedOperator;
   private long time = Times.UNKNOWN;
+  private long leadLimit = Times.END;
 
   /** The size of {@link #partitions} at the restore or the latest snapshot. */
   private int snapshotPartitionCount;
@@ -116,7 +117,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
 
   @Override
   public boolean runPendingWork() {
-    if ((alignment.mustPause(time) && !emitter.spilled.hasDecidedRecords())
+    if (((alignment.mustPause(time) || time > leadLimit) && !emitter.spilled.hasDecidedRecords())
         || (fusedOperator != null && !fusedOperator.acceptsInput(0))) {
       return false;
     }
@@ -159,6 +160,16 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   @Override
   public boolean shouldDeferRecord(int partition, long timestamp) {
     return deferral.shouldDefer(Math.max(timestamp, getPartition(partition).logTime));
+  }
+
+  @Override
+  public boolean shouldPausePartition(int partition) {
+    return getPartition(partition).logTime > leadLimit;
+  }
+
+  /** Pauses the partitions whose log time exceeds {@code limit}. */
+  public void setLeadLimit(long limit) {
+    leadLimit = limit;
   }
 
   /** One checkpoint is in flight at a time, so all snapshots of the next follow this task's. */
@@ -311,7 +322,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     return sequential == null
         ? limits
         : new BacklogLimits(
-            limits.limitByGroup(), Map.of(context.vertex().id(), sequential.getOwnTimes()));
+            limits.limitByGroup(), Map.of(context.vertex().id(), sequential.getOwnTimes()), BufferWaits.NONE);
   }
 
   public void applyBacklogLimits(BacklogLimits limits) {
@@ -371,7 +382,8 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
         .toList();
   }
 
-  private long findMinLogTime() {
+  /** Returns the log time of the slowest unfinished partition. */
+  public long findMinLogTime() {
     long minimum = Times.END;
     for (SourcePartition partition : partitions) {
       minimum = partition.finished ? minimum : Math.min(minimum, partition.logTime);

@@ -24,6 +24,14 @@ final class IsolationScenarios {
     void waitForEffect() throws IOException;
   }
 
+  /** The phases without and with the fault. */
+  private record Rounds(List<Phase> baselines, List<Phase> faults) {
+    double computeRatio(String sourceId) {
+      return (double) sumRates(computeRates(faults, sourceId))
+          / sumRates(computeRates(baselines, sourceId));
+    }
+  }
+
   private final Cluster cluster;
   private final Load load;
   private final Report report;
@@ -48,24 +56,50 @@ final class IsolationScenarios {
             Map.of("workload", "sum", "rate", load.rate()),
             choice);
     Predicate<JobStatus> isBlocked = status -> status.edges().getFirst().blocked();
-    compareThroughput(
+    checkThroughput(observeRounds(
         healthy,
         blocked.directory,
         flag,
-        () -> blocked.observeUntil(1, "the edge is blocked", isBlocked));
+        () -> blocked.observeUntil(1, "the edge is blocked", isBlocked)), "items");
     blocked.finishAndVerify(report);
     healthy.finishAndVerify(report);
   }
 
-  /** With {@code isSinkKeyed}, the delayed channel enters a merge by stamp. */
-  void runDelayedChannel(boolean isSinkKeyed) throws IOException {
-    var run =
-        new JobRun(
-            cluster,
-            report.scenario(),
-            Map.of("workload", "sum", "side-rate", load.rate() / 100, "keyed-sink", isSinkKeyed),
-            "--transport=side-items->*=" + FaultyTcpTransport.NAME);
-    compareThroughput(
+  /** Delays one input channel of a function whose other channels need not wait for it. */
+  void runDelayedChannel() throws IOException {
+    JobRun run = startDelayableJob("keyed-sink", false);
+    checkThroughput(observeDelay(run), "items");
+    run.finishAndVerify(report);
+  }
+
+  /**
+   * Delays one input channel of a merge by stamp, which then pauses its other channels. An edge of
+   * the same job that shares only their links must keep its throughput.
+   */
+  void runDelayedMerge() throws IOException {
+    JobRun run = startDelayableJob("unrelated", true);
+    Rounds rounds = observeDelay(run);
+    checkThroughput(rounds, "unrelated-items");
+    report.addFigure("merged_records_per_second", computeRates(rounds.faults(), "items"));
+    report.addFigure("merged_throughput_percent", Math.round(100 * rounds.computeRatio("items")));
+    report.checkCondition(
+        rounds.computeRatio("items") > 0, "the merge takes no record during the fault");
+    report.checkTarget(
+        rounds.computeRatio("items") >= MIN_THROUGHPUT_RATIO,
+        "the throughput ratio of the merge is below " + MIN_THROUGHPUT_RATIO);
+    run.finishAndVerify(report);
+  }
+
+  private JobRun startDelayableJob(String parameterName, boolean value) throws IOException {
+    return new JobRun(
+        cluster,
+        report.scenario(),
+        Map.of("workload", "sum", "side-rate", load.rate() / 100, parameterName, value),
+        "--transport=side-items->*=" + FaultyTcpTransport.NAME);
+  }
+
+  private Rounds observeDelay(JobRun run) throws IOException {
+    return observeRounds(
         run,
         cluster.getProxyDirectory(),
         Flag.DELAY_CONNECTIONS,
@@ -74,33 +108,35 @@ final class IsolationScenarios {
                 1,
                 "a commit waits for the delayed marker",
                 status -> status.commitAgeMillis() != null && status.commitAgeMillis() > 500));
-    run.finishAndVerify(report);
   }
 
-  private void compareThroughput(
-      JobRun run, RunDirectory flagDirectory, Flag flag, FaultCheck check) throws IOException {
+  private Rounds observeRounds(JobRun run, RunDirectory flagDirectory, Flag flag, FaultCheck check)
+      throws IOException {
     run.observePhase(load.warmupSeconds());
-    var baselineRates = new ArrayList<Long>();
-    var faultRates = new ArrayList<Long>();
-    long longestCommitIntervalMillis = 0;
+    var rounds = new Rounds(new ArrayList<>(), new ArrayList<>());
     for (int round = 0; round < load.roundCount(); round++) {
-      baselineRates.add(run.observePhase(load.faultSeconds()).computeRate("items"));
+      rounds.baselines().add(run.observePhase(load.faultSeconds()));
       flagDirectory.setFlag(flag);
       check.waitForEffect();
       long committedId = run.fetchStatus().committedCheckpoint();
-      Phase fault =
-          run.observeUntil(
-              load.faultSeconds(),
-              "checkpoints commit during the fault",
-              status -> status.committedCheckpoint() > committedId + 1);
+      rounds
+          .faults()
+          .add(
+              run.observeUntil(
+                  load.faultSeconds(),
+                  "checkpoints commit during the fault",
+                  status -> status.committedCheckpoint() > committedId + 1));
       flagDirectory.clearFlag(flag);
-      faultRates.add(fault.computeRate("items"));
-      longestCommitIntervalMillis =
-          Math.max(longestCommitIntervalMillis, fault.longestCommitIntervalMillis());
     }
-    double ratio = (double) sumRates(faultRates) / sumRates(baselineRates);
-    report.addFigure("baseline_records_per_second", baselineRates);
-    report.addFigure("fault_records_per_second", faultRates);
+    return rounds;
+  }
+
+  private void checkThroughput(Rounds rounds, String sourceId) {
+    double ratio = rounds.computeRatio(sourceId);
+    long longestCommitIntervalMillis =
+        rounds.faults().stream().mapToLong(Phase::longestCommitIntervalMillis).max().orElseThrow();
+    report.addFigure("baseline_records_per_second", computeRates(rounds.baselines(), sourceId));
+    report.addFigure("fault_records_per_second", computeRates(rounds.faults(), sourceId));
     report.addFigure("throughput_percent", Math.round(100 * ratio));
     report.addFigure("longest_commit_interval_ms", longestCommitIntervalMillis);
     report.checkCondition(
@@ -111,6 +147,10 @@ final class IsolationScenarios {
         "commits are more than " + MAX_COMMIT_INTERVAL_MILLIS + " ms apart during the fault");
     report.checkTarget(
         ratio >= MIN_THROUGHPUT_RATIO, "the throughput ratio is below " + MIN_THROUGHPUT_RATIO);
+  }
+
+  private static List<Long> computeRates(List<Phase> phases, String sourceId) {
+    return phases.stream().map(phase -> phase.computeRate(sourceId)).toList();
   }
 
   private static long sumRates(List<Long> rates) {

@@ -49,8 +49,8 @@ public enum Scenario {
       case BLOCKED_EDGE_TCP -> isolation.runBlockedEdge("tcp", Flag.STOP_TASK);
       case BLOCKED_EDGE_SHM -> isolation.runBlockedEdge("shm", Flag.STOP_TASK);
       case SLEEPING_FUNCTION -> isolation.runBlockedEdge("shm", Flag.SLEEP_IN_CALLS);
-      case DELAYED_CHANNEL -> isolation.runDelayedChannel(true);
-      case DELAYED_CHANNEL_UNKEYED -> isolation.runDelayedChannel(false);
+      case DELAYED_CHANNEL -> isolation.runDelayedMerge();
+      case DELAYED_CHANNEL_UNKEYED -> isolation.runDelayedChannel();
       case CONNECTION_RESETS -> transports.runConnectionResets();
       case TRANSPORT_COST -> transports.runCostComparison();
       case PLUGIN_TRANSPORT -> transports.runPluginTransport();

@@ -13,6 +13,7 @@ import io.weir.flowcheck.job.RunDirectory.FlagReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -20,7 +21,7 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Sums values by key and emits the sums at the end of the input. The source {@code items} is read
  * at {@code rate}, or as fast as possible if that is 0. With a {@code side-rate}, the source {@code
- * side-items} gives each task one more input channel. All tasks of {@code sum} obey {@code
+ * side-items} gives each task one more input channel. With {@code unrelated=true}, the job has a second, unconnected copy of the default workload, whose names start with {@code unrelated-}. All tasks of {@code sum} obey {@code
  * STOP_TASK} and {@code SLEEP_IN_CALLS}.
  */
 final class SumWorkload implements Workload {
@@ -40,14 +41,26 @@ final class SumWorkload implements Workload {
   private final long startMillis;
   private final DigestSink sink;
   private final byte[] payload;
+  private final String prefix;
+  private final List<SumWorkload> unrelatedWorkloads = new ArrayList<>();
 
   SumWorkload(RunDirectory directory, long startMillis, Parameters parameters) {
+    this(directory, startMillis, parameters, "");
+    if (parameters.getChoice("unrelated", "false", "true").equals("true")) {
+      unrelatedWorkloads.add(
+          new SumWorkload(directory, startMillis, new Parameters(Map.of()), "unrelated-"));
+    }
+  }
+
+  private SumWorkload(
+      RunDirectory directory, long startMillis, Parameters parameters, String prefix) {
+    this.prefix = prefix;
     this.directory = directory;
     this.startMillis = startMillis;
     sink =
         new DigestSink(
             directory,
-            "sums",
+            prefix + "sums",
             0,
             parameters.getChoice("keyed-sink", "true", "false").equals("true"));
     payload = new byte[parameters.getInt("payload-bytes", 100, 0)];
@@ -65,8 +78,9 @@ final class SumWorkload implements Workload {
         .reduce(DataStream::union)
         .orElseThrow()
         .keyBy(Long.class, Item::key)
-        .process("sum", Result.class, new SumFunction(directory), SUM)
+        .process(prefix + "sum", Result.class, new SumFunction(directory), SUM)
         .writeTo(sink.name(), sink);
+    unrelatedWorkloads.forEach(workload -> workload.buildGraph(graph));
   }
 
   @Override
@@ -84,14 +98,17 @@ final class SumWorkload implements Workload {
     for (var sum : sums.entrySet()) {
       expected = expected.addResult(new Result(sum.getKey(), 0, sum.getValue()), true);
     }
-    return List.of(new Comparison(sink.name(), expected, sink.readDigest()));
+    var comparisons = new ArrayList<Comparison>();
+    comparisons.add(new Comparison(sink.name(), expected, sink.readDigest()));
+    unrelatedWorkloads.forEach(workload -> comparisons.addAll(workload.compareOutput()));
+    return comparisons;
   }
 
   private void addLog(String name, int partitionCount, long rate) {
     logs.add(
         new GeneratedLog<>(
             directory,
-            name,
+            prefix + name,
             Item.class,
             this::createItem,
             partitionCount,

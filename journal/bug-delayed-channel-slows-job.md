@@ -12,3 +12,5 @@
 - **Rejected.** Spilling the healthy channels instead of pausing them would keep the source reading, but its records would wait just as long, and at this rate it would write 1.4 GB for each 2 s.
 - **Open,** for that graph shape. Its output waits for the delayed marker in any case, so what is lost is throughput.
 - **Test.** The expected failure `FlowControlTest.keepsThroughputBesideADelayedChannel`; any other violated condition fails it. The scenario `DELAYED_CHANNEL_UNKEYED` requires the promise without the merge.
+- **P4.** The merge's other inputs are related edges, so P4 does not cover them. The scenario had become an expected failure as a whole, which left P4 untested for a keyed sink. It now has an unconnected pipeline in the same job, on the same links, which must keep half of its throughput.
+  The merge must also keep taking records and committing. Only its own throughput is still an expected failure, now `keepsTheThroughputOfAMergeWithADelayedChannel`.

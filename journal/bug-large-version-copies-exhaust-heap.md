@@ -7,3 +7,4 @@
 - **Failed attempt.** `RunFileWriter` and `MergingCursor` replaced their buffers after a large entry, so that they did not double. The worker still ended, with 2 tasks and with 8.
 - **Open.** A fix must pass a value from the frame to the file without these copies, or reserve heap for them across the worker's tasks and flushes.
 - **Test.** `LargeVersionHeapTest`
+- **Closed** by [storing a large version in parts](large-versions.md), and a limit with a clear error.

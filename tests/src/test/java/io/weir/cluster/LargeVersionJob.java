@@ -12,7 +12,7 @@ import io.weir.connector.file.FileSource;
 import java.nio.file.Path;
 import java.time.Duration;
 
-/** Joins each row of {@code input.csv} with a version of 10 MB. */
+/** Joins each row of {@code input.csv} with a version of 10 MB, and adds its length to the id. */
 public final class LargeVersionJob implements Job {
   record Row(long id) {}
 
@@ -25,9 +25,11 @@ public final class LargeVersionJob implements Job {
     readRows(graph, "records", input, 0)
         .<PaddedRow, Row>joinTemporal(
             "join",
-            readRows(graph, "versions", input, 10_000_000),
+            readRows(graph, "versions", input, parameters.getInt("version-bytes", 10_000_000, 0)),
             Row.class,
-            (row, _, results) -> results.emit(new Row(row.id())))
+            (row, version, results) ->
+                results.emit(
+                    new Row(row.id() + (version == null ? 0 : version.padding().length()))))
         .writeTo(
             "output", FileSink.of(output, FileFormat.ofJsonLines(Row.class, JsonNaming.UNCHANGED)));
   }

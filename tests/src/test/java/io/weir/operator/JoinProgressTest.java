@@ -84,7 +84,9 @@ final class JoinProgressTest {
                   // The sorter pauses the versions while it waits for the records of "plain".
                   DataStream<Event> versions = readEvents(graph, "versions");
                   DataStream<Event> latest =
-                      keyEvents(joinEvents("plain", readEvents(graph, "events"), versions).union(versions))
+                      keyEvents(
+                              joinEvents("plain", readEvents(graph, "events"), versions)
+                                  .union(versions))
                           .reduce("latest", (_, next) -> next);
                   writeTimes("sink", joinEvents("last", readEvents(graph, "other"), latest));
                 }))

@@ -221,7 +221,8 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
       for (Map.Entry<Integer, Integer> position : offsets.entrySet()) {
         checkPosition(position.getKey(), position.getValue());
         List<Item> items = partitions.get(position.getKey());
-        while (position.getValue() < items.size() && !output.shouldPausePartition(position.getKey())) {
+        while (position.getValue() < items.size()
+            && !output.shouldPausePartition(position.getKey())) {
           Item item = items.get(position.getValue());
           startIdentities.remove(position.getKey());
           var record = new SourceRecord();

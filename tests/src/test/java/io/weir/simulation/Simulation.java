@@ -79,25 +79,25 @@ final class Simulation {
   }
 
   private void runDrawnScenario() {
-      switch (queue.random.nextInt(
-          cluster.job instanceof RegionJob
-                  || (cluster.job instanceof RandomJob job && job.derivesVersions())
-              ? 32
-              : 20)) {
-        case 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31 -> interruptOperations();
-        case 0 -> runWithoutMajority();
-        case 1 -> runWithCoordinatorFaults();
-        case 2, 3 -> {
-          replaceJobFromSavepoint();
-          runWithAllFaults();
-        }
-        case 4, 5 -> {
-          rescueJobThroughSavepoint();
-          runWithAllFaults();
-        }
-        case 6, 7, 8 -> runWithPermanentFault();
-        default -> runWithAllFaults();
+    switch (queue.random.nextInt(
+        cluster.job instanceof RegionJob
+                || (cluster.job instanceof RandomJob job && job.derivesVersions())
+            ? 32
+            : 20)) {
+      case 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31 -> interruptOperations();
+      case 0 -> runWithoutMajority();
+      case 1 -> runWithCoordinatorFaults();
+      case 2, 3 -> {
+        replaceJobFromSavepoint();
+        runWithAllFaults();
       }
+      case 4, 5 -> {
+        rescueJobThroughSavepoint();
+        runWithAllFaults();
+      }
+      case 6, 7, 8 -> runWithPermanentFault();
+      default -> runWithAllFaults();
+    }
   }
 
   private long runScenario(Runnable scenario) {

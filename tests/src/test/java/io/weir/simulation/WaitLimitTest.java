@@ -110,9 +110,7 @@ final class WaitLimitTest {
     checkWait("join", STOPPED);
     assertThat(scenario.updateJob(Map.of())).isCompleted();
     waitForRows(2 * ITEM_COUNT);
-    assertThat(scenario.readColumn("counts", "id"))
-        .hasSize(2 * ITEM_COUNT)
-        .doesNotHaveDuplicates();
+    assertThat(scenario.readColumn("counts", "id")).hasSize(2 * ITEM_COUNT).doesNotHaveDuplicates();
   }
 
   @SeededTest(seedCount = 24)
@@ -192,8 +190,15 @@ final class WaitLimitTest {
         .discard();
   }
 
-  private static void joinOwnWindows(UpdateScenario logs, UpdateScenario.Builder graph, Duration lateness) {
-    var readings = graph.readLog("readings", logs.readings, EventTime.withBoundedDisorder(Item::timestamp, lateness).withoutJumpConfirmation()).keyBy(Integer.class, _ -> 0);
+  private static void joinOwnWindows(
+      UpdateScenario logs, UpdateScenario.Builder graph, Duration lateness) {
+    var readings =
+        graph
+            .readLog(
+                "readings",
+                logs.readings,
+                EventTime.withBoundedDisorder(Item::timestamp, lateness).withoutJumpConfirmation())
+            .keyBy(Integer.class, _ -> 0);
     DataStream<Long> counts =
         readings
             .window(Windows.tumbling(Duration.ofMillis(100)))

@@ -38,7 +38,9 @@ final class FetchOrder {
     this.hasCapacity = hasCapacity;
     maxTime = Long.MAX_VALUE;
     for (PartitionCursor cursor : readable) {
-      if (cursor.failure == null && !cursor.paused && !(cursor.fetching && isLate(cursor, nowNanos))) {
+      if (cursor.failure == null
+          && !cursor.paused
+          && !(cursor.fetching && isLate(cursor, nowNanos))) {
         maxTime = Math.min(maxTime, cursor.estimateNextTime());
       }
     }
@@ -48,7 +50,9 @@ final class FetchOrder {
           cursor.failure == null
               ? cursor.awaitsValidation()
                   || cursor.isScanning()
-                  || (hasCapacity && !cursor.paused && (!isAhead(cursor) || isOverdue(cursor, nowNanos)))
+                  || (hasCapacity
+                      && !cursor.paused
+                      && (!isAhead(cursor) || isOverdue(cursor, nowNanos)))
               : nowNanos - cursor.retryNanos >= 0;
       if (due && !cursor.fetching) {
         selected.add(cursor);

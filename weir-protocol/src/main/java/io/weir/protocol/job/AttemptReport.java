@@ -46,7 +46,7 @@ public record AttemptReport(
       List<PartitionReport> partitions,
       @Nullable String stallCause,
       @Nullable WaitingRecordReport waitingRecord,
- @Nullable String fullBuffer) {
+      @Nullable String fullBuffer) {
     /** Creates the report of a task without a waiting record. */
     public TaskReport(
         int vertexIndex,

@@ -27,6 +27,10 @@ public abstract class OutputEdge implements Consumer<Object> {
   private static final int MAX_BATCH_BYTES = 16 * 1024;
   private static final int MAX_RECORD_BYTES = 64 * 1024 * 1024;
 
+  /** A join holds a version, its encoding and the frames of the next ones at the same time. */
+  private static final long MAX_VERSION_BYTES =
+      Math.max(1024 * 1024, Runtime.getRuntime().maxMemory() / 10);
+
   /** A wider edge sends partial batches only at the rate of its {@code EdgeRule}. */
   private static final int MAX_CHANNELS_WITH_EAGER_FLUSH = 64;
 
@@ -177,6 +181,11 @@ public abstract class OutputEdge implements Consumer<Object> {
                 + batchBytes
                 + " exceed the limit of "
                 + MAX_RECORD_BYTES);
+      }
+      if (carriesVersions && batchBytes > MAX_VERSION_BYTES) {
+        throw new IllegalArgumentException(
+            "a version on edge %s makes batchBytes=%d exceed maxVersionBytes=%d, a tenth of the heap: raise --worker-memory, or update the job to emit smaller versions"
+                .formatted(plan.name(), batchBytes, MAX_VERSION_BYTES));
       }
       channel.flushBatch(getTime());
     }

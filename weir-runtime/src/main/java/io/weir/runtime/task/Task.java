@@ -166,7 +166,7 @@ public final class Task {
         source == null ? List.of() : source.createPartitionReports(),
         findStallCause(),
         chain.joinWaitReporter == null ? null : chain.joinWaitReporter.createReport(sliceEndNanos),
- chain.waitLimit == null ? null : chain.waitLimit.describeWait());
+        chain.waitLimit == null ? null : chain.waitLimit.describeWait());
   }
 
   private @Nullable String findStallCause() {
@@ -262,7 +262,9 @@ public final class Task {
     // A source is the input of the broadcast join in its task.
     boolean pausesSource =
         chain.source != null && chain.waitLimit != null && !chain.waitLimit.acceptsRecords();
-    for (int index = pausesSource ? 1 : 0; index < chain.operators.size() && !signals.isBlocked(); index++) {
+    for (int index = pausesSource ? 1 : 0;
+        index < chain.operators.size() && !signals.isBlocked();
+        index++) {
       Operator operator = chain.operators.get(index);
       worked |= !operator.hasOnlyBackgroundWork() && !isReadingAhead() && operator.runPendingWork();
     }

@@ -142,7 +142,7 @@ public final class TaskActor {
         report.partitions(),
         report.stallCause(),
         report.waitingRecord(),
- report.fullBuffer());
+        report.fullBuffer());
   }
 
   private void runSlice() {

@@ -227,10 +227,7 @@ final class TaskCheckpointer {
     pacer.recordFinished(finished);
     var summary =
         CheckpointSummary.describeTask(
-            finished,
-            snapshot.load(),
-            chain.reportLimits(),
-            channelBytes);
+            finished, snapshot.load(), chain.reportLimits(), channelBytes);
     setup
         .host()
         .acceptSnapshot(

@@ -86,7 +86,8 @@ public final class TemporalJoinOperator implements Operator {
       Emitter output,
       UnaryOperator<byte[]> stampRule,
       boolean pausesInput) {
-    this.maxWaitingBytes = pausesInput ? Math.min(MAX_WAITING_BYTES, context.readMaxWaitingBytes()) : Long.MAX_VALUE;
+    this.maxWaitingBytes =
+        pausesInput ? Math.min(MAX_WAITING_BYTES, context.readMaxWaitingBytes()) : Long.MAX_VALUE;
     var join = (Operation.TemporalJoin<Object, Object, Object>) node.operation();
     this.current = context.record();
     this.signals = context.signals();

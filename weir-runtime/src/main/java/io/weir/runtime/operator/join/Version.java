@@ -98,6 +98,11 @@ final class Version {
     return new Version(time, origin, offset, path, new ByteReader(encodedValue));
   }
 
+  /** Returns the version that this reference stands for, without a copy of {@code encoded}. */
+  Version withValue(byte[] encoded) {
+    return new Version(logTime, origin, offset, path, encoded, 0);
+  }
+
   Version toReference() {
     return new Version(logTime, origin, offset, path, NO_BYTES, encodedValue.length);
   }
@@ -130,6 +135,11 @@ final class Version {
   /** Returns 0 for a reference. */
   int getEncodedLength() {
     return encodedValue.length;
+  }
+
+  /** Returns 0 unless this is a reference. */
+  int getReferencedLength() {
+    return referencedLength;
   }
 
   long estimateHeapBytes() {

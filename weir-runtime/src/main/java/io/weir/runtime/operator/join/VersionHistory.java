@@ -198,6 +198,13 @@ final class VersionHistory {
     segmentBytes = 0;
   }
 
+  /** Stops counting the value of the last lookup if it exceeds {@code maxBytes}, and says so. */
+  boolean releaseLookupAbove(long maxBytes) {
+    boolean exceeds = lookupBytes > maxBytes;
+    lookupBytes = exceeds ? 0 : lookupBytes;
+    return exceeds;
+  }
+
   long estimateHeapBytes() {
     return OVERHEAD_BYTES
         + key.length
@@ -356,18 +363,21 @@ final class VersionHistory {
 
   /**
    * Returns the stored form of {@code version}. No split separates the versions of one log time, so
-   * in a full segment they are references.
+   * in a full segment they are references, as is each large version.
    */
   private Version appendVersion(int index, VersionSegment segment, Version version) {
-    Version stored = version;
+    boolean isLarge = version.getEncodedLength() > VersionStorage.VALUE_PART_BYTES;
+    // Nothing reads the value of a version that is already replaced.
+    Version stored = isLarge ? version.toReference() : version;
     Version previous = segment.findCounterpart(version);
     if (previous == null || !version.isBefore(previous)) {
       if (previous != null) {
         removeValue(previous);
       }
-      if (segment.storedBytes >= MAX_SEGMENT_BYTES
-          && version.getEncodedLength() > 0
-          && segment.hasTie(version)) {
+      if (isLarge
+          || (segment.storedBytes >= MAX_SEGMENT_BYTES
+              && version.getEncodedLength() > 0
+              && segment.hasTie(version))) {
         stored = storage.writeValue(key, version);
       }
     }

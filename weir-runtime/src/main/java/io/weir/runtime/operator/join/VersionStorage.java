@@ -21,9 +21,13 @@ import org.jspecify.annotations.Nullable;
  * The stored form of version histories. Each segment is a list of versions in order of arrival. A
  * key's first segment starts at {@link #FIRST_START}; an index lists the starts of any others. A
  * reference is a version whose value is in a separate table, under its key, log time and origin.
+ * That table has a large value in parts, so that no delta, flush or read copies more than a part.
  */
 final class VersionStorage {
   static final long FIRST_START = Times.UNKNOWN;
+
+  /** Part of the stored format. Earlier releases stored each value as one part. */
+  static final int VALUE_PART_BYTES = 256 << 10;
 
   private final StateTable firstSegments;
   private final StateTable laterSegments;
@@ -129,8 +133,15 @@ final class VersionStorage {
 
   /** Stores the value of {@code version} outside its segment, and returns the reference. */
   Version writeValue(StateKey key, Version version) {
-    referencedValues.putValue(
-        0, deriveValueKey(key, version), version.getEncodedValue(), 0, version.getEncodedLength());
+    byte[] value = version.getEncodedValue();
+    for (int start = 0; start < value.length; start += VALUE_PART_BYTES) {
+      referencedValues.putValue(
+          0,
+          deriveValueKey(key, version, start),
+          value,
+          start,
+          Math.min(VALUE_PART_BYTES, value.length - start));
+    }
     return version.toReference();
   }
 
@@ -139,24 +150,21 @@ final class VersionStorage {
     if (!version.isReference()) {
       return version;
     }
-    var value = new ByteWriter();
-    if (!referencedValues.getValue(0, deriveValueKey(key, version), value)) {
-      throw new IllegalStateException(
-          "the state lacks the value of the version with logTime=%d and origin=%d"
-              .formatted(version.logTime, version.origin));
+    var value = new ByteWriter(version.getReferencedLength());
+    while (value.getPosition() < version.getReferencedLength()) {
+      if (!referencedValues.getValue(0, deriveValueKey(key, version, value.getPosition()), value)) {
+        throw new IllegalStateException(
+            "the state lacks the value of the version with logTime=%d and origin=%d from byte=%d on"
+                .formatted(version.logTime, version.origin, value.getPosition()));
+      }
     }
-    return new Version(
-        version.logTime,
-        version.origin,
-        version.offset,
-        version.path,
-        new ByteReader().wrapRange(value.getArray(), 0, value.getPosition()));
+    return version.withValue(value.getArray());
   }
 
   /** Removes the value of {@code version} if that is a reference. */
   void removeValue(StateKey key, Version version) {
-    if (version.isReference()) {
-      referencedValues.removeEntry(0, deriveValueKey(key, version));
+    for (int start = 0; start < version.getReferencedLength(); start += VALUE_PART_BYTES) {
+      referencedValues.removeEntry(0, deriveValueKey(key, version, start));
     }
   }
 
@@ -216,10 +224,13 @@ final class VersionStorage {
     return isFull;
   }
 
-  private StateKey deriveValueKey(StateKey key, Version version) {
+  private StateKey deriveValueKey(StateKey key, Version version, int partStart) {
     ByteWriter suffix = derivedKey.startKey(key);
     suffix.writeLong(version.logTime);
     suffix.writeInt(version.origin);
+    if (partStart > 0) {
+      suffix.writeInt(partStart);
+    }
     return derivedKey.finishKey();
   }
 

@@ -8,6 +8,7 @@ import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.KeyedStore;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class VersionTable {
   private static final int INITIAL_SLOT_COUNT = 64;
 
+  /** Smaller values stay with their history, so that their lookups are deterministic. */
+  private static final int MIN_OVERSIZED_BYTES = 256 << 10;
+
   private final VersionStorage storage;
   private final DeletedKeys deletedKeys;
   private final Codec<Object> codec;
@@ -32,6 +36,12 @@ final class VersionTable {
 
   private @Nullable VersionHistory[] slots = new VersionHistory[INITIAL_SLOT_COUNT];
   private RecentLookups lookups = new RecentLookups(INITIAL_SLOT_COUNT / 4);
+
+  /**
+   * Earlier lookups with a value above the budget. All tasks may have one, so it is kept softly.
+   */
+  private SoftReference<RecentLookups> oversizedLookups = new SoftReference<>(null);
+
   private int cachedCount;
   private long cachedBytes;
 
@@ -66,9 +76,14 @@ final class VersionTable {
   }
 
   private @Nullable Object findInHistory(StateKey key, long time) {
+    RecentLookups oversized = oversizedLookups.get();
+    Object value = oversized == null ? RecentLookups.MISS : oversized.findValue(key, time);
+    if (value != RecentLookups.MISS) {
+      return value;
+    }
     VersionHistory history = getHistory(key);
     long previousBytes = history.estimateHeapBytes();
-    Object value = history.findValue(time, codec, key, lookups);
+    value = history.findValue(time, codec, key, lookups);
     accountChange(history, previousBytes);
     return value;
   }
@@ -111,6 +126,9 @@ final class VersionTable {
       }
       history.addVersion(version, minLookupTime);
       lookups.removeKey(key);
+      if (oversizedLookups.get() instanceof RecentLookups oversized) {
+        oversized.removeKey(key);
+      }
     }
     accountChange(history, previousBytes);
   }
@@ -183,7 +201,13 @@ final class VersionTable {
    */
   private void evictHistories() {
     List<VersionHistory> histories = Arrays.stream(slots).filter(Objects::nonNull).toList();
-    histories.forEach(VersionHistory::unloadSegments);
+    for (VersionHistory history : histories) {
+      history.unloadSegments();
+      if (history.releaseLookupAbove(Math.max(cacheBudgetBytes, MIN_OVERSIZED_BYTES))) {
+        oversizedLookups = new SoftReference<>(lookups);
+        lookups = new RecentLookups(slots.length / 4);
+      }
+    }
     VersionHistory largest =
         Collections.max(histories, Comparator.comparingLong(VersionHistory::estimateHeapBytes));
     cachedBytes =

@@ -44,9 +44,7 @@ public final class OrderedOperator implements Operator {
    * @param stampRule adapts the restored records
    */
   public record Rules(
-      TimeResets resets,
-      boolean followsStatefulFunction,
-      UnaryOperator<byte[]> stampRule) {
+      TimeResets resets, boolean followsStatefulFunction, UnaryOperator<byte[]> stampRule) {
     public static final Rules DEFAULT = new Rules(TimeResets.NONE, true, records -> records);
   }
 

@@ -322,7 +322,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     return sequential == null
         ? limits
         : new BacklogLimits(
-            limits.limitByGroup(), Map.of(context.vertex().id(), sequential.getOwnTimes()), BufferWaits.NONE);
+            limits.limitByGroup(),
+            Map.of(context.vertex().id(), sequential.getOwnTimes()),
+            BufferWaits.NONE);
   }
 
   public void applyBacklogLimits(BacklogLimits limits) {

@@ -56,11 +56,13 @@ final class IsolationScenarios {
             Map.of("workload", "sum", "rate", load.rate()),
             choice);
     Predicate<JobStatus> isBlocked = status -> status.edges().getFirst().blocked();
-    checkThroughput(observeRounds(
-        healthy,
-        blocked.directory,
-        flag,
-        () -> blocked.observeUntil(1, "the edge is blocked", isBlocked)), "items");
+    checkThroughput(
+        observeRounds(
+            healthy,
+            blocked.directory,
+            flag,
+            () -> blocked.observeUntil(1, "the edge is blocked", isBlocked)),
+        "items");
     blocked.finishAndVerify(report);
     healthy.finishAndVerify(report);
   }

@@ -21,8 +21,9 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Sums values by key and emits the sums at the end of the input. The source {@code items} is read
  * at {@code rate}, or as fast as possible if that is 0. With a {@code side-rate}, the source {@code
- * side-items} gives each task one more input channel. With {@code unrelated=true}, the job has a second, unconnected copy of the default workload, whose names start with {@code unrelated-}. All tasks of {@code sum} obey {@code
- * STOP_TASK} and {@code SLEEP_IN_CALLS}.
+ * side-items} gives each task one more input channel. With {@code unrelated=true}, the job has a
+ * second, unconnected copy of the default workload, whose names start with {@code unrelated-}. All
+ * tasks of {@code sum} obey {@code STOP_TASK} and {@code SLEEP_IN_CALLS}.
  */
 final class SumWorkload implements Workload {
   private static final ValueSpec<Long> SUM = new ValueSpec<>("sum", Long.class);

@@ -41,7 +41,21 @@ Each file below is also a valid file with another meaning, so a reader that acce
 ## Evidence
 
 `CsvPropertyTest` draws tables with four delimiters, two locales, titles, concatenation, unquoted delimiters and omitted cells. It checks that each row is exact or reported, that regular files have no report, and that
-random appends and restores change nothing. On 0.3.0 the first check fails at seed 0, a dropped record, and the second at seed 3.
+random appends and restores change nothing. It passes 20,000 seeds. On 0.3.0, seed 0 drops a record, and at seed 3 the result depends on the appends.
 
 A wrong guess: the first version ignored the numbers of rejected rows, so that a shifted cell could not fix the separator. At seed 7738 the only `"2,5"` was in a rejected row, and `80.860` after it was read as a fraction.
 Such a row still proves nothing, but it now ends the expectation of a point.
+
+The reader alone, in a cold JVM on 4 cores of a heavily loaded machine, with equal records from both versions. These are milliseconds of the thread's CPU time, in three alternating runs.
+In an earlier set of wall times, numbers with three decimals took 5.3 to 6.4 s against 4.4 to 6.2 s, since each matched a pattern while the point was only assumed. They now skip it.
+
+| file | 0.3.0 | rules |
+| --- | --- | --- |
+| 1,000 rows | 345, 349, 259 | 333, 310, 348 |
+| 2,000,000 rows, decimal points | 5073, 4866, 5091 | 4419, 5108, 4607 |
+| semicolons and decimal commas | 6184, 6233, 6768 | 6975, 5978, 6128 |
+| only numbers with three decimals | 5200, 4201, 5461 | 5158, 4181, 4329 |
+| ISO times for a `long` | 4440, 5271, 5303 | 5370, 4968, 5438 |
+| semicolons and decimal commas, read as strings | 5192, 4366, 5116 | 5353, 4952, 5333 |
+
+The same ISO times took 8,641 ms for an `Instant`, in one run: each is formatted as JSON and parsed again.

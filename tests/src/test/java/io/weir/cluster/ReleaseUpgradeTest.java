@@ -71,7 +71,7 @@ final class ReleaseUpgradeTest {
                   .output())
           .contains("destination changed");
       if (firstRelease) {
-        continueRefusedJobs(cluster, "--jar " + jar + rules);
+        continueRefusedJobs(cluster, "--allow-partial-results=join:code --jar " + jar + rules);
       } else {
         cluster.runWeir("job resume stopped").requireSuccess();
       }

@@ -1,5 +1,6 @@
 package io.weir.cluster;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -72,6 +73,7 @@ final class TestCluster implements AutoCloseable {
         "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d"
             .formatted(brokerPort, brokerPort + 2, brokerPort + 4);
     if (withBroker) {
+      renameBrokerDirectories();
       startBroker();
     }
   }
@@ -244,6 +246,22 @@ final class TestCluster implements AutoCloseable {
     processes.stream()
         .filter(Process::isAlive)
         .forEach(process -> process.destroyForcibly().onExit().join());
+  }
+
+  /** The brokers' directories of a fixture are named after the ports of its recording. */
+  private void renameBrokerDirectories() throws IOException {
+    Path parent = directory.resolve("kafka");
+    if (Files.exists(parent)) {
+      Path recorded = Files.move(parent, directory.resolve("recorded-kafka"));
+      Files.createDirectory(parent);
+      try (Stream<Path> paths = Files.list(recorded)) {
+        int port = brokerPort;
+        for (Path path : paths.sorted().toList()) {
+          Files.move(path, parent.resolve("port-" + port));
+          port += 2;
+        }
+      }
+    }
   }
 
   private void startBroker() throws IOException {

@@ -126,6 +126,12 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
 
   @Override
   public int fetchPartitionCount() throws IOException {
+    if (keyDecoder != null) {
+      try (var client = new BrokerClient(settings)) {
+        var _ = client.fetchLayout(topic);
+        var _ = TombstoneRetention.fetchSetting(client, topic);
+      }
+    }
     return BrokerClient.fetchPartitionCount(settings, topic);
   }
 

@@ -462,6 +462,8 @@ final class TombstoneExpiryTest {
   void refusesAKeyDecoderWithoutThePermissionToReadTheRetention() throws Exception {
     denyConfigurationRequests();
 
+    assertThat(plainSource.fetchPartitionCount()).isEqualTo(1);
+    assertThatThrownBy(source::fetchPartitionCount).hasMessageContaining("DescribeConfigs");
     try (var reader = new TestReader(source, 0)) {
       while (!reader.reader.getStallCause().contains("DescribeConfigs")) {
         reader.reader.pollRecords(reader);

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Versions that a source has held at a time jump keep their times and their order. */
+/** Versions that a source has held at a time jump keep their times and their order, or are rejects. */
 final class HeldVersionsTest {
   private static final long START = 1_704_067_200_000L;
 
@@ -80,24 +80,25 @@ final class HeldVersionsTest {
   }
 
   @Test
-  void acceptsLoggedVersionsAfterAMisdatedMajority() {
+  void rejectsAMisdatedMajorityOfLoggedVersions() {
     try (var driver = new JobTestDriver(LOGGING_JOB, Map.of())) {
       for (long minute : new long[] {0, 0, 40, 40, 40, 0, 10, 20, 30, 40}) {
         pipeVersion(driver, "key", minute * MINUTE, "");
       }
       driver.finishInput();
-      assertThat(driver.readOutput("log", String.class)).hasSize(10);
+      assertThat(driver.readOutput("log", String.class)).hasSize(7);
+assertThat(driver.readOutput("rejects", String.class)).containsExactly("FUTURE", "FUTURE", "FUTURE");
     }
   }
 
   @Test
-  void keepsTheOrderOfALargeBatchFromTheFuture() {
-    assertOrderOfLargeBatch(CENTURY);
+  void rejectsALargeBatchFromTheFuture() {
+    assertRejectsLargeBatch(CENTURY);
   }
 
   @Test
-  void keepsTheOrderOfALargeMisdatedBatchInABacklog() {
-    assertOrderOfLargeBatch(HOUR / 2);
+  void rejectsALargeMisdatedBatchInABacklog() {
+    assertRejectsLargeBatch(HOUR / 2);
   }
 
   @ParameterizedTest
@@ -150,12 +151,13 @@ final class HeldVersionsTest {
 
   @ParameterizedTest
   @ValueSource(longs = {HOUR, 24 * 365 * HOUR})
-  void keepsTheTimeOfAVersionBetweenAnOutageAndALateRecord(long outageMillis) {
+  void rejectsAVersionBetweenAnOutageAndALateRecord(long outageMillis) {
     try (var driver = createDriver(EVENT_TIME)) {
       LongStream.range(0, 30).forEach(second -> pipeVersion(driver, "other", 1000 * second, ""));
       pipeVersion(driver, "key", outageMillis, "new");
       pipeVersion(driver, "delayed", 29_000, "");
-      assertThat(lookUpVersions(driver, MINUTE, outageMillis)).containsExactly("=initial", "=new");
+      assertThat(lookUpVersions(driver, MINUTE, outageMillis)).containsExactly("=initial", "=initial");
+assertThat(driver.readOutput("rejects", String.class)).containsExactly("32:FUTURE");
     }
   }
 
@@ -170,7 +172,7 @@ final class HeldVersionsTest {
   }
 
   @Test
-  void joinsARecordFromTheNearFutureAtTheLogTime() {
+  void rejectsARecordFromTheNearFuture() {
     long nowMillis = System.currentTimeMillis();
     try (var driver = createDriver(EVENT_TIME)) {
       for (int second = 0; second < 32; second++) {
@@ -180,12 +182,13 @@ final class HeldVersionsTest {
       for (int second = 40; second < 60; second++) {
         pipeVersion(driver, "other", nowMillis - START + 1000 * second, "");
       }
-      assertThat(driver.readOutput("results", String.class)).hasSize(32);
+      assertThat(driver.readOutput("results", String.class)).hasSize(31);
+assertThat(driver.readOutput("event-rejects", String.class)).containsExactly("30:FUTURE");
     }
   }
 
   @Test
-  void joinsARecordBetweenAnOutageAndALateRecordAtItsOwnTime() {
+  void rejectsARecordBetweenAnOutageAndALateRecord() {
     try (var driver = createDriver(EVENT_TIME)) {
       pipeVersion(driver, "key", 5 * HOUR, "new");
       long[] millis =
@@ -193,18 +196,19 @@ final class HeldVersionsTest {
                   LongStream.range(0, 30).map(second -> 1000 * second),
                   LongStream.of(6 * HOUR, 30_000))
               .toArray();
-      assertThat(lookUpVersions(driver, millis)).endsWith("=new", "=initial");
+      assertThat(lookUpVersions(driver, millis)).hasSize(31).containsOnly("=initial");
+assertThat(driver.readOutput("event-rejects", String.class)).containsExactly("30:FUTURE");
     }
   }
 
   @Test
-  @ExpectedFailure("ambiguous-time-jumps")
-  void keepsTheTimeOfALoggedVersionBetweenAnOutageAndALateRecord() {
+  void rejectsALoggedVersionBetweenAnOutageAndALateRecord() {
     try (var driver = new JobTestDriver(LOGGING_JOB, Map.of())) {
       LongStream.range(0, 30).forEach(second -> pipeVersion(driver, "key", 1000 * second, "old"));
       pipeVersion(driver, "key", HOUR, "new");
       pipeVersion(driver, "delayed", 29_000, "");
-      assertThat(lookUpVersions(driver, MINUTE, HOUR)).containsExactly("=old", "=new");
+      assertThat(lookUpVersions(driver, MINUTE, HOUR)).containsExactly("=old", "=old");
+assertThat(driver.readOutput("rejects", String.class)).containsExactly("FUTURE");
     }
   }
 
@@ -222,7 +226,8 @@ final class HeldVersionsTest {
       assertThat(lookUpVersions(driver, MINUTE, 2 * HOUR)).containsExactly("=fourth", "=fourth");
       assertThat(driver.readOutput("log", String.class))
           .filteredOn(name -> !name.isEmpty())
-          .containsExactly("first", "second", "third", "fourth");
+          .containsExactly("second", "third", "fourth");
+assertThat(driver.readOutput("rejects", String.class)).containsExactly("FUTURE");
     }
   }
 
@@ -261,7 +266,7 @@ final class HeldVersionsTest {
   }
 
   @Test
-  @ExpectedFailure("trusted-early-jump")
+  
   void acceptsTheSuccessorOfAMisdatedRecordThatEndedTheLog() {
     try (var driver = createDriver(EVENT_TIME)) {
       pipeVersion(driver, "misdated", 4 * MINUTE, "");
@@ -273,23 +278,24 @@ final class HeldVersionsTest {
 
   @Test
   void publishesTheSuccessorsOfACorrectlyDatedRecord() {
-    assertPublicationAfterRecordAt(30_000);
+    assertPublicationAfterRecordAt(30_000, List.of());
   }
 
   @Test
-  @ExpectedFailure("misdated-record-blocks-ordered-output")
+  
   void publishesTheSuccessorsOfARecordWithAWrongYear() {
-    assertPublicationAfterRecordAt(24 * 365 * HOUR);
+    assertPublicationAfterRecordAt(24 * 365 * HOUR, List.of("30:FUTURE"));
   }
 
-  private static void assertPublicationAfterRecordAt(long millis) {
+  private static void assertPublicationAfterRecordAt(long millis, List<String> expectedRejects) {
     try (var driver = createDriver(EVENT_TIME)) {
       for (int second = 0; second < 60; second++) {
         long time = START + (second == 30 ? millis : 1000L * second);
         driver.pipeInputAt("events", 0, time, new Event("key", time, ""));
       }
       LongStream.range(0, 90).forEach(second -> pipeVersion(driver, "other", 1000 * second, ""));
-      assertThat(driver.readOutput("results", String.class)).hasSize(60);
+      assertThat(driver.readOutput("results", String.class)).hasSize(60 - expectedRejects.size());
+assertThat(driver.readOutput("event-rejects", String.class)).isEqualTo(expectedRejects);
     }
   }
 
@@ -314,7 +320,7 @@ final class HeldVersionsTest {
     }
   }
 
-  private static void assertOrderOfLargeBatch(long misdatedMillis) {
+  private static void assertRejectsLargeBatch(long misdatedMillis) {
     try (var driver = new JobTestDriver(LOGGING_JOB, Map.of())) {
       pipeVersion(driver, "first", 0, "");
       pipeVersion(driver, "first", 0, "");
@@ -322,7 +328,8 @@ final class HeldVersionsTest {
       driver.updateJob(LOGGING_JOB, Map.of());
       pipeVersion(driver, "last", 1, "");
       driver.finishInput();
-      assertThat(driver.readOutput("log", String.class)).hasSize(33).endsWith("last");
+      assertThat(driver.readOutput("log", String.class)).containsExactly("first", "first", "last");
+assertThat(driver.readOutput("rejects", String.class)).hasSize(30).containsOnly("FUTURE");
     }
   }
 

@@ -3,6 +3,7 @@ package io.weir.operator;
 import static io.weir.operator.TimeJobs.CENTURY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.SourceStream;
 import io.weir.api.Aggregation;
 import io.weir.api.DataStream;
 import io.weir.api.EventTime;
@@ -24,11 +25,11 @@ import org.junit.jupiter.api.Test;
 /** No record waits in a temporal join for versions that cannot arrive. */
 final class JoinProgressTest {
   @Test
-  void joinsAMisdatedPairAtTheLogTimeOfItsPartition() {
+  void rejectsAMisdatedPairThatWouldBlockTheJoin() {
     Job job =
-        (graph, _) -> {
-          DataStream<Event> events = readEvents(graph, "events");
-          DataStream<Event> pairs =
+        (graph, _) -> { SourceStream<Event> events = readEvents(graph, "events");
+TimeJobs.writeRejects("rejects", events);
+DataStream<Event> pairs =
               keyEvents(events.filter(event -> event.name().equals("off")))
                   .<Event, Event>joinInterval(
                       "pairs",
@@ -45,9 +46,10 @@ final class JoinProgressTest {
         driver.updateJob(job, Map.of());
         driver.pipeInput("events", new Event("key", time, "on"));
       }
-      driver.pipeInput("versions", new Event("key", 3000, ""));
+      driver.pipeInput("versions", new Event("key", 3000, ""), new Event("key", 3000, ""));
       assertThat(driver.readOutput("results", String.class))
-          .containsExactlyInAnyOrder("1000", "" + CENTURY, "2000");
+          .containsExactlyInAnyOrder("1000", "2000");
+assertThat(driver.readOutput("rejects", String.class)).containsExactly("2:FUTURE", "3:FUTURE");
     }
   }
 
@@ -112,7 +114,7 @@ final class JoinProgressTest {
     TimeJobs.writeLines(sinkId, events.map(String.class, event -> "" + event.time()));
   }
 
-  private static DataStream<Event> readEvents(Graph graph, String id) {
+  private static SourceStream<Event> readEvents(Graph graph, String id) {
     return graph.readFrom(
         id, TimeJobs.SOURCE, EventTime.withBoundedDisorder(Event::time, Duration.ofSeconds(5)));
   }

@@ -4,6 +4,7 @@ import static io.weir.operator.TimeJobs.HOUR;
 import static io.weir.operator.TimeJobs.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.SourceStream;
 import io.weir.api.DataStream;
 import io.weir.api.EventTime;
 import io.weir.api.Job;
@@ -119,20 +120,21 @@ final class MisdatedVersionTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"DIRECT", "REDUCE", "ORDERED_REDUCE", "STATELESS", "REKEYED_REDUCE"})
-  void keepsTheTimeOfAVersionBetweenAnOutageAndADelayedRecord(Route route) {
+  @EnumSource(Route.class)
+ void rejectsAVersionBetweenAnOutageAndADelayedRecord(Route route) {
     try (var driver = new JobTestDriver(createJob(route), Map.of())) {
       for (int second = 0; second < 30; second++) {
         pipeVersion(driver, 0, "key", 1000L * second, "old");
       }
       pipeVersion(driver, 0, "key", HOUR, "new");
       pipeVersion(driver, 0, "delayed", 29_000, "");
-      assertThat(lookUpVersions(driver, MINUTE, HOUR)).containsExactly("old", "new");
+      assertThat(lookUpVersions(driver, MINUTE, HOUR)).containsExactly("old", "old");
+assertThat(driver.readOutput("rejects", String.class)).containsExactly("30:FUTURE");
     }
   }
 
   @Test
-  void keepsTheOffsetOrderOfAKeyInAnOrderedVersionFunction() {
+  void passesNoMisdatedRecordToAVersionFunction() {
     Job job =
         createJob(
             source ->
@@ -153,7 +155,8 @@ final class MisdatedVersionTest {
       pipeVersion(driver, 0, "other", 31_000, "");
       driver.updateJob(job, Map.of());
       pipeVersion(driver, 0, "key", 32_000, "c");
-      assertThat(lookUpVersions(driver, MINUTE, 3 * HOUR)).containsExactly("abc", "abc");
+      assertThat(lookUpVersions(driver, MINUTE, 3 * HOUR)).containsExactly("c", "c");
+assertThat(driver.readOutput("rejects", String.class)).containsExactly("30:FUTURE", "32:FUTURE");
     }
   }
 
@@ -194,8 +197,9 @@ final class MisdatedVersionTest {
 
   private static Job createJob(UnaryOperator<DataStream<Event>> route) {
     return (graph, _) -> {
-      DataStream<Event> versions =
-          route.apply(graph.readFrom("versions", TimeJobs.SOURCE, EVENT_TIME));
+      SourceStream<Event> source = graph.readFrom("versions", TimeJobs.SOURCE, EVENT_TIME);
+TimeJobs.writeRejects("rejects", source);
+DataStream<Event> versions = route.apply(source);
       TimeJobs.writeLines(
           "results",
           graph

@@ -53,7 +53,7 @@ final class TimeJobs {
   static Job createCountJob(EventTime<Event> eventTime) {
     return (graph, _) -> {
       SourceStream<Event> events = graph.readFrom("events", SOURCE, eventTime);
-      writeRejects(events);
+      writeRejects("rejects", events);
       writeLines(
           "results",
           events
@@ -71,9 +71,10 @@ final class TimeJobs {
       boolean broadcast, KafkaSource<Event> versionSource, EventTime<Event> eventTime) {
     return (graph, _) -> {
       SourceStream<Event> versions = graph.readFrom("versions", versionSource, eventTime);
-      writeRejects(versions);
-      KeyedStream<String, Event> left =
-          graph.readFrom("events", SOURCE, eventTime).keyBy(String.class, Event::key);
+      writeRejects("rejects", versions);
+SourceStream<Event> events = graph.readFrom("events", SOURCE, eventTime);
+writeRejects("event-rejects", events);
+KeyedStream<String, Event> left = events.keyBy(String.class, Event::key);
       KeyedStream<String, Event> right = versions.filter(_ -> true).keyBy(String.class, Event::key);
       TemporalJoinFunction<Event, Event, String> function =
           (event, version, output) ->
@@ -90,9 +91,8 @@ final class TimeJobs {
     lines.writeTo(sinkId, KafkaSink.<String>ofStringKey(KAFKA, sinkId, _ -> "key", (_, _) -> {}));
   }
 
-  private static void writeRejects(SourceStream<Event> source) {
-    writeLines(
-        "rejects",
+  /** Writes "OFFSET:REASON" for each reject of {@code source}. */
+static void writeRejects(String sinkId, SourceStream<Event> source) { writeLines(sinkId,
         source.getRejects().map(String.class, reject -> reject.offset() + ":" + reject.reason()));
   }
 }

@@ -98,13 +98,13 @@ final class TimeJumpTest {
   void ignoresMisdatedFirstRecordsOfABacklog(EventTime<Event> eventTime) {
     Job job = TimeJobs.createCountJob(eventTime);
     try (var driver = new JobTestDriver(job, Map.of())) {
-      for (long time : new long[] {9 * HOUR, 5 * HOUR, HOUR, HOUR + 2 * MINUTE}) {
+      for (long time : new long[] {9 * HOUR, 5 * HOUR, HOUR, HOUR + 2 * MINUTE, HOUR + 2 * MINUTE}) {
         pipeTimes(driver, "events", time);
         driver.updateJob(job, Map.of());
       }
       assertThat(readResults(driver)).containsExactly("60:1");
       driver.finishInput();
-      assertThat(readResults(driver)).containsExactly("62:1", "300:1", "540:1");
+      assertThat(readResults(driver)).containsExactly("62:2", "300:1", "540:1");
     }
   }
 
@@ -144,7 +144,7 @@ final class TimeJumpTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void joinsMisdatedRecordsAtTheLogTimeOfTheirPartition(boolean broadcast) {
+  void rejectsMisdatedRecordsBeforeAJoin(boolean broadcast) {
     Job job = TimeJobs.createJoinJob(broadcast, TimeJobs.SOURCE, EventTime.ofLogTime());
     try (var driver = new JobTestDriver(job, Map.of())) {
       pipeTimes(driver, "versions", 10, 30, CENTURY);
@@ -153,7 +153,9 @@ final class TimeJumpTest {
       pipeTimes(driver, "versions", 50);
       pipeTimes(driver, "events", 25, 40, HOUR + 1);
       assertThat(readResults(driver))
-          .containsExactly("20=10", CENTURY + "=10", "25=10", "40=" + CENTURY);
+          .containsExactly("20=10", "25=10", "40=30");
+assertThat(driver.readOutput("rejects", String.class)).containsExactly("2:FUTURE");
+assertThat(driver.readOutput("event-rejects", String.class)).containsExactly("1:FUTURE");
       pipeTimes(driver, "versions", HOUR);
       driver.updateJob(job, Map.of());
       driver.advanceLogTime("versions", HOUR + 2);
@@ -171,9 +173,7 @@ final class TimeJumpTest {
       long[] versionTimes = generateTimes(random);
       long[] eventTimes = generateTimes(random);
       List<String> expected = runJoin(job, versionTimes, eventTimes, Integer.MAX_VALUE);
-      assertThat(
-              expected.stream().mapToLong(line -> Long.parseLong(line.split("=", 2)[0])).toArray())
-          .isEqualTo(eventTimes);
+      assertThat(expected).hasSize(eventTimes.length);
       assertThat(runJoin(job, versionTimes, eventTimes, 11)).as("seed=" + seed).isEqualTo(expected);
     }
   }
@@ -189,7 +189,9 @@ final class TimeJumpTest {
         }
       }
       driver.finishInput();
-      return readResults(driver);
+var lines = new ArrayList<>(readResults(driver));
+lines.addAll(driver.readOutput("event-rejects", String.class));
+return lines;
     }
   }
 

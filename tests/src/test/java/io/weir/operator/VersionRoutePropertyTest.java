@@ -6,6 +6,7 @@ import static io.weir.operator.TimeJobs.MINUTE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.SourceStream;
 import io.weir.api.DataStream;
 import io.weir.api.EventTime;
 import io.weir.api.Job;
@@ -28,8 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * On any route to a join, a refuted version moves no other version or tombstone, and has no effect
- * from its partition's next entry of its key on.
+ * On any route to a join, a refuted version moves no other version or tombstone, and has no effect before its own time, or from its partition's next entry of its key on.
  */
 final class VersionRoutePropertyTest {
   private static final long START = 1_704_067_200_000L;
@@ -97,7 +97,7 @@ final class VersionRoutePropertyTest {
     }
   }
 
-  /** Returns the last correct entry's name, and those of the misdated ones not yet replaced. */
+  /** Returns the last correct entry's name, and those of the misdated ones in effect. */
   private static Set<String> computeAllowedNames(List<List<Entry>> logs, Event reading) {
     var names = new HashSet<String>();
     var correct = new ArrayList<Entry>();
@@ -108,8 +108,7 @@ final class VersionRoutePropertyTest {
             correct.add(entry);
             break;
           }
-          names.add(entry.event().name());
-        }
+          if (entry.event().time() <= reading.time()) { names.add(entry.event().name()); } }
       }
     }
     names.add(
@@ -171,14 +170,16 @@ final class VersionRoutePropertyTest {
   private static Job createJob(long routeSeed, boolean broadcast) {
     return (graph, _) -> {
       var random = new SplittableRandom(routeSeed);
-      DataStream<Event> routed = graph.readFrom("routed", TimeJobs.SOURCE, EVENT_TIME);
+      SourceStream<Event> source = graph.readFrom("routed", TimeJobs.SOURCE, EVENT_TIME);
+source.getRejects().discard();
+DataStream<Event> routed = source;
       boolean endsStateful = random.nextInt(3) > 0;
       for (int count = Math.max(1, random.nextInt(4)); count > 0; count--) {
         boolean stateful = endsStateful && (count == 1 || random.nextBoolean());
         routed = addRandomOperator(routed, "operator" + count, stateful, random);
       }
-      DataStream<Event> deleting =
-          graph.readFrom("deleting", TimeJobs.SOURCE_WITH_KEYS, EVENT_TIME);
+      SourceStream<Event> deleting = graph.readFrom("deleting", TimeJobs.SOURCE_WITH_KEYS, EVENT_TIME);
+deleting.getRejects().discard();
       if (random.nextInt(4) == 0) {
         TimeJobs.writeLines("log", routed.union(deleting).map(String.class, Event::name));
       }

@@ -2,6 +2,7 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.SourceStream;
 import io.weir.api.Aggregation;
 import io.weir.api.DataStream;
 import io.weir.api.EventTime;
@@ -48,8 +49,10 @@ final class IdlePartitionTest {
   private final List<List<Long>> partitions = new ArrayList<>();
   private final TreeSet<Long> closedStarts = new TreeSet<>();
   private final Map<Integer, Integer> readOffsets = new TreeMap<>();
-  private SimulatedCluster cluster;
+  private final TreeSet<String> rejects = new TreeSet<>();
+ private SimulatedCluster cluster;
   private boolean sequential;
+  private boolean confirmsJumps = true;
   private boolean busy;
   private boolean feedsJoin;
   private long clockOffsetMillis;
@@ -152,26 +155,25 @@ final class IdlePartitionTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void confirmsTheOnlyRecordOfASequentialPartitionByTheNext(int parallelism) {
+  void followsSingleRecordsOfSequentialPartitionsWithoutConfirmation(int parallelism) {
+confirmsJumps = false;
     sequential = true;
     startJob(2, parallelism);
     for (int day = 0; day < 6; day++) {
       if (day == partitions.size()) {
         partitions.add(new ArrayList<>());
       }
-      partitions.get(day).add(24 * (day - 10) * HOUR);
-      runFor(5_000);
-    }
-    assertThat(closedStarts).hasSize(4);
+      partitions.get(day).add(24 * (day - 10) * HOUR); runFor(5_000); } assertThat(closedStarts).hasSize(5);
   }
 
   @Test
-  void confirmsAJumpToThePresentInASequentialPartition() {
+  void confirmsAJumpToThePresentOnlyByItsSuccessors() {
     sequential = true;
     startJob(1, 1);
     partitions.get(0).addAll(List.of(-48 * HOUR, -47 * HOUR, queue.getMillis()));
-    runFor(5_000);
-    assertThat(closedStarts).hasSize(2);
+    runFor(5_000); assertThat(closedStarts).hasSize(1);
+for (int index = 0; index < 3; index++) { partitions.get(0).add(queue.getMillis()); runFor(100); }
+assertThat(closedStarts).contains(-47 * HOUR);
   }
 
   @ParameterizedTest
@@ -255,22 +257,15 @@ final class IdlePartitionTest {
     assertThat(closedStarts).hasSize(24 - 1);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void confirmsTheOnlyRecordOfASourceIfItIsRecent(int parallelism) throws IOException {
-    startUnionJob(parallelism, 240 * HOUR - 600_000);
+  @Test
+  void reportsTheOnlyRecordOfASourceUntilItsSuccessorClosesAUnionsWindows() throws IOException { startUnionJob(1, 192 * HOUR);
+assertThat(closedStarts).isEmpty();
+assertThat(cluster.workerIds.stream().flatMap(id -> cluster.getReports(id).stream()).flatMap(report -> report.tasks().stream()).flatMap(task -> task.partitions().stream())).anyMatch(partition -> partition.jumpTime() == 192 * HOUR);
+appendHours(0, 192, 193);
     assertThat(closedStarts).containsExactly(24 * HOUR);
   }
 
   @Test
-  @ExpectedFailure("one-row-source-holds-watermark")
-  void closesAUnionsWindowsBeforeAnOldOnlyRecord() throws IOException {
-    startUnionJob(1, 192 * HOUR);
-    assertThat(closedStarts).containsExactly(24 * HOUR);
-  }
-
-  @Test
-  @ExpectedFailure("recent-only-row-misdated")
   void confirmsNoOnlyRecordThatIsMisdatedIntoTheLastHour() {
     startBacklogJob(1, 1);
     partitions.getFirst().add(240 * HOUR - 600_000);
@@ -289,29 +284,7 @@ final class IdlePartitionTest {
     assertThat(closedStarts).hasSize(2 * 24 - 1);
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, 1", "1, -1", "2, 1", "2, -1"})
-  void confirmsCloseFirstRecordsByEachOther(int parallelism, int stepMinutes) {
-    startBacklogJob(4, parallelism);
-    for (int index = 0; index < 4; index++) {
-      partitions.get(index).add(48 * HOUR + 60_000L * index * stepMinutes);
-    }
-    runFor(8_000);
-    assertThat(closedStarts).hasSize(3);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void confirmsALastRecordByTwoLaterPartitions(int parallelism) {
-    startSequentialJob(parallelism);
-    appendHours(1, -216, -192, -100);
-    appendHours(2, -75, -74);
-    appendHours(3, -50, -49);
-    assertThat(closedStarts).contains(-100 * HOUR);
-  }
-
   @Test
-  @ExpectedFailure("misdated-rows-span-rotation")
   void confirmsNoMisdatedFirstRecordByAnother() {
     startSequentialJob(1);
     appendHours(1, -100, -99);
@@ -321,74 +294,10 @@ final class IdlePartitionTest {
   }
 
   @Test
-  @ExpectedFailure("misdated-rows-span-rotation")
   void confirmsNoMisdatedFirstRecordBeforeAJoin() {
     feedsJoin = true;
     confirmsNoMisdatedFirstRecordAtTheSubmission(1, false);
-  }
-
-  /** The input is a prefix of that of {@link #confirmsNoMisdatedFirstRecordBeforeAJoin}. */
-  @Test
-  void confirmsTheOnlyRecordOfALaterPartitionBeforeAJoin() {
-    feedsJoin = true;
-    startBacklogJob(2, 1);
-    partitions.get(1).add(192 * HOUR);
-    appendHours(0, 24, 48);
-    assertThat(closedStarts).hasSize(24);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void confirmsAJumpByAnyLaterPartition(int parallelism) {
-    startSequentialJob(parallelism);
-    LongStream.of(-100, -50, -150).forEach(hour -> partitions.add(List.of(hour * HOUR)));
-    runFor(30_000);
-    assertThat(closedStarts).contains(-217 * HOUR);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void confirmsSingleRecordsOfAddedPartitionsAfterAnUpdateAddsTheTimeout(int parallelism) {
-    idleTimeout = Duration.ZERO;
-    sequential = true;
-    startJob(1, parallelism);
-    LongStream.range(0, 100).forEach(index -> partitions.getFirst().add(index - 240 * HOUR));
-    runFor(8_000);
-    for (int day = 1; day <= 5; day++) {
-      appendHours(day, 0, 0, (day - 10) * 24L);
-    }
-    idleTimeout = Duration.ofSeconds(2);
-    restartJob(0);
-    runFor(30_000);
-    assertThat(closedStarts).contains(-240 * HOUR, -216 * HOUR, -192 * HOUR, -168 * HOUR);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void countsNoHeaderAsARecordAfterAnUpdateAddsTheTimeout(int parallelism) {
-    idleTimeout = Duration.ZERO;
-    sequential = true;
-    startJob(1, parallelism);
-    LongStream.range(0, 100).forEach(index -> partitions.getFirst().add(index - 240 * HOUR));
-    runFor(8_000);
-    LongStream.range(0, 5).forEach(_ -> partitions.add(new ArrayList<>(List.of(MARKER))));
-    runFor(8_000);
-    restartJob(0);
-    idleTimeout = Duration.ofSeconds(2);
-    restartJob(0);
-    for (int day = 1; day <= 5; day++) {
-      appendHours(day, 0, 0, (day - 10) * 24L);
-    }
-    assertThat(closedStarts).contains(-240 * HOUR, -216 * HOUR, -192 * HOUR, -168 * HOUR);
-  }
-
-  @Test
-  void confirmsAJumpToThePresentAfterALongStop() {
-    startSequentialJob(1);
-    partitions.get(0).add(queue.getMillis());
-    runFor(500);
-    restartJob(6);
-    assertThat(closedStarts).hasSize(24);
+assertThat(rejects).containsExactly("0:FUTURE");
   }
 
   @Test
@@ -439,7 +348,8 @@ final class IdlePartitionTest {
 
   private EventTime<Long> createEventTime() {
     EventTime<Long> eventTime = EventTime.withBoundedDisorder(time -> time, Duration.ZERO);
-    return idleTimeout.isZero() ? eventTime : eventTime.withIdleTimeout(idleTimeout);
+    eventTime = confirmsJumps ? eventTime : eventTime.withoutJumpConfirmation();
+return idleTimeout.isZero() ? eventTime : eventTime.withIdleTimeout(idleTimeout);
   }
 
   private void startSequentialJob(int parallelism) {
@@ -448,7 +358,7 @@ final class IdlePartitionTest {
     appendHours(0, -240, -216);
   }
 
-  /** Submits the job at hour 240, since a first time that is not after hour 0 is trusted. */
+  /** Submits the job at hour 240. */
   private void startBacklogJob(int partitionCount, int parallelism) {
     sequential = true;
     clockOffsetMillis = 240 * HOUR;
@@ -489,7 +399,7 @@ final class IdlePartitionTest {
     queue.runUntil(60_000, () -> queue.getMillis() >= endMillis);
   }
 
-  /** Nothing consumes the rejects, so a late record fails the job and the test. */
+  /** Without a join, nothing consumes the rejects, so a late record fails the job and the test. */
   private void startJob(int partitionCount, int parallelism) {
     LongStream.range(0, partitionCount).forEach(_ -> partitions.add(new ArrayList<>()));
     cluster =
@@ -504,7 +414,8 @@ final class IdlePartitionTest {
 
                   @Override
                   public void buildGraph(Graph graph, Parameters parameters) {
-                    DataStream<Long> times = graph.readFrom("input", new Log(), createEventTime());
+                    SourceStream<Long> input = graph.readFrom("input", new Log(), createEventTime());
+DataStream<Long> times = input;
                     Path unionFile = directory.resolve(UNION_FILE);
                     if (Files.exists(unionFile)) {
                       var rows =
@@ -515,6 +426,7 @@ final class IdlePartitionTest {
                       times = times.union(rows.map(Long.class, Row::time));
                     }
                     if (feedsJoin) {
+ input.getRejects().filter(reject -> rejects.add(reject.offset() + ":" + reject.reason())).discard();
                       var keyed = times.keyBy(Long.class, time -> time);
                       keyed
                           .<Long, Long>joinTemporal("join", keyed, Long.class, (_, _, _) -> {})

@@ -42,49 +42,45 @@ final class OffsetBaseTest {
   }
 
   @SeededTest(seedCount = 3)
-  void rejectsTheSameRecordsInBothCopiesAfterOneHasRefusedARepair(long seed) {
+  void acceptsTheSameRecordsInBothCopiesAfterOneHasRefusedARepair(long seed) {
     startJobWithRejects(seed);
     requestRefusedRepair();
 
-    checkEqualRejects();
+    checkJumpInBothCopies();
   }
 
   @Test
-  @ExpectedFailure("unequal-offset-bases")
-  void rejectsTheSameRecordsAfterASavepointThatLacksTheRepairOfOneCopy() {
+  void acceptsTheSameRecordsAfterASavepointThatLacksTheRepairOfOneCopy() {
     startJobWithRejects(0);
     restoreWithPartialRepair(1);
 
-    checkEqualRejects();
+    checkJumpInBothCopies();
   }
 
   @Test
-  @ExpectedFailure("unequal-offset-bases")
-  void rejectsTheSameRecordsAfterASavepointThatLacksTwoRepairs() {
+  void acceptsTheSameRecordsAfterASavepointThatLacksTwoRepairs() {
     startJobWithRejects(0);
     scenario.failingRegionName = "side";
     assertThat(setPosition("readings", 1)).isCompleted();
     restoreWithPartialRepair(1);
     assertThat(setPosition("side/readings", 1)).isCompleted();
 
-    checkEqualRejects();
+    checkJumpInBothCopies();
   }
 
   @Test
-  @ExpectedFailure("unequal-offset-bases")
-  void rejectsTheSameRecordsAfterOneCopyHasRefusedARepairOfAllCopies() {
+  void acceptsTheSameRecordsAfterOneCopyHasRefusedARepairOfAllCopies() {
     startJobWithRejects(0);
     scenario.cluster.expectedErrors.add("RepairException");
     scenario.offsetRangeByRegion = Map.of("side", new OffsetRange(0, 0));
     assertThat(setPosition("readings", 1)).isCompleted();
     scenario.advanceClock(5000);
 
-    checkEqualRejects();
+    checkJumpInBothCopies();
   }
 
   @Test
-  @ExpectedFailure("unequal-offset-bases")
-  void rejectsTheSameRecordsOfAPartitionThatIsAddedWhileARepairIsPending() {
+  void acceptsTheSameRecordsOfAPartitionThatIsAddedWhileARepairIsPending() {
     startJobWithRejects(0);
     var range = new OffsetRange(0, 0);
     scenario.offsetRangeByRegion = Map.of("main", range, "side", range);
@@ -99,7 +95,7 @@ final class OffsetBaseTest {
     scenario.appendReading(2);
     scenario.waitUntil(() -> countRows() == 6);
 
-    appendJumpAndLateReading(2);
+    appendJumpAndEarlierReading(2);
 
     scenario.waitUntil(() -> countRows() == 10);
     assertThat(scenario.readColumn("second", "id"))
@@ -107,27 +103,26 @@ final class OffsetBaseTest {
   }
 
   @SeededTest(seedCount = 3)
-  void followsEarlierDecisionsAfterAllCopiesHaveRefusedARepair(long seed) {
+  void acceptsTheSameRecordsAfterAllCopiesHaveRefusedARepair(long seed) {
     checkRepairAfterJump(seed, "readings", Repair.LATEST_OFFSET);
   }
 
   @Test
-  @ExpectedFailure("unequal-offset-bases")
-  void followsEarlierDecisionsAfterARepairOfAnotherCopy() {
+  void acceptsTheSameRecordsAfterARepairOfAnotherCopy() {
     checkRepairAfterJump(0, "main/readings", 3);
   }
 
   private void checkRepairAfterJump(long seed, String operatorId, long offset) {
     startJobWithRejects(seed);
     scenario.cluster.expectedErrors.add("RepairException");
-    appendJumpAndLateReading(0);
+    appendJumpAndEarlierReading(0);
     scenario.pausedRegionName = "side";
     scenario.waitUntil(() -> scenario.readRows("first").size() == 3);
     var _ = setPosition(operatorId, offset);
     scenario.advanceClock(5000);
     scenario.pausedRegionName = "";
 
-    checkRejects();
+    checkAcceptedRecords();
   }
 
   private void restoreWithPartialRepair(long offset) {
@@ -168,8 +163,8 @@ final class OffsetBaseTest {
     return scenario.readRows("first").size() + scenario.readRows("second").size();
   }
 
-  private void appendJumpAndLateReading(int partition) {
-    // The wall clock confirms this jump in one copy, so the next reading is late.
+  private void appendJumpAndEarlierReading(int partition) {
+    // Only one copy sees a silence after this jump, which the next reading refutes.
     scenario.pausedRegionName = "side";
     scenario.advanceClock(20_000);
     scenario.appendReading(partition);
@@ -179,15 +174,15 @@ final class OffsetBaseTest {
     scenario.pausedRegionName = "";
   }
 
-  private void checkEqualRejects() {
-    appendJumpAndLateReading(0);
-    checkRejects();
+  private void checkJumpInBothCopies() {
+    appendJumpAndEarlierReading(0);
+    checkAcceptedRecords();
   }
 
-  private void checkRejects() {
+  private void checkAcceptedRecords() {
     scenario.waitUntil(() -> countRows() == 6);
-    assertThat(scenario.readColumn("first", "id")).containsExactlyInAnyOrder(0, 1, -1);
-    assertThat(scenario.readColumn("second", "id")).containsExactlyInAnyOrder(0, 1, -1);
+    assertThat(scenario.readColumn("first", "id")).containsExactlyInAnyOrder(0, 1, 2);
+    assertThat(scenario.readColumn("second", "id")).containsExactlyInAnyOrder(0, 1, 2);
   }
 
   private void startJobWithJoin(long seed) {

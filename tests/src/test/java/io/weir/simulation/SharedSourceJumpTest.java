@@ -26,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A source that regions share decides a time jump as any other source does, once for all copies.
+ * A source that regions share decides a time jump as any other source does, equally in all copies.
  */
 final class SharedSourceJumpTest {
   private static final Map<String, String> REGIONS = Map.of(REGION_PARAMETER, "copy");
@@ -36,12 +36,12 @@ final class SharedSourceJumpTest {
   @TempDir private Path directory;
 
   @Test
-  void closesAWindowWithOneHeartbeat() {
+  void closesAWindowWithTwoHeartbeats() {
     assertClosesWindow(startJob(Map.of(), 20));
   }
 
   @Test
-  void closesAWindowWithOneHeartbeatOfASharedSource() {
+  void closesAWindowWithTwoHeartbeatsOfASharedSource() {
     assertClosesWindow(startJob(REGIONS, 20));
   }
 
@@ -85,7 +85,7 @@ final class SharedSourceJumpTest {
     scenario.advanceClock(30_000);
     scenario.pausedRegionName = REGION_NAME;
     // The reports that start the cut do not show the heartbeat yet.
-    scenario.versions.heartbeatIds.add(scenario.versions.appendItem(0).id());
+ appendHeartbeats(scenario);
     scenario.advanceClock(25);
     var update =
         scenario.cluster.callLeader(
@@ -112,8 +112,7 @@ final class SharedSourceJumpTest {
     assertThat(scenario.callLeader(leader -> leader.repairJob("job", repair))).isCompleted();
     assertThat(scenario.updateJob(REGIONS)).isCompleted();
     scenario.pausedRegionName = REGION_NAME;
-    for (int index = 0; index < 70; index++) {
-      scenario.versions.heartbeatIds.add(scenario.versions.appendItem(0).id());
+    for (int index = 0; index < 70; index++) { appendHeartbeats(scenario);
       scenario.advanceClock(2_000);
       appendItem(scenario, -4_000);
       for (int offsetMillis = -40; offsetMillis < 0; offsetMillis++) {
@@ -126,9 +125,9 @@ final class SharedSourceJumpTest {
     assertThat(scenario.readRows("copy")).hasSize(500 + 70 * 40);
   }
 
-  /** The second heartbeat refutes the item once the first is confirmed. */
+  /** The second heartbeat confirms the first, and refutes the item. */
   @Test
-  void joinsARefutedRecordEquallyInACopyThatReadsItTogetherWithTheEnd() {
+  void rejectsARefutedRecordInACopyThatReadsItTogetherWithTheEnd() {
     UpdateScenario scenario = createJoinScenario();
     startJoin(scenario, REGIONS);
     scenario.pausedRegionName = REGION_NAME;
@@ -136,13 +135,12 @@ final class SharedSourceJumpTest {
     scenario.readings.heartbeatIds.add(scenario.readings.appendItem(0).id());
     appendReading(scenario, 86_400_000);
     scenario.readings.heartbeatIds.add(scenario.readings.appendItem(0).id());
-    scenario.advanceClock(5_000);
-    assertJoinsFirstVersion(scenario, 21);
+    scenario.advanceClock(5_000); assertJoinsFirstVersion(scenario, 20);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void judgesARefutedRecordByTheClockAndNotByAFutureJobSequence(boolean shared) {
+  void rejectsARefutedRecordThatPrecedesTheJobSequence(boolean shared) {
     UpdateScenario scenario = createJoinScenario();
     setCoordinatorClocks(scenario, 30 * 86_400_000L);
     startJoin(scenario, shared ? REGIONS : Map.of());
@@ -150,7 +148,7 @@ final class SharedSourceJumpTest {
     appendReading(scenario, 86_400_000);
     appendReading(scenario, -15_000);
     scenario.advanceClock(5_000);
-    assertJoinsFirstVersion(scenario, 22);
+    assertJoinsFirstVersion(scenario, 21);
   }
 
   @Test
@@ -208,8 +206,7 @@ final class SharedSourceJumpTest {
     scenario.appendReading(0);
     scenario.advanceClock(40_000);
     assertThat(scenario.acknowledgedOffset).isEqualTo(1);
-    scenario.advanceClock(30_000);
-    assertThat(scenario.acknowledgedOffset).isEqualTo(2);
+    scenario.appendReading(0); scenario.advanceClock(30_000); assertThat(scenario.acknowledgedOffset).isEqualTo(3);
   }
 
   /** The sink behind the join moves between the regions, so both must hold the same records. */
@@ -311,15 +308,16 @@ final class SharedSourceJumpTest {
     return scenario;
   }
 
-  private static void assertRejectedLateItem(UpdateScenario scenario) {
+  private static void appendHeartbeats(UpdateScenario scenario) {
+for (int index = 0; index < 2; index++) { scenario.versions.heartbeatIds.add(scenario.versions.appendItem(0).id()); } }
+
+private static void assertRejectedLateItem(UpdateScenario scenario) {
     scenario.advanceClock(10_000);
-    assertThat(scenario.readColumn("copy", "id")).endsWith(19, 22);
+    assertThat(scenario.readColumn("copy", "id")).endsWith(19, 23);
   }
 
   private static void assertClosesWindow(UpdateScenario scenario) {
-    scenario.advanceClock(30_000);
-    scenario.versions.heartbeatIds.add(scenario.versions.appendItem(0).id());
-    scenario.advanceClock(30_000);
+    scenario.advanceClock(30_000); appendHeartbeats(scenario); scenario.advanceClock(30_000);
     assertThat(scenario.readColumn("counts", "count")).containsExactly(20);
   }
 

@@ -25,9 +25,9 @@ public record RejectedRecord(
   public enum Reason {
     /** The decoder refused its value, or it is a tombstone that no temporal join can apply. */
     MALFORMED,
-    /** Its timestamp is more than the allowed lateness behind its partition's log time. */
+    /** Its timestamp is too far behind its partition's log time. */
     LATE,
-    /** Its timestamp is more than the allowed skew ahead of its partition's log time. */
+    /** Its timestamp is more than the allowed skew ahead of its partition's log time, or is a refuted jump that a temporal join cannot take at its own time. */
     FUTURE
   }
 }

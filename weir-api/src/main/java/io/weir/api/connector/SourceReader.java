@@ -133,15 +133,6 @@ public interface SourceReader<T> extends AutoCloseable {
     return getLag() > 0;
   }
 
-  /**
-   * Returns true if the reader has found that no record with a value precedes the start offset of
-   * an unfinished {@code partition}, but at most a header. It matters only with {@link
-   * Source#hasSequentialPartitions}, for a position that release 0.2.0 or earlier stored.
-   */
-  default boolean startsAtFirstValue(int partition) {
-    return false;
-  }
-
   /** Returns the error, without secrets, that the reader is retrying, or "" if there is none. */
   default String getStallCause() {
     return "";

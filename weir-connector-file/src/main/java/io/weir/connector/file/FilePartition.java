@@ -19,7 +19,7 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   private final FileFormat<T> format;
   private final ContentValidator validator;
   private final BlockReader blockReader;
-  private final long startOffset;
+  
   private final SourceRecord record = new SourceRecord();
   private final ArrayDeque<BlockParser.Row<T>> rows = new ArrayDeque<>();
   private @Nullable BlockParser<T> parser;
@@ -47,7 +47,7 @@ final class FilePartition<T extends Record> implements Decoder<T> {
       int partition, TextFile file, FileFormat<T> format, long startOffset, String logIdentity) {
     this.file = file;
     this.format = format;
-    this.startOffset = startOffset;
+    
     validator = ContentValidator.restoreIdentity(partition, file, logIdentity);
     // The validator's 4 fields come first. Releases up to 0.3.0 stored no state.
     String[] fields = logIdentity.split(" ", -1);
@@ -76,11 +76,6 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   /** An incomplete last record does not count, since it may never be completed. */
   boolean hasUnreadRows() {
     return getLag() > 0 && sizeBytes != incompleteSizeBytes;
-  }
-
-  /** For a positive start offset, returns false until the header has been read. */
-  boolean startsAtFirstRow() {
-    return startOffset <= headerEndOffset;
   }
 
   String getStallCause() {

@@ -158,11 +158,6 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   }
 
   @Override
-  public boolean startsAtFirstValue(int partition) {
-    return getPartition(partition).startsAtFirstRow();
-  }
-
-  @Override
   public String getStallCause() {
     return partitions.stream()
         .map(FilePartition::getStallCause)

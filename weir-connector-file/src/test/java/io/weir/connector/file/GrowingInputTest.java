@@ -52,20 +52,6 @@ class GrowingInputTest {
     assertThatThrownBy(() -> reader.getLogIdentity(0)).hasMessageContaining("must sort last");
   }
 
-  @ParameterizedTest
-  @CsvSource({"0, true", "3, true", "4, false", "5, false"})
-  void distinguishesAHeaderFromRowsBeforeTheStartOffset(long startOffset, boolean expected)
-      throws IOException {
-    Files.writeString(getFile(), "id\n1\n2\n");
-    try (SourceReader<Row> reader =
-        FileSource.followFiles(directory, FileFormat.ofCsv(Row.class))
-            .createReader(TestFiles.CONTEXT, () -> {})) {
-      reader.addPartition(0, startOffset);
-      readToEnd(reader);
-      assertThat(reader.startsAtFirstValue(0)).isEqualTo(expected);
-    }
-  }
-
   @Test
   void namesAFileInASubdirectory() throws IOException {
     Files.writeString(getFile(), ROW);

@@ -45,7 +45,7 @@ final class RepairLog {
 
   /**
    * Withdraws the repair that {@code error} refuses, if any. A source still raises its offset bases
-   * if its other copies do, since their shared decisions on time jumps have ordered offsets.
+   * if its other copies do, since retained records with ordered offsets can move between regions.
    */
   void applyError(JobError error) {
     List<String> sharedIds = record.deployment().job().region().sharedSourceIds();

@@ -13,7 +13,7 @@ import io.weir.protocol.job.SavepointMarkers;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.CheckpointCopy;
 import io.weir.state.checkpoint.CheckpointReferences;
-import io.weir.state.checkpoint.JumpDecisionLog;
+
 import io.weir.state.checkpoint.PinningStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -129,14 +129,7 @@ final class Savepoints {
         link == null
             ? CompletableFuture.completedFuture(null)
             : context.runInStore(() -> link.writeTo(target.store(), jobId));
-    CompletableFuture<?> decided =
-        spec.region().isDeclared()
-            ? CompletableFuture.completedFuture(null)
-            : context.runInStore(
-                () -> {
-                  JumpDecisionLog.copyDecisions(source, Savepoint.JOB_ID, target.store(), jobId);
-                });
-    return CompletableFuture.allOf(linked, decided)
+    return linked
         .thenCompose(
             _ ->
                 copyCheckpoint(
@@ -201,14 +194,7 @@ final class Savepoints {
     Deployment.Base base = regions.getFirst().base();
     CompletableFuture<?> recorded =
         context.runInStore(
-            () -> {
-              exportMarkers(regions, target);
-              JumpDecisionLog.copyDecisions(
-                  jobStore.getObjectStore(),
-                  record.deployment().job().getSubmissionId(),
-                  target,
-                  Savepoint.JOB_ID);
-            });
+() -> exportMarkers(regions, target));
     // A savepoint does not depend on a worker.
     return planning
         .describePlan(base.plan(), record.deployment())

@@ -92,8 +92,7 @@ final class SharedSources {
   }
 
   /**
-   * Returns true unless only some copies have applied the confirmation of a jump, and have emitted
-   * its records.
+   * Returns true unless the copies of a partition have different log times, as after skip-record in one.
    */
   boolean hasEqualLogTimes() {
     return regions.stream()

@@ -1,5 +1,6 @@
 package io.weir.http.status;
 
+import java.time.Instant;
 import io.weir.protocol.job.AttemptReport.PartitionReport;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.OperatorDescription;
@@ -23,7 +24,7 @@ final class WatermarkSearch {
   private WatermarkSearch() {}
 
   /**
-   * Returns the unfinished partition with the oldest log time if it is well behind the newest.
+   * Returns the unfinished partition with the oldest log time if it is well behind the newest, or has an undecided jump.
    * {@code tasks} is indexed by vertex, then by task.
    */
   static JobStatus.@Nullable WatermarkHolder findHolder(
@@ -39,9 +40,9 @@ final class WatermarkSearch {
                     task.partitions().stream()
                         .filter(partition -> partition.logTime() != Long.MAX_VALUE)
                         .map(partition -> new Candidate(task, partition)))
-            .sorted(Comparator.comparingLong(candidate -> candidate.partition().logTime()))
+            .sorted(Comparator.comparing(Candidate::partition, Comparator.comparingLong(PartitionReport::logTime).thenComparingLong(PartitionReport::jumpTime)))
             .toList();
-    if (candidates.isEmpty() || candidates.getLast().partition().logTime() == Long.MIN_VALUE) {
+    if (candidates.isEmpty()) {
       return null;
     }
     Candidate oldest = candidates.getFirst();
@@ -51,12 +52,10 @@ final class WatermarkSearch {
         partition.logTime() == Long.MIN_VALUE
             ? null
             : candidates.getLast().partition().logTime() - partition.logTime();
-    if (lagMillis == null ? !silent : lagMillis < MIN_LAG_MILLIS) {
-      return null;
-    }
-    String reason =
-        lagMillis == null
-            ? "it has had no record"
+    boolean hasJump = partition.jumpTime() != Long.MAX_VALUE;
+    boolean isBehind = lagMillis == null ? silent && candidates.getLast().partition().logTime() != Long.MIN_VALUE : lagMillis >= MIN_LAG_MILLIS;
+    if (!hasJump && !isBehind) { return null; }
+    String reason = hasJump ? "its jump to time=%s is undecided until further records confirm it. If none will follow, declare withMaxJump or withoutJumpConfirmation".formatted(Instant.ofEpochMilli(partition.jumpTime())) : lagMillis == null ? "it has had no record"
             : "it is "
                 + Units.formatMillis(lagMillis)
                 + " behind the newest partition"
@@ -74,7 +73,7 @@ final class WatermarkSearch {
             .formatted(partition.partition(), source, oldest.task().worker(), reason));
   }
 
-  /** Returns a cause if an operator waits for a {@code holder} that has never had a record. */
+  /** Returns a cause if an operator waits for a {@code holder} that has no log time. */
   static @Nullable String findStallCause(JobPlan plan, JobStatus.@Nullable WatermarkHolder holder) {
     if (holder == null
         || holder.lagMillis() != null

@@ -6,10 +6,9 @@ package io.weir.protocol.job;
  * @param nextOffset negative before the reader has resolved the start of the log
  * @param processedOffset like {@code nextOffset}, but before the records held at a time jump
  * @param startTime the log time at which a partition that was discovered later starts
- * @param logTime that of the partition, which the wall clock can advance at one offset
+ * @param logTime that of the partition
  * @param taskTime the time that the partition's task has sent. It follows the offsets only once a
  *     partition count has confirmed it.
- * @param hasProvisionalTime true if the wall clock may still confirm a jump at {@code nextOffset}
  */
 public record SharedPosition(
     String sourceId,
@@ -19,8 +18,7 @@ public record SharedPosition(
     long processedOffset,
     long startTime,
     long logTime,
-    long taskTime,
-    boolean hasProvisionalTime) {
+    long taskTime) {
   /** Whether the partition is read. */
   public enum Phase {
     /** Not before all regions have committed a start time, of which each takes the maximum. */
@@ -33,7 +31,7 @@ public record SharedPosition(
   public boolean remainsAtStartTime() {
     return logTime == startTime
         && startTime != Long.MIN_VALUE
-        && !hasProvisionalTime
+        
         && processedOffset == nextOffset;
   }
 

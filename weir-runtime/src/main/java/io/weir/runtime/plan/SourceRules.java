@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param holdsJumpRecords true if the records of a time jump wait for its decision. A temporal join
  *     needs their final log time; other operators use only their timestamps.
  * @param keepsLogTimeOrder true if the log times of a partition's records must not decrease,
- *     because an operator derives their offset order from them
+ *     because a function takes them in log time order
+ * @param feedsVersions true if its records become versions, which take effect at their log time
  * @param deletionEdges the indexes of the edges into temporal joins that tombstones travel on
  * @param deletesKeys true if some region has such edges
  * @param alignmentGroup see {@link SourceGroups}
@@ -30,8 +31,7 @@ import org.jspecify.annotations.Nullable;
 public record SourceRules(
     long maxJumpMillis,
     boolean holdsJumpRecords,
-    boolean keepsLogTimeOrder,
-    boolean detectsTombstones,
+    boolean keepsLogTimeOrder, boolean feedsVersions, boolean detectsTombstones,
     List<Integer> deletionEdges,
     boolean deletesKeys,
     int alignmentGroup) {
@@ -40,21 +40,8 @@ public record SourceRules(
   public static SourceRules deriveRules(PhysicalGraph graph, Node source) {
     var read = (Operation.Read<?>) source.operation();
     EventTime<?> eventTime = read.eventTime();
-    long maxJumpMillis =
-        eventTime.maxJumpMillis() == 0
-            ? EventTime.DEFAULT_MAX_JUMP.toMillis()
-            : eventTime.maxJumpMillis();
-    List<PhysicalGraph> regions =
-        maxJumpMillis == Long.MAX_VALUE ? List.of() : graph.listRegionGraphs();
-    String typeError = regions.isEmpty() ? null : findTypeError(read.source().getRecordType());
-    boolean holdsJumpRecords =
-        typeError == null
-            && regions.stream().anyMatch(region -> feedsWaitingOperator(region, source, _ -> true));
-    boolean keepsLogTimeOrder =
-        regions.stream()
-            .anyMatch(
-                region ->
-                    feedsWaitingOperator(region, source, node -> needsLogTimeOrder(region, node)));
+    long maxJumpMillis = eventTime.maxJumpMillis() == 0 ? EventTime.DEFAULT_MAX_JUMP.toMillis() : eventTime.maxJumpMillis();
+    List<PhysicalGraph> regions = graph.listRegionGraphs();
     KeyDecoder<?> keyDecoder = read.source().getKeyDecoder();
     if (keyDecoder != null && eventTime.tombstonesAsHeartbeats()) {
       throw new IllegalArgumentException(
@@ -63,12 +50,13 @@ public record SourceRules(
     }
     return new SourceRules(
         maxJumpMillis,
-        holdsJumpRecords,
-        keepsLogTimeOrder,
-        !eventTime.tombstonesAsHeartbeats(),
+        findTypeError(read.source().getRecordType()) == null && regions.stream().anyMatch(region -> holdsJumpRecords(region, source)),
+regions.stream().anyMatch(region -> feedsSortedFunction(region, source)),
+regions.stream().anyMatch(region -> feedsJoin(region, source, 1)),
+!eventTime.tombstonesAsHeartbeats(),
         keyDecoder == null ? List.of() : findDeletionEdges(graph, source, keyDecoder),
         keyDecoder != null
-            && graph.listRegionGraphs().stream()
+            && regions.stream()
                 .anyMatch(region -> !findDeletionEdges(region, source, keyDecoder).isEmpty()),
         SourceGroups.findGroup(graph, source));
   }
@@ -77,63 +65,42 @@ public record SourceRules(
   static void checkRecordTypes(PhysicalGraph graph) {
     for (Node source : graph.getLogicalGraph().nodes()) {
       if (source.operation() instanceof Operation.Read<?> read
-          && read.eventTime().maxJumpMillis() != Long.MAX_VALUE
-          && feedsJoin(graph, source)
+          && holdsJumpRecords(graph, source)
           && findTypeError(read.source().getRecordType()) instanceof String typeError) {
         throw new IllegalArgumentException(
-            "source %s feeds a temporal join, so checkpoints store its records during a time jump: %s. Decode to a supported type, or use EventTime.withoutJumpConfirmation()"
+            "source %s feeds a temporal join or a sorted operator, so checkpoints store its records during a time jump: %s. Decode to a supported type, or use EventTime.withoutJumpConfirmation()"
                 .formatted(source.name(), typeError));
       }
     }
   }
 
-  /**
-   * A join restores each key's offset order on any route. A stateful function does so only directly
-   * behind its sources, with or without {@code inSourceOrder()}, and only for records with offsets.
-   */
-  private static boolean needsLogTimeOrder(PhysicalGraph graph, Node node) {
-    StreamProperties input = graph.getInputProperties(node, 0);
-    return !(node.operation() instanceof Operation.TemporalJoin)
-        && (input.needsReordering()
-            || (PhysicalGraph.requestsOffsetOrder(node)
-                && input.updates() != StreamProperties.Updates.NONE));
+  private static boolean holdsJumpRecords(PhysicalGraph graph, Node source) {
+    return ((Operation.Read<?>) source.operation()).eventTime().maxJumpMillis() != Long.MAX_VALUE
+        && (feedsJoin(graph, source, 0) || feedsJoin(graph, source, 1) || feedsSortedFunction(graph, source));
   }
 
-  private static boolean feedsJoin(PhysicalGraph graph, Node source) {
+  private static boolean feedsJoin(PhysicalGraph graph, Node source, int port) {
     return graph.getLogicalGraph().nodes().stream()
         .filter(node -> node.operation() instanceof Operation.TemporalJoin)
-        .anyMatch(join -> receivesRecords(graph, join, source));
+        .anyMatch(join -> receivesLogTimes(join, port, source));
   }
 
-  private static boolean receivesRecords(PhysicalGraph graph, Node join, Node source) {
-    int code = Origins.computeSourceCode(source.name());
-    return IntStream.of(0, 1)
-        .anyMatch(port -> graph.getInputProperties(join, port).sourceCodes().contains(code));
-  }
-
-  /**
-   * Returns true if the log times of the source's records reach an operator that {@code filter}
-   * accepts and in which records wait for their log time. Only a window replaces them.
-   */
-  private static boolean feedsWaitingOperator(
-      PhysicalGraph graph, Node source, Predicate<Node> filter) {
+  private static boolean feedsSortedFunction(PhysicalGraph graph, Node source) {
     Set<String> sortedNames = VersionOrder.findSortedOperators(graph);
+    return graph.getLogicalGraph().nodes().stream()
+        .filter(node -> sortedNames.contains(node.name()))
+        .filter(node -> !(node.operation() instanceof Operation.TemporalJoin))
+        .anyMatch(node -> receivesLogTimes(node, 0, source));
+  }
+
+  /** Returns true if the log times of the source's records reach {@code port}. A window replaces them. */
+  private static boolean receivesLogTimes(Node node, int port, Node source) {
     BiPredicate<Node, Input> passesLogTime =
         (consumer, input) ->
             consumer.operation() instanceof Operation.IntervalJoin
                 || (input.port() == 0 && !(consumer.operation() instanceof Operation.Combining));
-    return graph.getLogicalGraph().nodes().stream()
-        .filter(
-            node ->
-                node.operation() instanceof Operation.TemporalJoin
-                    || sortedNames.contains(node.name()))
-        .filter(filter)
-        .flatMap(
-            node ->
-                Stream.of(0, 1)
-                    .flatMap(
-                        port -> UpstreamSources.listOperators(node, port, passesLogTime).stream()))
-        .anyMatch(node -> node.name().equals(source.name()));
+    return UpstreamSources.listOperators(node, port, passesLogTime).stream()
+        .anyMatch(producer -> producer.name().equals(source.name()));
   }
 
   /** Returns the reason why a checkpoint cannot store {@code recordType}, or null. */

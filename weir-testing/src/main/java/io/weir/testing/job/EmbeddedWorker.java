@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The production runtime for one attempt, with a coordinator that commits every proposal. */
 final class EmbeddedWorker implements CoordinatorClient {
-  /** As on a cluster, the first record of a partition is a time jump if it is far ahead of this. */
   private static final long SUBMISSION_MILLIS = System.currentTimeMillis();
 
   private static final long MEMORY_BYTES = 256L << 20;

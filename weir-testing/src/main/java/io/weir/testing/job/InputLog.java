@@ -121,7 +121,7 @@ final class InputLog {
     private final Class<T> type;
     private final Runnable wakeUp;
     private final Map<Integer, Integer> nextOffsets = new TreeMap<>();
-    private final Map<Integer, Integer> startOffsets = new HashMap<>();
+    
 
     Reader(Class<T> type, Runnable wakeUp) {
       this.type = type;
@@ -131,15 +131,7 @@ final class InputLog {
     @Override
     public void addPartition(int partition, long startOffset) {
       nextOffsets.put(partition, (int) Math.max(0, startOffset));
-      startOffsets.put(partition, nextOffsets.get(partition));
-    }
-
-    @Override
-    public boolean startsAtFirstValue(int partition) {
-      List<Entry> entries = getEntries(partition);
-      int startOffset = requireNonNull(startOffsets.get(partition));
-      return startOffset <= entries.size()
-          && entries.subList(0, startOffset).stream().allMatch(entry -> entry.value() == null);
+      
     }
 
     @Override

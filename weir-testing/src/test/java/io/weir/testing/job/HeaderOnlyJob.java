@@ -33,20 +33,6 @@ record HeaderOnlyJob(boolean hasIdleTimeout) implements Job {
         .writeTo("output", new JobTestDriverTest.UnreachableSink());
   }
 
-  /** Writes a savepoint in which five added partitions have only an entry without a time. */
-  static void writeSavepoint(ObjectStore target) throws IOException {
-    var job = new HeaderOnlyJob(false);
-    var store = new MemoryStore(() -> {});
-    try (var driver = new JobTestDriver(job, Map.of())) {
-      pipeFirstPartition(driver);
-      driver.stopWithSavepoint(store);
-    }
-    try (var driver = new JobTestDriver(job, Map.of(), PARTITION_COUNTS, store)) {
-      pipeSavedInput(driver);
-      driver.stopWithSavepoint(target);
-    }
-  }
-
   static void pipeSavedInput(JobTestDriver driver) {
     pipeFirstPartition(driver);
     driver.advanceLogTime("input", 0);

@@ -20,6 +20,7 @@ final class SinkHashUpdateTest {
   void refusesAnotherHashBehindATemporalJoin() {
     try (var driver = new JobTestDriver(createJob(true, 4, "a"), Map.of())) {
       driver.pipeInputAt("records", 0, 1000, "key");
+      driver.advanceLogTime("records", 1000);
       driver.updateJob(createJob(true, 4, "a"), Map.of());
       assertThatIllegalArgumentException()
           .isThrownBy(() -> driver.updateJob(createJob(true, 4, "b"), Map.of()))
@@ -34,6 +35,7 @@ final class SinkHashUpdateTest {
   void acceptsAnotherHashIfNoRecordCanOvertake(boolean joined, int shardCount) {
     try (var driver = new JobTestDriver(createJob(joined, shardCount, "a"), Map.of())) {
       driver.pipeInputAt("records", 0, 1000, "key");
+      driver.advanceLogTime("records", 1000);
       driver.updateJob(createJob(joined, shardCount, "b"), Map.of());
       driver.advanceLogTime("versions", 2000);
       assertThat(driver.readOutput("output", String.class)).containsExactly("key");
@@ -46,6 +48,7 @@ final class SinkHashUpdateTest {
     var store = new MemoryStore(() -> {});
     try (var driver = new JobTestDriver(createJob(true, 4, oldHash), Map.of())) {
       driver.pipeInputAt("records", 0, 1000, "key");
+      driver.advanceLogTime("records", 1000);
       driver.stopWithSavepoint(store);
     }
     try (var driver = new JobTestDriver(createJob(true, 4, newHash), Map.of(), Map.of(), store)) {

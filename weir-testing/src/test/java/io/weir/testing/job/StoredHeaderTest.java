@@ -10,22 +10,10 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Restores {@link HeaderOnlyJob#writeSavepoint} with an idle timeout. */
+/** Adds an idle timeout to a savepoint in which five added partitions have only a header. */
 final class StoredHeaderTest {
   @Test
-  void countsNoHeaderAsARecord() throws IOException {
-    var store = new MemoryStore(() -> {});
-    HeaderOnlyJob.writeSavepoint(store);
-    checkClosedWindows(store);
-  }
-
-  @Test
-  void countsNoHeaderOfAnEarlierReleaseAsARecord() throws IOException {
-    checkClosedWindows(
-        StoredFormatTest.readFixture(Path.of("src/test/resources/headers-0.2.0.zip")));
-  }
-
-  private static void checkClosedWindows(ObjectStore savepoint) {
+  void continuesThePartitionsOfAnEarlierRelease() throws IOException { ObjectStore savepoint = StoredFormatTest.readFixture(Path.of("src/test/resources/headers-0.2.0.zip"));
     try (var driver =
         new JobTestDriver(
             new HeaderOnlyJob(true),
@@ -36,8 +24,8 @@ final class StoredHeaderTest {
             Map.of())) {
       HeaderOnlyJob.pipeSavedInput(driver);
       for (int partition = 1; partition <= 5; partition++) {
-        driver.pipeInputAt("input", partition, 0, (partition + 10) * HeaderOnlyJob.DAY_MILLIS);
         for (int second = 0; second < 8; second++) {
+driver.pipeInputAt("input", partition, 0, (partition + 10) * HeaderOnlyJob.DAY_MILLIS + 1000 * second);
           driver.advanceClock(Duration.ofSeconds(1));
         }
       }

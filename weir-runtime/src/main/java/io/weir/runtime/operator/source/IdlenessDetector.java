@@ -81,7 +81,8 @@ final class IdlenessDetector {
         && observation.endOffset() <= Math.max(0, partition.nextOffset)) {
       long clockTime = Times.subtractMillis(observation.requestEpochMillis(), timeoutMillis);
       if (sequential != null) {
-        sequential.confirmJumps(partition, clockTime);
+        // The clock is no evidence for an old jump, but the reporting interval is.
+ partition.jumps.confirmPlausibleJumps(clockTime);
       }
       long time = sequential == null ? clockTime : sequential.findIdleTime(partition, clockTime);
       if (time != Times.UNKNOWN) {
@@ -92,7 +93,8 @@ final class IdlenessDetector {
   }
 
   private CompletableFuture<Observation> requestEndOffset(int partition) {
-    long epochMillis = SourceClock.getMinEpochMillis(context);
+    // Either clock may be ahead.
+ long epochMillis = Math.min(scheduler.getEpochMillis(), context.leaderEpochMillis().getAsLong());
     long startNanos = scheduler.getNanoTime();
     CompletableFuture<Observation> request =
         reader

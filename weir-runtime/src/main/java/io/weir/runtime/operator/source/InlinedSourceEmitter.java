@@ -23,9 +23,11 @@ final class InlinedSourceEmitter extends SourceEmitter {
   private final Consumer<Object> next;
   private final @Nullable ToLongFunction<Object> timestampFunction;
   private final boolean logTimeFromValues;
-  private final boolean raisesTimestamps;
+  
   private final long latenessMillis;
   private final long maxSkewMillis;
+  private final EventTime.Kind kind;
+  private final long maxJumpMillis;
 
   InlinedSourceEmitter(SourceSetup setup) {
     super(setup);
@@ -36,8 +38,10 @@ final class InlinedSourceEmitter extends SourceEmitter {
     next = setup.targets().main();
     timestampFunction = eventTime.timestampFunction();
     logTimeFromValues = eventTime.logTimeFromValues();
-    raisesTimestamps = eventTime.kind() != EventTime.Kind.RECORD_TIMESTAMP;
-    latenessMillis = eventTime.latenessMillis();
+    
+    kind = eventTime.kind();
+    maxJumpMillis = setup.rules().maxJumpMillis();
+    latenessMillis = kind == EventTime.Kind.UNDECLARED ? Long.MAX_VALUE : eventTime.latenessMillis();
     maxSkewMillis = eventTime.maxSkewMillis();
   }
 
@@ -113,13 +117,12 @@ final class InlinedSourceEmitter extends SourceEmitter {
             ? time
             : timestampFunction != null
                 ? timestampFunction.applyAsLong(value)
-                : Math.max(
-                    raisesTimestamps ? logTime : 0, Math.min(time, SourcePartition.MAX_LOG_TIME));
+                : findLogTimestamp(time, logTime);
     if (timestamp < logTime
         ? timestamp < Math.max(minTimestamp, Times.subtractMillis(logTime, latenessMillis))
         : timestampFunction != null
             && timestamp - Math.max(0, logTime) > maxSkewMillis
-            && isAheadOfOwnTime(timestamp, time)) {
+            ) {
       rejectTimestamp(record, timestamp, logTime);
     } else {
       current.timestamp = timestamp;
@@ -128,8 +131,17 @@ final class InlinedSourceEmitter extends SourceEmitter {
     }
   }
 
-  /** A refuted record's own contribution to the log time, {@code time}, exceeds that. */
-  private boolean isAheadOfOwnTime(long timestamp, long time) {
-    return timestamp - Math.clamp(time, 0, SourcePartition.MAX_LOG_TIME) > maxSkewMillis;
+  /**
+   * Returns the timestamp of a record that has {@code time} in the log. A negative time is a missing
+   * one, and gets a timestamp that is always rejected unless the job needs none.
+   */
+  private long findLogTimestamp(long time, long logTime) {
+    if (kind == EventTime.Kind.UNDECLARED) {
+      return Math.clamp(time, 0, SourcePartition.MAX_LOG_TIME);
+    }
+    if (kind == EventTime.Kind.LOG_TIME && (maxJumpMillis == Long.MAX_VALUE || (time >= 0 && time >= logTime - maxJumpMillis))) {
+      return logTime;
+    }
+    return time < 0 ? Long.MIN_VALUE : time;
   }
 }

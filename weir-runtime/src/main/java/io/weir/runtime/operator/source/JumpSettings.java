@@ -11,9 +11,6 @@ import java.util.function.LongSupplier;
  * @param minJumpMillis a larger advance is a jump if the {@link StepHistory} makes it implausible
  * @param disorderMillis how far a record can be behind a jump without contradicting it
  * @param minLogTime lower timestamps are clamped to it
- * @param confirmsFirstTime true if each partition's first record is a jump
- * @param shared true if other regions read the source, so that all need the same wall clock
- * @param submissionMillis replaces the log time in the jump limit of a partition that has none
  */
 record JumpSettings(
     SourceRules rules,
@@ -21,15 +18,12 @@ record JumpSettings(
     long latenessMillis,
     long disorderMillis,
     long minLogTime,
-    boolean confirmsFirstTime,
-    boolean shared,
-    long submissionMillis,
-    LongSupplier epochMillis,
+    
     Output output) {
   /** Shorter pauses are common in any producer. */
   private static final long MIN_JUMP_MILLIS = 1_000;
 
-  /** Emits the records that a filter has held. */
+  /** Emits the records that a filter has held, and rejects one whose time exceeds its log time. */
   interface Output {
     void emitHeldRecord(SourcePartition partition, TimeJumpFilter.Entry entry, long logTime);
   }
@@ -45,13 +39,10 @@ record JumpSettings(
             ? Math.clamp(eventTime.latenessMillis(), MIN_JUMP_MILLIS, maxJumpMillis)
             : maxJumpMillis,
         eventTime.latenessMillis(),
-        eventTime.timestampFunction() == null ? MIN_JUMP_MILLIS : eventTime.latenessMillis(),
+        eventTime.kind() == EventTime.Kind.LOG_TIME ? MIN_JUMP_MILLIS : eventTime.latenessMillis(),
         // A log reports a missing timestamp as a negative one.
         eventTime.logTimeFromValues() ? -SourcePartition.MAX_LOG_TIME + 1 : 0,
-        adaptive,
-        setup.context().isSharedSource(),
-        setup.context().deployment().job().sequence(),
-        () -> SourceClock.getEpochMillis(setup.context()),
+        
         output);
   }
 
@@ -65,10 +56,5 @@ record JumpSettings(
 
   boolean isAdaptive() {
     return minJumpMillis < getMaxJumpMillis();
-  }
-
-  /** Returns the highest time of a first record that is not ahead of the job's submission. */
-  long getMaxFirstTime() {
-    return Times.addMillis(submissionMillis, getMaxJumpMillis());
   }
 }

@@ -31,8 +31,7 @@ final class LimitedReader implements SourceReader<Object> {
     /** Returns the offsets at which another copy has finished partitions, which may have grown. */
     Map<Integer, Long> getEndOffsets();
 
-    /** Returns the lowest offset of a record that must wait. Each record can change it. */
-    long getDecisionLimit(int partition);
+    
   }
 
   private final Supplier<SourceReader<Object>> factory;
@@ -51,10 +50,9 @@ final class LimitedReader implements SourceReader<Object> {
   /** The identities of the partitions that a replaced reader has finished. */
   private final Map<Integer, String> finishedIdentities = new HashMap<>();
 
-  /** By overrun partition, the first discarded offset, if it lay at the decision limit. */
-  private final Map<Integer, Long> waitingOffsets = new HashMap<>();
+  
 
-  private final Map<CompletableFuture<Long>, Integer> endOffsetRequests = new LinkedHashMap<>();
+  
   private final AtomicInteger replacementCount = new AtomicInteger();
   private SourceReader<Object> reader;
   private CompletableFuture<Integer> partitionCount = CompletableFuture.completedFuture(0);
@@ -78,19 +76,18 @@ final class LimitedReader implements SourceReader<Object> {
                     overrunPartitions.contains(partition.index) && !isAtLimit(partition))) {
       replaceReader();
     }
-    endOffsetRequests.keySet().removeIf(CompletableFuture::isDone);
+    
     // A reader may answer only in a poll, and the task's time waits for the answer.
     if (isLimited()
         && partitionCount.isDone()
-        && endOffsetRequests.isEmpty()
+        
         && partitions.stream().allMatch(this::isAtLimit)
-        && partitions.stream().noneMatch(this::mayHaveUnknownDecision)) {
+        ) {
       return false;
     }
     for (SourcePartition partition : partitions) {
       if (!partition.finished
-          && (isAtLimit(partition)
-              || partition.nextOffset >= limits.getDecisionLimit(partition.index))) {
+          && isAtLimit(partition)) {
         logIdentities.put(partition.index, getLogIdentity(partition.index));
       } else {
         logIdentities.remove(partition.index);
@@ -102,11 +99,6 @@ final class LimitedReader implements SourceReader<Object> {
       replaceReader();
     }
     return hasMore || limited.truncated;
-  }
-
-  /** Returns the offset at which {@code partition} has more input than it may read, or -1. */
-  long getWaitingOffset(int partition) {
-    return waitingOffsets.getOrDefault(partition, -1L);
   }
 
   /** Continues with a new reader at the positions of the unfinished partitions. */
@@ -123,7 +115,7 @@ final class LimitedReader implements SourceReader<Object> {
     }
     overrunPartitions.clear();
     closedPartitions.clear();
-    waitingOffsets.clear();
+    
     replacementCount.incrementAndGet();
     reader.close();
     reader = factory.get();
@@ -142,12 +134,6 @@ final class LimitedReader implements SourceReader<Object> {
     if (!partitionCount.isDone()) {
       forwardResult(reader.fetchPartitionCount(), partitionCount);
     }
-    endOffsetRequests.forEach(
-        (request, index) -> {
-          if (unfinished.stream().anyMatch(partition -> partition.index == index)) {
-            forwardResult(reader.fetchEndOffset(index), request);
-          }
-        });
   }
 
   @Override
@@ -176,20 +162,6 @@ final class LimitedReader implements SourceReader<Object> {
   @Override
   public String checkFinishedLog(int partition, String identity) throws IOException {
     return reader.checkFinishedLog(partition, identity);
-  }
-
-  @Override
-  public CompletableFuture<Long> fetchEndOffset(int partition) {
-    if (closedPartitions.contains(partition)) {
-      return CompletableFuture.completedFuture(Long.MAX_VALUE);
-    }
-    var request = new CompletableFuture<Long>();
-    endOffsetRequests.put(request, partition);
-    // A reader without end offsets takes the discarded records for read.
-    long minOffset = overrunPartitions.contains(partition) ? findPosition(partition) + 1 : 0;
-    forwardResult(
-        reader.fetchEndOffset(partition).thenApply(offset -> Math.max(offset, minOffset)), request);
-    return request;
   }
 
   @Override
@@ -239,11 +211,6 @@ final class LimitedReader implements SourceReader<Object> {
   }
 
   @Override
-  public boolean startsAtFirstValue(int partition) {
-    return !closedPartitions.contains(partition) && reader.startsAtFirstValue(partition);
-  }
-
-  @Override
   public String getStallCause() {
     return reader.getStallCause();
   }
@@ -269,24 +236,10 @@ final class LimitedReader implements SourceReader<Object> {
     return limits.hasLimits() || !overrunPartitions.isEmpty() || !limits.getEndOffsets().isEmpty();
   }
 
-  private long findPosition(int index) {
-    return partitions.stream()
-        .filter(partition -> partition.index == index)
-        .findFirst()
-        .orElseThrow()
-        .nextOffset;
-  }
-
   private boolean isAtLimit(SourcePartition partition) {
     return partition.finished
         || partition.nextOffset >= limits.getLimit(partition.index)
-        || getWaitingOffset(partition.index) >= limits.getDecisionLimit(partition.index);
-  }
-
-  /** Only a poll that finds further input makes a partition request the decision at its offset. */
-  private boolean mayHaveUnknownDecision(SourcePartition partition) {
-    return !overrunPartitions.contains(partition.index)
-        && partition.nextOffset >= limits.getDecisionLimit(partition.index);
+        ;
   }
 
   private final class LimitedOutput implements SourceOutput<Object> {
@@ -303,25 +256,22 @@ final class LimitedReader implements SourceReader<Object> {
     @Override
     public boolean emitRecord(SourceRecord record, Decoder<Object> decoder) {
       finishAtEnd(record.partition, record.offset + 1);
-      return admitDecided(record.partition, record.offset)
-          && admitOffset(record.partition, record.nextOffset)
+      return  admitOffset(record.partition, record.nextOffset)
           && output.emitRecord(record, decoder)
           && record.nextOffset < limits.getLimit(record.partition)
-          && record.nextOffset < limits.getDecisionLimit(record.partition);
+          ;
     }
 
-    /** The output ends the poll at a record that sets a decision limit. */
+    
     @Override
     public boolean emitRecords(SourceCursor cursor, SourceRecord record, Decoder<Object> decoder)
         throws IOException {
-      return isUnlimited(record.partition)
-          ? output.emitRecords(cursor, record, decoder)
-          : SourceOutput.super.emitRecords(cursor, record, decoder);
+      return isLimited() ? SourceOutput.super.emitRecords(cursor, record, decoder) : output.emitRecords(cursor, record, decoder);
     }
 
     @Override
     public boolean shouldDeferRecord(int partition, long timestamp) {
-      return isUnlimited(partition) && output.shouldDeferRecord(partition, timestamp);
+      return !isLimited() && output.shouldDeferRecord(partition, timestamp);
     }
 
     @Override
@@ -332,23 +282,17 @@ final class LimitedReader implements SourceReader<Object> {
     @Override
     public void advanceOffset(int partition, long nextOffset) {
       finishAtEnd(partition, nextOffset);
-      if (admitDecided(partition, nextOffset - 1) && admitOffset(partition, nextOffset)) {
+      if ( admitOffset(partition, nextOffset)) {
         output.advanceOffset(partition, nextOffset);
       }
     }
 
-    /** The end of a partition decides jumps, and so needs a decision as a record does. */
+    
     @Override
     public void finishPartition(int partition) {
       closedPartitions.add(partition);
-      endOffsetRequests.forEach(
-          (request, index) -> {
-            if (index == partition) {
-              request.complete(Long.MAX_VALUE);
-            }
-          });
-      if (!admitDecided(partition, Math.max(0, findPosition(partition)))
-          || limits.getLimit(partition) < Long.MAX_VALUE) {
+      
+      if ( limits.getLimit(partition) < Long.MAX_VALUE) {
         overrunPartitions.add(partition);
       } else if (!overrunPartitions.contains(partition)) {
         output.finishPartition(partition);
@@ -364,7 +308,7 @@ final class LimitedReader implements SourceReader<Object> {
     private void finishAtEnd(int index, long readerOffset) {
       long endOffset = limits.getEndOffsets().getOrDefault(index, Long.MAX_VALUE);
       if (readerOffset > endOffset
-          && endOffset < limits.getDecisionLimit(index)
+          
           && limits.getLimit(index) == Long.MAX_VALUE
           && partitions.stream()
               .anyMatch(partition -> partition.index == index && partition.nextOffset <= endOffset)
@@ -373,20 +317,6 @@ final class LimitedReader implements SourceReader<Object> {
         output.finishPartition(index);
         truncated = true;
       }
-    }
-
-    private boolean isUnlimited(int index) {
-      return !isLimited() && limits.getDecisionLimit(index) == Long.MAX_VALUE;
-    }
-
-    private boolean admitDecided(int index, long offset) {
-      if (offset < limits.getDecisionLimit(index)) {
-        return true;
-      }
-      if (offset >= findPosition(index) && overrunPartitions.add(index)) {
-        waitingOffsets.put(index, offset);
-      }
-      return false;
     }
 
     private boolean admitOffset(int index, long nextOffset) {

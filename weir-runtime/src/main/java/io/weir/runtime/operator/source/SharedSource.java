@@ -39,7 +39,7 @@ public final class SharedSource implements LimitedReader.Limits {
   record State(List<Start> starts) {}
 
   final LimitedReader reader;
-  final SharedJumpDecisions decisions;
+  
   private final OperatorContext context;
   private final List<SourcePartition> partitions;
   private final Map<Integer, Start> starts = new TreeMap<>();
@@ -56,7 +56,7 @@ public final class SharedSource implements LimitedReader.Limits {
       List<SourcePartition> partitions) {
     this.context = context;
     this.partitions = partitions;
-    decisions = new SharedJumpDecisions(context, partitions);
+    
     reader = new LimitedReader(readerFactory, partitions, this);
   }
 
@@ -69,7 +69,7 @@ public final class SharedSource implements LimitedReader.Limits {
     var state = new RestoredState(List.of(snapshot), false);
     Map<Integer, Start> starts = readStarts(state);
     Map<Integer, Long> heldOffsets = StoredTimeJumps.readFirstHeldOffsets(state);
-    Set<Integer> provisionalPartitions = StoredTimeJumps.readProvisionalPartitions(state);
+    
     var result = new ArrayList<SharedPosition>();
     SourcePositions.State source =
         state.readSections(SourcePositions.SECTION, SourcePositions.State.class).getFirst().value();
@@ -90,8 +90,7 @@ public final class SharedSource implements LimitedReader.Limits {
                   heldOffsets.getOrDefault(position.partition(), Long.MAX_VALUE)),
               start.logTime(),
               position.logTime(),
-              source.time(),
-              provisionalPartitions.contains(position.partition())));
+              source.time()));
     }
     return result;
   }
@@ -116,9 +115,18 @@ public final class SharedSource implements LimitedReader.Limits {
         : offsetLimits.getOrDefault(partition, Long.MIN_VALUE);
   }
 
-  @Override
-  public long getDecisionLimit(int partition) {
-    return decisions.getLimit(partitions.get(partition / context.vertex().parallelism()));
+  /**
+   * Throws if a release up to 0.3.0 wrote the base, and another copy may be ahead of it. That copy
+   * has then decided jumps by other rules, or by the wall clock.
+   */
+  void checkEqualJumpRules() {
+    if (hasUnequalOffsets()
+        && !allowsUnequalOffsets()
+        && ImposedTimes.isMissingIn(context.restored())) {
+      throw new IllegalStateException(
+          "the regions that share source %s were not stopped at a cut by the earlier release, whose decisions on time jumps this one cannot repeat. Between their offsets, they could accept different records. Submit a savepoint of a cut, or accept that with job update --allow-unequal-offsets"
+              .formatted(context.vertex().id()));
+    }
   }
 
   /**
@@ -173,7 +181,7 @@ public final class SharedSource implements LimitedReader.Limits {
       Long offset = directive.committedOffsets().get(partition.index);
       if (offset != null) {
         committedOffsets.put(partition.index, offset);
-        decisions.setCommittedOffset(partition, offset);
+        
       }
     }
     if (!committedOffsets.isEmpty()) {
@@ -202,10 +210,7 @@ public final class SharedSource implements LimitedReader.Limits {
    */
   private void logUnequalOffsets() {
     JobSpec job = context.deployment().job();
-    Deployment.Base base = context.deployment().base();
-    if (base != null
-        && base.unequalOffsets()
-        && "true".equals(job.parameters().get(RuntimeParameters.ALLOW_UNEQUAL_OFFSETS))) {
+    if (hasUnequalOffsets() && allowsUnequalOffsets()) {
       LOGGER.warn(
           "job={} region={} runs its present code from these offsets of source={}: {}",
           job.name(),
@@ -217,6 +222,15 @@ public final class SharedSource implements LimitedReader.Limits {
     }
   }
 
+  private boolean hasUnequalOffsets() {
+    Deployment.Base base = context.deployment().base();
+    return base != null && base.unequalOffsets();
+  }
+
+  private boolean allowsUnequalOffsets() {
+    return "true".equals(context.deployment().job().parameters().get(RuntimeParameters.ALLOW_UNEQUAL_OFFSETS));
+  }
+
   private void proposeStart(SourcePartition partition) {
     starts.put(partition.index, new Start(partition.index, partition.logTime, false));
     proposedPartitions.add(partition.index);
@@ -225,6 +239,7 @@ public final class SharedSource implements LimitedReader.Limits {
   private void adoptStart(SourcePartition partition, long logTime) throws IOException {
     starts.put(partition.index, new Start(partition.index, logTime, true));
     partition.logTime = logTime;
+ partition.markImposedTime();
     if (logTime == Times.END && !partition.finished) {
       // The input had ended in another region before the partition appeared.
       partition.finished = true;

@@ -96,8 +96,8 @@ abstract class SourceEmitter {
   abstract long extractTime(SourceRecord record, Object value);
 
   final void setFloor(TimestampFloor floor) {
-    minTimestamp = floor.findMinSafeTimestamp();
-    earlierWatermark = floor.minTimestamp();
+    if (setup.read().eventTime().kind() != EventTime.Kind.UNDECLARED) {
+minTimestamp = floor.findMinSafeTimestamp(); earlierWatermark = floor.minTimestamp(); }
   }
 
   final void startPoll() {
@@ -145,7 +145,7 @@ abstract class SourceEmitter {
       @Nullable String error) {
     TimeJumpFilter jumps = partition.jumps;
     boolean hasOutput = value != null || error != null || isTombstone(record);
-    boolean dependedOnClock = jumps.dependsOnClock();
+    
     if (record.logAppendTime && !setup.read().eventTime().logTimeFromValues()) {
       jumps.advanceTrustedTime(time);
     }
@@ -165,7 +165,7 @@ abstract class SourceEmitter {
     } else {
       emitDecoded(partition, record, value, error, time, jumps.addEmittedRecord(time, !hasOutput));
     }
-    if ((!dependedOnClock && jumps.dependsOnClock()) || spilled.hasDecidedRecords()) {
+    if ( spilled.hasDecidedRecords()) {
       // The next record must wait, so this one ends the poll.
       pollEndCount = getRecordCount() + 1;
       remainingCount = 1;
@@ -193,9 +193,9 @@ abstract class SourceEmitter {
   private void holdRecord(SourcePartition partition, HeldRecord record, long time) {
     if (partition.jumps.mustSpillRecord(record)) {
       spilled.spillRecords(partition.index, List.of(record));
-      partition.jumps.addRecord(new TimeJumpFilter.Entry(time, record.toStub()), false);
+      partition.jumps.addEntry(new TimeJumpFilter.Entry(time, record.toStub()));
     } else {
-      partition.jumps.addRecord(new TimeJumpFilter.Entry(time, record), false);
+      partition.jumps.addEntry(new TimeJumpFilter.Entry(time, record));
       budget.addBytes(partition, record.getSizeBytes());
     }
     if (partition.jumps.mustCompactRun()) {
@@ -222,12 +222,19 @@ abstract class SourceEmitter {
       long logTime) {
     context.record().origin = partition.origin;
     context.record().offset = partition.offsetBase + record.offset;
-    if (value != null && time == TimeJumpFilter.NO_TIME && logTime == Times.UNKNOWN) {
+    boolean takesEffect = time != TimeJumpFilter.NO_TIME && (value != null || (isTombstone(record) && setup.rules().deletesKeys()));
+ if (value != null && time == TimeJumpFilter.NO_TIME && logTime == Times.UNKNOWN) {
       rejectRecord(
           record,
           logTime,
           RejectedRecord.Reason.LATE,
           "timestamp=" + time + " is before any log time");
+    } else if (takesEffect && partition.clampTime(time) > logTime) {
+      rejectRecord(record, logTime, RejectedRecord.Reason.FUTURE,
+          "time=%d is a jump from logTime=%d that the following records did not confirm".formatted(time, logTime));
+    } else if (takesEffect && time < logTime && logTime == partition.imposedTime && takesLogTime()) {
+      rejectRecord(record, logTime, RejectedRecord.Reason.LATE,
+          "time=%d is behind logTime=%d, which an idle timeout, the discovery of its partition or a repair has set".formatted(time, logTime));
     } else if (value != null) {
       emitValue(record, value, time, logTime);
     } else {
@@ -244,6 +251,11 @@ abstract class SourceEmitter {
           RejectedRecord.Reason.MALFORMED,
           hasEmptyData(record) ? detail + EMPTY_VALUE_ADVICE : detail);
     }
+  }
+
+  /** Returns true if a record behind its log time takes effect at that, and not at its own time. */
+  private boolean takesLogTime() {
+    return setup.read().eventTime().kind() == EventTime.Kind.LOG_TIME || setup.rules().feedsVersions();
   }
 
   private boolean isTombstone(SourceRecord record) {
@@ -276,6 +288,10 @@ abstract class SourceEmitter {
 
   /** Rejects a record whose {@code timestamp} is too far from the log time of its partition. */
   final void rejectTimestamp(SourceRecord record, long timestamp, long logTime) {
+    if (timestamp < 0 && setup.read().eventTime().timestampFunction() == null) {
+      rejectRecord(record, logTime, RejectedRecord.Reason.MALFORMED, "the log stores no timestamp with it");
+      return;
+    }
     boolean late = timestamp < logTime;
     long latenessMillis = setup.read().eventTime().latenessMillis();
     if (late
@@ -301,14 +317,11 @@ abstract class SourceEmitter {
       SourceRecord record, long logTime, RejectedRecord.Reason reason, String detail) {
     if (!output.hasSideOutput(RejectedRecord.TAG)) {
       throw new IllegalStateException(
-          "input record is %s: %s. To continue past such records, consume the source's getRejects(). A failing job accepts an update that adds getRejects().discard()"
+          "input record is %s: %s. To continue past such records, write the source's getRejects() to a sink. A failing job accepts an update that adds one"
               .formatted(reason.name().toLowerCase(Locale.ROOT), detail));
     }
     // Before its partition has a log time, a reject takes the log's own timestamp.
-    long timestamp =
-        logTime != Times.UNKNOWN
-            ? logTime
-            : Math.max(0, Math.min(record.timestamp, context.deployment().job().sequence()));
+    long timestamp = logTime != Times.UNKNOWN ? logTime : Math.clamp(record.timestamp, 0, SourcePartition.MAX_LOG_TIME);
     context.record().timestamp = timestamp;
     context.record().logTime = timestamp;
     byte[] key =

@@ -40,7 +40,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final @Nullable SharedSource shared;
   private final @Nullable SequentialPartitions sequential;
   private final IdlenessDetector idleness;
-  private final ProvisionalJumps provisionalJumps;
+  
   private final PartitionDiscovery discovery;
   private final StoredTimeJumps storedJumps;
   private final TimestampFloor floor;
@@ -89,14 +89,16 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
         eventTime.idleTimeoutMillis() > 0
                 && eventTime.logTimeFromValues()
                 && read.source().hasSequentialPartitions()
-            ? new SequentialPartitions(context, reader, eventTime.latenessMillis())
+            ? new SequentialPartitions(context, eventTime.latenessMillis())
             : null;
     this.idleness =
         new IdlenessDetector(reader, context, eventTime.idleTimeoutMillis(), sequential);
-    this.provisionalJumps =
-        new ProvisionalJumps(context, reader, shared == null ? null : shared.decisions);
+    
     this.discovery = new PartitionDiscovery(reader, context.wakeUp(), this::updatePartitionCount);
     this.positions = new SourcePositions(context, reader, shared, jumpSettings, partitions);
+    if (shared != null && jumpSettings.confirmsJumps() && eventTime.kind() != EventTime.Kind.UNDECLARED) {
+      shared.checkEqualJumpRules();
+    }
     time = positions.readStartTime();
     positions.restorePartitions(read.source(), time, this::removeHeldRecord);
     if (readsInput) {
@@ -145,10 +147,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
       current.setDerived(0, 0);
       throw PositionErrors.createFailure(context, exception);
     }
-    provisionalJumps.confirmJumps(partitions, hasMore);
-    if (shared != null) {
-      shared.decisions.advanceDecisions(shared.reader);
-    }
+    
     if (eventTime.idleTimeoutMillis() > 0) {
       idleness.advanceIdlePartitions(partitions, hasMore);
     }
@@ -271,9 +270,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     emitter.spilled.writeSnapshot(snapshot);
     floor.writeSnapshot(snapshot);
     if (sequential != null) {
-      if (!storedJumps.hasRestoredRuns()) {
-        sequential.observeJumps(partitions);
-      }
+      
       sequential.writeSnapshot(snapshot);
     }
     if (shared != null) {
@@ -289,17 +286,12 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   @Override
   public @Nullable String getStallCause() {
     String cause = reader.getStallCause();
-    if (!cause.isEmpty()) {
-      return cause;
-    }
-    return shared == null ? null : shared.decisions.getStallCause();
+    return cause.isEmpty() ? null : cause;
   }
 
   @Override
   public void close() {
-    if (shared != null) {
-      shared.decisions.close();
-    }
+    
     emitter.spilled.releaseBlobs();
     reader.close();
   }
@@ -322,18 +314,16 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     return sequential == null
         ? limits
         : new BacklogLimits(
-            limits.limitByGroup(),
-            Map.of(context.vertex().id(), sequential.getOwnTimes()),
-            BufferWaits.NONE);
+limits.limitByGroup(), Map.of(context.vertex().id(), sequential.getOwnTime()), BufferWaits.NONE);
   }
 
   public void applyBacklogLimits(BacklogLimits limits) {
     alignment.applyLimits(limits);
     if (sequential != null) {
-      sequential.setSharedTimes(
+      sequential.setSharedTime(
           limits
               .maxTimeBySource()
-              .getOrDefault(context.vertex().id(), BacklogLimits.MaxTimes.NONE));
+              .getOrDefault(context.vertex().id(), Times.UNKNOWN));
     }
   }
 
@@ -380,7 +370,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
                     partition.nextOffset,
                     partition.finished ? Times.END : partition.logTime,
                     partition.measureSilenceMillis(nowNanos),
-                    partition.jumps.findMaxLead()))
+                    partition.jumps.findMaxLead(), eventTime.kind() == EventTime.Kind.UNDECLARED ? Times.END : partition.jumps.getMinJumpTime()))
         .toList();
   }
 

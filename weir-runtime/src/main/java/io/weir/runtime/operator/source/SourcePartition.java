@@ -34,8 +34,11 @@ final class SourcePartition {
   /** A record with a lower time can bypass {@link #jumps}. */
   long minFilteredTime = TimeJumpFilter.NO_TIME;
 
-  /** False if the offsets before the task's start are known to have had no accepted time. */
-  boolean mayHaveEarlierTime;
+  /**
+   * The last log time that came from none of the partition's records, but from an idle timeout, the
+   * source's time at the partition's discovery, or a repair.
+   */
+  long imposedTime;
 
   private final long minLogTime;
   private final Set<Long> skippedOffsets;
@@ -53,7 +56,7 @@ final class SourcePartition {
     nextOffset = position.nextOffset();
     logTime = position.logTime();
     finished = position.finished();
-    mayHaveEarlierTime = nextOffset > 0;
+    imposedTime = logTime;
     activeOffset = nextOffset;
     observedOffset = nextOffset;
     lastAdvanceNanos = nowNanos;
@@ -102,6 +105,12 @@ final class SourcePartition {
       // The JIT compiler would not inline a rare call of clampTime, and then allocate each value.
       logTime = Math.max(minLogTime, Math.min(timestamp, MAX_LOG_TIME));
     }
+  }
+
+  /** Makes the present log time the {@link #imposedTime}, which only the filter's path checks. */
+  void markImposedTime() {
+    imposedTime = logTime;
+    minFilteredTime = TimeJumpFilter.NO_TIME;
   }
 
   long clampTime(long timestamp) {

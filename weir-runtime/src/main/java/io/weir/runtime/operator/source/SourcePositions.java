@@ -111,7 +111,8 @@ final class SourcePositions {
                   adjustments.getOrDefault(index, OffsetAdjustment.NONE)));
         };
     addPartitions(partitionCount, startFunction);
-    try {
+ ImposedTimes.restoreTimes(context.restored(), positions, partitions);
+ try {
       PartitionNames.checkNames(
           reader,
           partitions.stream()
@@ -189,6 +190,7 @@ final class SourcePositions {
     List<SourcePartition.Position> positions = getPositions();
     snapshot.putSection(SECTION, State.class, new State(time, positions));
     OffsetAdjustment.writeAdjustments(partitions, snapshot);
+ ImposedTimes.writeTimes(partitions, snapshot);
     FinishedPartitions.writeDigest(context, partitions, snapshot);
     PartitionNames.writeNames(reader, partitions, snapshot);
     try {

@@ -26,10 +26,6 @@ final class StoredTimeJumps {
   private static final String SECTION = "time-jumps";
   private static final String HISTORY_SECTION = "time-steps";
   private static final String EVIDENCE_SECTION = "time-evidence";
-  private static final String UNTIMED_SECTION = "untimed-partitions";
-
-  /** The stored partitions that have passed no accepted time, but for example a header. */
-  record UntimedState(List<Integer> partitions) {}
 
   /** The stored form of the histories. */
   record Histories(List<PartitionHistory> partitions) {}
@@ -47,11 +43,8 @@ final class StoredTimeJumps {
 
   private final Class<Object> recordType;
   private final List<PartitionHistory> restoredHistories;
-  private final List<Integer> restoredUntimedPartitions;
+  
   private final Map<Integer, TimeJumpFilter.Evidence> restoredEvidence = new TreeMap<>();
-
-  /** True for the runs of 0.1.0 and 0.2.0, which have no provisional time. */
-  private final boolean lacksEvidence;
 
   /** A task cannot emit while it is being built, so these wait for its first poll. */
   private final List<Run> restoredRuns = new ArrayList<>();
@@ -68,14 +61,7 @@ final class StoredTimeJumps {
             .flatMap(section -> section.value().partitions().stream())
             .filter(stored -> ownsPartition.test(stored.partition()))
             .toList();
-    restoredUntimedPartitions =
-        restored.readSections(UNTIMED_SECTION, UntimedState.class).stream()
-            .flatMap(section -> section.value().partitions().stream())
-            .filter(ownsPartition::test)
-            .toList();
-    var evidenceSections = restored.readSections(EVIDENCE_SECTION, EvidenceState.class);
-    lacksEvidence = evidenceSections.isEmpty();
-    evidenceSections.forEach(section -> restoredEvidence.putAll(section.value().partitions()));
+    restored.readSections(EVIDENCE_SECTION, EvidenceState.class).forEach(section -> restoredEvidence.putAll(section.value().partitions()));
     restoredEvidence.keySet().removeIf(partition -> !ownsPartition.test(partition));
     for (RestoredState.Section<State> section : restored.readSections(SECTION, State.class)) {
       String schema = section.value().schema();
@@ -104,30 +90,12 @@ final class StoredTimeJumps {
     return offsets;
   }
 
-  /** Returns the partitions in {@code state} with a jump that the wall clock may confirm. */
-  static Set<Integer> readProvisionalPartitions(RestoredState state) {
-    return state.readSections(EVIDENCE_SECTION, EvidenceState.class).stream()
-        .flatMap(section -> section.value().partitions().entrySet().stream())
-        .filter(entry -> entry.getValue().provisionalTime() != TimeJumpFilter.NO_TIME)
-        .map(Map.Entry::getKey)
-        .collect(Collectors.toSet());
-  }
-
   void restoreHistories(IntFunction<SourcePartition> getPartition) {
     restoredHistories.forEach(
         stored -> getPartition.apply(stored.partition()).jumps.restoreHistory(stored.history()));
-    restoredUntimedPartitions.forEach(
-        index -> getPartition.apply(index).mayHaveEarlierTime = false);
+    
     restoredEvidence.forEach(
         (partition, evidence) -> getPartition.apply(partition).jumps.restoreEvidence(evidence));
-    if (lacksEvidence) {
-      // A copy in another region may read the same records only now, and must decide alike.
-      for (Run run : restoredRuns) {
-        TimeJumpFilter filter = getPartition.apply(run.partition()).jumps;
-        run.entries()
-            .forEach(entry -> filter.updateProvisionalTime(entry.time(), /* heartbeat= */ false));
-      }
-    }
   }
 
   /**
@@ -175,14 +143,6 @@ final class StoredTimeJumps {
     if (!histories.isEmpty()) {
       snapshot.putSection(HISTORY_SECTION, Histories.class, new Histories(histories));
     }
-    List<Integer> untimedPartitions =
-        partitions.stream()
-            .filter(StoredTimeJumps::isUntimed)
-            .map(partition -> partition.index)
-            .toList();
-    if (!untimedPartitions.isEmpty()) {
-      snapshot.putSection(UNTIMED_SECTION, UntimedState.class, new UntimedState(untimedPartitions));
-    }
     var evidence = new TreeMap<Integer, TimeJumpFilter.Evidence>();
     partitions.forEach(partition -> evidence.put(partition.index, partition.jumps.getEvidence()));
     evidence.values().removeIf(TimeJumpFilter.Evidence.NONE::equals);
@@ -192,7 +152,7 @@ final class StoredTimeJumps {
         runs.add(new Run(partition.index, partition.jumps.getRun()));
       }
     }
-    if (!evidence.isEmpty() || !runs.isEmpty()) {
+    if (!evidence.isEmpty()) {
       snapshot.putSection(EVIDENCE_SECTION, EvidenceState.class, new EvidenceState(evidence));
     }
     if (!runs.isEmpty()) {
@@ -223,13 +183,6 @@ final class StoredTimeJumps {
         record.decodedValue() == null
             ? record
             : record.withDecodedValue(codec.toBytes(codec.fromBytes(record.decodedValue())));
-  }
-
-  private static boolean isUntimed(SourcePartition partition) {
-    return partition.nextOffset > 0
-        && partition.logTime != Times.UNKNOWN
-        && !partition.mayHaveEarlierTime
-        && !partition.jumps.hasAcceptedTime();
   }
 
   private Run migrateRun(

@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.source;
 
+import io.weir.runtime.plan.SourceRules;
 import io.weir.runtime.record.Times;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -11,8 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Advances the log time of one partition. A time beyond the jump limit starts a <em>run</em>, which
- * the following records confirm or refute. The decisions depend only on the sequence of entries,
- * except for {@link #confirmProvisionalTime} and the test whether a held record is in the future.
+ * the following records confirm or refute. The decisions depend only on the sequence of entries and of idle times.
  */
 final class TimeJumpFilter {
   /** The time of a record that has none, such as a malformed one. */
@@ -30,8 +30,7 @@ final class TimeJumpFilter {
   /** A smaller record leaves the heap only in a batch, by the {@link HeldRecordBudget}. */
   private static final long MIN_SPILLED_BYTES = 1024;
 
-  /** No outage explains a time that is further ahead of the wall clock. */
-  private static final long MAX_CLOCK_SKEW_MILLIS = 5_000;
+  
 
   /** The reporting interval that a partition may have until its history is complete. */
   private static final long INITIAL_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(15);
@@ -39,7 +38,11 @@ final class TimeJumpFilter {
   /** The time of a record, and the record unless it has been emitted. A stored form. */
   record Entry(long time, @Nullable HeldRecord record) {}
 
-  /** What the filter knows besides its run and its {@link StepHistory}. A stored form. */
+  /**
+   * What the filter knows besides its run and its {@link StepHistory}. A stored form.
+   *
+   * @param provisionalTime unused; release 0.3.0 stored a jump that the wall clock could confirm
+   */
   record Evidence(Cadence cadence, Refutations refutations, long provisionalTime) {
     static final Evidence NONE = new Evidence(Cadence.NONE, Refutations.NONE, NO_TIME);
   }
@@ -51,15 +54,6 @@ final class TimeJumpFilter {
   private Cadence cadence = Cadence.NONE;
   private Refutations refutations = Refutations.NONE;
 
-  /** The highest jump of the run that needs no successor, or {@link #NO_TIME}. */
-  private long provisionalTime = NO_TIME;
-
-  /** In a shared source, the wall clock of the decision that covers the next record. */
-  private long agreedMillis;
-
-  /** In a shared source, the wall clock that all copies use for the current record. */
-  private long sharedClockMillis;
-
   /** The indexes of the run's jumps. */
   private BitSet jumpIndexes = new BitSet();
 
@@ -67,7 +61,7 @@ final class TimeJumpFilter {
   private long minJumpTime = Times.END;
   private long maxJumpTime = Times.UNKNOWN;
   private long heldBytes;
-  private boolean acceptedTime;
+  
 
   /** True if the run has a record that is no jump, and is consistent with its first jump. */
   private boolean supported;
@@ -100,7 +94,7 @@ final class TimeJumpFilter {
       return false;
     }
     return partition.logTime == Times.UNKNOWN
-        ? settings.confirmsFirstTime() || time > settings.getMaxFirstTime()
+        ? settings.confirmsJumps()
         : partition.clampTime(time) > Times.addMillis(partition.logTime, findMaxStep());
   }
 
@@ -120,13 +114,13 @@ final class TimeJumpFilter {
   }
 
   Evidence getEvidence() {
-    return new Evidence(cadence, refutations, provisionalTime);
+    return new Evidence(cadence, refutations, NO_TIME);
   }
 
   void restoreEvidence(Evidence stored) {
     cadence = stored.cadence();
     refutations = stored.refutations();
-    provisionalTime = stored.provisionalTime();
+    
   }
 
   List<Entry> getRun() {
@@ -135,28 +129,8 @@ final class TimeJumpFilter {
 
   /** Returns true if the next record, at {@code time}, must be added with its contents. */
   boolean mustHoldRecord(long time) {
-    if (settings.shared()
-        && partition.logTime == Times.UNKNOWN
-        && run.isEmpty()
-        && isPlausible(time)
-        && !settings.rules().keepsLogTimeOrder()) {
-      // A partition's only record does not wait for a decision in the store.
-      return false;
-    }
     return heldBytes > 0
         || (settings.rules().holdsJumpRecords() && (!run.isEmpty() || isJump(time)));
-  }
-
-  /**
-   * Returns true if the copies of a shared source must agree on a wall clock for the next record.
-   */
-  boolean dependsOnClock() {
-    return settings.shared()
-        && (provisionalTime != NO_TIME || (heldBytes > 0 && !isPlausible(maxJumpTime)));
-  }
-
-  void setAgreedMillis(long epochMillis) {
-    agreedMillis = epochMillis;
   }
 
   /** Returns true if {@code record} must leave the heap while it is held. */
@@ -243,31 +217,16 @@ final class TimeJumpFilter {
         maxJumpTime <= Times.addMillis(clamped, findMaxStep()) && !contradictsRun(clamped)
             ? Math.max(clamped, maxJumpTime)
             : clamped;
-    addRecord(new Entry(time, null), heartbeat);
+    addEntry(new Entry(time, null));
+    if (heartbeat) {
+      confirmShortJumps(time);
+    }
     if (jump) {
       return Math.max(partition.logTime, confirmedLogTime);
     }
     return time == NO_TIME && !run.isEmpty() && isPlausible(maxJumpTime)
         ? maxJumpTime
         : partition.logTime;
-  }
-
-  /** Adds the partition's next record. */
-  void addRecord(Entry entry, boolean heartbeat) {
-    updateSharedClock();
-    addEntry(entry);
-    if (!run.isEmpty()) {
-      updateProvisionalTime(entry.time(), heartbeat);
-    }
-  }
-
-  /**
-   * Takes the {@code time} of the run's next entry, which may be a jump that needs no successor.
-   */
-  void updateProvisionalTime(long time, boolean heartbeat) {
-    if (isJump(time) && needsNoSuccessor(time, heartbeat)) {
-      provisionalTime = Math.max(provisionalTime, partition.clampTime(time));
-    }
   }
 
   /**
@@ -300,7 +259,8 @@ final class TimeJumpFilter {
     }
   }
 
-  private void addEntry(Entry entry) {
+  /** Adds the partition's next record. */
+  void addEntry(Entry entry) {
     addEntry(entry, false);
   }
 
@@ -341,8 +301,7 @@ final class TimeJumpFilter {
     partition.minFilteredTime =
         run.isEmpty()
                 && refutations.isEmpty()
-                && partition.logTime != Times.UNKNOWN
-                && (history.isComplete() || !settings.confirmsJumps())
+                && partition.logTime != Times.UNKNOWN && partition.logTime != partition.imposedTime && (history.isComplete() || !settings.confirmsJumps())
             ? computeMinFilteredTime()
             : NO_TIME;
   }
@@ -362,7 +321,6 @@ final class TimeJumpFilter {
 
   /** Advances the log time to a {@code time} that needs no confirmation. */
   void advanceTrustedTime(long time) {
-    updateSharedClock();
     confirmRunThrough(Times.addMillis(time, findMaxStep()));
     advanceLogTime(time);
   }
@@ -373,34 +331,19 @@ final class TimeJumpFilter {
   void advanceIdleTime(long time) {
     confirmRunThrough(time);
     Cadence ownCadence = cadence;
-    advanceLogTime(time);
+    if (partition.logTime < partition.clampTime(time)) {
+      advanceLogTime(time);
+      partition.markImposedTime();
+    }
     if (!run.isEmpty()) {
       // The steps of the idle time must not make an undecided jump plausible.
       cadence = ownCadence;
     }
   }
 
-  /** Returns the time that {@link #confirmProvisionalTime} would confirm, or {@link #NO_TIME}. */
-  long getProvisionalTime() {
-    return provisionalTime;
-  }
-
-  /** Call it if the partition has no unread record, and the wall clock has reached that time. */
-  void confirmProvisionalTime() {
-    updateSharedClock();
-    confirmRunThrough(provisionalTime);
-    provisionalTime = NO_TIME;
-  }
-
   /** Confirms all jumps at the end of the partition. */
   void confirmAllJumps() {
-    updateSharedClock();
     confirmRunThrough(Times.END);
-  }
-
-  /** Returns true if the time of some record has been accepted since the task's start. */
-  boolean hasAcceptedTime() {
-    return acceptedTime;
   }
 
   /** Returns the time of the lowest undecided jump, or {@link Times#END}. */
@@ -408,44 +351,36 @@ final class TimeJumpFilter {
     return minJumpTime;
   }
 
-  /** Returns the time of the highest undecided jump, or {@link Times#UNKNOWN}. */
-  long getMaxJumpTime() {
-    return maxJumpTime;
-  }
-
   /** Confirms the jumps up to {@code time} that the partition's reporting interval explains. */
   void confirmPlausibleJumps(long time) {
-    while (!run.isEmpty() && minJumpTime <= time && isPlausible(minJumpTime)) {
+    while (!run.isEmpty() && partition.logTime != Times.UNKNOWN && minJumpTime <= time && isPlausible(minJumpTime)) {
       confirmRun();
     }
   }
 
-  void confirmRunThrough(long time) {
+  private void confirmRunThrough(long time) {
     while (!run.isEmpty() && minJumpTime <= time) {
       confirmRun();
     }
   }
 
-  /**
-   * A heartbeat exists to end a silence, and a young partition has no history that would question a
-   * short jump. The first record of a backlog can wait for the second unless it is held.
-   */
-  private boolean needsNoSuccessor(long time, boolean heartbeat) {
-    if (partition.logTime == Times.UNKNOWN) {
-      return time <= settings.getMaxFirstTime()
-          && (heartbeat
-              || settings.rules().holdsJumpRecords()
-              || time >= settings.submissionMillis() - settings.getMaxJumpMillis()
-              || !isFarBehind(0, time));
+  /** A heartbeat exists to end a silence, so one at {@code time} confirms the short jumps before. */
+  private void confirmShortJumps(long time) {
+    while (isJump(time) && hasShortJumpWithSuccessor()) {
+      confirmRun();
     }
-    long limit =
-        Times.addMillis(Math.max(partition.logTime, provisionalTime), settings.getMaxJumpMillis());
-    return time <= limit && (heartbeat || !history.isComplete());
+  }
+
+  /** Returns true if the run has two jumps, of which the lower is a first time or a short one. */
+  private boolean hasShortJumpWithSuccessor() {
+    return jumpCount > 1
+        && (partition.logTime == Times.UNKNOWN
+            || minJumpTime <= Times.addMillis(partition.logTime, settings.getMaxJumpMillis()));
   }
 
   private void acceptEntry(Entry entry, long time) {
     if (time != NO_TIME) {
-      acceptedTime = true;
+      
       refutations = refutations.addStaleRecord();
       replayStartTime = Times.END;
       advanceLogTime(time);
@@ -460,14 +395,14 @@ final class TimeJumpFilter {
       history = history.addStep(previousTime, partition.logTime, settings);
       cadence = cadence.addStep(previousTime, partition.logTime, settings);
       refutations = Refutations.NONE;
-      provisionalTime = provisionalTime > partition.logTime ? provisionalTime : NO_TIME;
+      
     }
   }
 
   private boolean refutesFirstTime(long time) {
     return partition.logTime == Times.UNKNOWN
         && time != NO_TIME
-        && time <= settings.getMaxFirstTime()
+        
         && contradictsRun(time);
   }
 
@@ -477,11 +412,10 @@ final class TimeJumpFilter {
 
   /**
    * Returns true if a contradicting record is the delayed one. Where log times must not decrease,
-   * accepting it would give the jumps the old log time.
+   * accepting it would reject the jumps.
    */
   private boolean isOutnumbered(long time) {
     return settings.rules().keepsLogTimeOrder()
-        && settings.rules().holdsJumpRecords()
         && time <= partition.logTime
         && delayedCount + 1 < jumpCount
         && maxJumpTime <= findMaxOwnTime(partition.logTime);
@@ -507,16 +441,8 @@ final class TimeJumpFilter {
         settings.latenessMillis(), (long) ((double) MIN_CONFIRMATION_COUNT * intervalMillis));
   }
 
-  /** Returns true if the reporting interval explains the lowest jump's age at the submission. */
-  boolean hasRecentJump() {
-    return minJumpTime >= Times.subtractMillis(settings.submissionMillis(), findMaxLead());
-  }
-
   private boolean isPlausible(long jumpTime) {
-    return jumpTime
-        <= (partition.logTime == Times.UNKNOWN
-            ? settings.getMaxFirstTime()
-            : Times.addMillis(partition.logTime, findMaxLead()));
+    return partition.logTime == Times.UNKNOWN || jumpTime <= Times.addMillis(partition.logTime, findMaxLead());
   }
 
   private boolean isFarBehind(long time, long logTime) {
@@ -533,29 +459,21 @@ final class TimeJumpFilter {
       uncompactedCount++;
     }
     boolean full = run.size() - untimedCount >= MAX_RUN_LENGTH;
-    boolean first = partition.logTime == Times.UNKNOWN;
+    // A young partition has no history that would question a short jump.
+    boolean young = partition.logTime == Times.UNKNOWN || !history.isComplete();
     if ((jumpCount >= MIN_CONFIRMATION_COUNT
-            && (full || first || maxJumpTime - minJumpTime >= MIN_CONFIRMATION_SPAN_MILLIS))
-        || (first && (jumpCount > 1 || full) && isPlausible(minJumpTime))
-        || (full && supported)) {
+            && (full || maxJumpTime - minJumpTime >= MIN_CONFIRMATION_SPAN_MILLIS))
+        || (young && hasShortJumpWithSuccessor())
+        || (full && (supported || partition.logTime == Times.UNKNOWN))) {
       confirmRun();
     } else if (full && !holdsDeletion) {
       releaseRun();
     }
   }
 
-  /**
-   * Emits the held records with their own times, unless those are in the future. Their number is no
-   * evidence, so the run stays undecided.
-   */
+  /** Emits the held records as a refutation does. Their number is no evidence, so the run stays. */
   private void releaseRun() {
-    emitRun(
-        partition.logTime,
-        Math.max(
-            Times.addMillis(findClockMillis(), settings.getMaxJumpMillis()),
-            findMaxOwnTime(partition.logTime)),
-        partition.logTime,
-        Times.END);
+    emitRun(partition.logTime, Times.END);
     removeEntries(index -> isFarBehind(run.get(index).time(), partition.logTime));
     run.replaceAll(entry -> new Entry(entry.time(), null));
     heldBytes = 0;
@@ -582,18 +500,9 @@ final class TimeJumpFilter {
     replayStartTime = Times.END;
   }
 
-  /**
-   * Emits the run's jumps at {@code logTime}, except those that an outage or the reporting interval
-   * explains: the refuting record may be the one that is delayed.
-   */
+  /** Ends the run without advancing the log time to any of its jumps. */
   private void refuteRun(long logTime, long refutingTime) {
-    provisionalTime = NO_TIME;
-    if (settings.rules().keepsLogTimeOrder()) {
-      emitRun(logTime, logTime, logTime, refutingTime);
-    } else {
-      long maxOutageTime = Times.addMillis(findClockMillis(), MAX_CLOCK_SKEW_MILLIS);
-      emitRun(logTime, findMaxOwnTime(logTime), maxOutageTime, refutingTime);
-    }
+    emitRun(logTime, refutingTime);
     BitSet jumps = jumpIndexes;
     List<Entry> entries = takeRun();
     for (int index = jumps.nextClearBit(0);
@@ -605,15 +514,6 @@ final class TimeJumpFilter {
     }
   }
 
-  /** Checkpoints lack the clock, so each step that can refute a jump must set it. */
-  private void updateSharedClock() {
-    sharedClockMillis = dependsOnClock() ? agreedMillis : maxJumpTime;
-  }
-
-  private long findClockMillis() {
-    return settings.shared() ? sharedClockMillis : settings.epochMillis().getAsLong();
-  }
-
   /** Returns the highest time of a jump that a pause or the reporting interval explains. */
   private long findMaxOwnTime(long logTime) {
     long maxPauseMillis =
@@ -622,43 +522,31 @@ final class TimeJumpFilter {
   }
 
   /**
-   * Emits the held records. Those up to {@code maxOwnTime} get the log time that they would have
-   * without confirmation, as far as that makes none of a refuted run late. Later ones up to {@code
-   * maxOutageTime} keep their time, and pass it on only to records within the lateness. The others
-   * get the lowest log time that the order permits.
+   * Emits the held records of an unconfirmed run. A jump keeps its time as its log time if a pause
+   * or the reporting interval explains it, since the refuting record may be the delayed one. Any other jump gets the partition's lower
+   * log time, and so is rejected.
    *
    * @param refutingTime the time of the refuting record, or {@link Times#END}. A record without a
    *     time takes none from the jumps that it contradicts.
    */
-  private void emitRun(long logTime, long maxOwnTime, long maxOutageTime, long refutingTime) {
-    boolean refuted = refutingTime != Times.END;
-    long maxValidTime = Times.addMillis(refutingTime, settings.disorderMillis());
-    long validTime = Math.min(logTime, replayStartTime);
-    long ownTime = logTime;
-    long outageTime = logTime;
+  private void emitRun(long startTime, long refutingTime) {
+    long maxOwnTime = settings.rules().keepsLogTimeOrder() ? startTime : findMaxOwnTime(startTime);
+    
+    long maxValidTime = Math.min(maxOwnTime, Times.addMillis(refutingTime, settings.disorderMillis()));
+    long validTime = Math.min(startTime, replayStartTime);
+    long logTime = startTime;
     for (int index = 0; index < run.size(); index++) {
       Entry entry = run.get(index);
-      long time = entry.time() == NO_TIME ? NO_TIME : partition.clampTime(entry.time());
-      if (time <= maxValidTime || !jumpIndexes.get(index)) {
-        validTime = Math.max(validTime, Math.min(time, maxOwnTime));
-      }
-      if (refuted && time == NO_TIME) {
+      long time = partition.clampTime(entry.time());
+      if (entry.time() == NO_TIME) {
         emitEntry(entry, needsLogTimeOrder(entry) ? logTime : validTime);
-      } else if (time > maxOwnTime && time <= maxOutageTime) {
-        outageTime =
-            time < Times.subtractMillis(outageTime, settings.latenessMillis())
-                ? time
-                : Math.max(outageTime, time);
-        emitEntry(entry, outageTime);
-      } else if (time > maxOwnTime) {
-        emitEntry(entry, settings.rules().keepsLogTimeOrder() ? ownTime : logTime);
+      } else if (jumpIndexes.get(index)) {
+        validTime = time <= maxValidTime ? Math.max(validTime, time) : validTime;
+        emitEntry(entry, time <= maxOwnTime ? Math.max(logTime, time) : logTime);
       } else {
-        ownTime = Math.max(ownTime, time);
-        emitEntry(
-            entry,
-            refuted
-                ? Math.clamp(Times.addMillis(time, settings.latenessMillis()), logTime, ownTime)
-                : ownTime);
+        validTime = Math.max(validTime, time);
+        logTime = Math.max(logTime, time);
+        emitEntry(entry, logTime);
       }
     }
   }

@@ -101,7 +101,7 @@ final class SpilledHeldRecordsTest {
             context,
             new Operation.Read<>(
                 source, EventTime.withBoundedDisorder(value -> (Long) value, Duration.ZERO)),
-            new SourceRules(300_000, true, false, true, List.of(), true, 0),
+            new SourceRules(300_000, true, false, false, true, List.of(), true, 0),
             new Emitter.Targets("source", values::add, Map.of(RejectedRecord.TAG, rejects::add)),
             _ -> deletionTimes.add(context.record().logTime));
     SourceEmitter emitter = SourceEmitter.createEmitter(setup);
@@ -187,7 +187,7 @@ final class SpilledHeldRecordsTest {
             MEMORY_BYTES),
         new Operation.Read<>(
             (Source<Object>) (Source<?>) TestTasks.createSource(), EventTime.ofLogTime()),
-        new SourceRules(300_000, true, false, false, List.of(), false, 0),
+        new SourceRules(300_000, true, false, false, false, List.of(), false, 0),
         new Emitter.Targets("source", values::add, Map.of()),
         _ -> {});
   }

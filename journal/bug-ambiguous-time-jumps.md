@@ -42,3 +42,5 @@ Two further attempts ran the function at `t`, and let only its version take effe
 
 One design has had no attempt: the function keeps that version in its state, and sends it at `T` or before the key's next result. It would be exact if the key has no record between `t` and `T`.
 It needs stored versions that survive a rescale, a type change and a `reset-time`.
+
+**Closed** by [own time or reject](own-time-or-reject.md): `T` is a `FUTURE` reject, and never gets the time `t`.

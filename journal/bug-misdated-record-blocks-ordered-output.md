@@ -21,3 +21,5 @@ The record is not named after the end of a bounded partition, which reports no l
 Nor is the result of an interval join named, since it has no partition.
 
 **Test.** `HeldVersionsTest.publishesTheSuccessorsOfARecordWithAWrongYear` is expected to fail. `keepsTheTimeOfAVersionBetweenAnOutageAndALateRecord` fails with the limit.
+
+**Closed** by [own time or reject](own-time-or-reject.md): a refuted record that its reporting interval does not explain is a `FUTURE` reject. The diagnosis stays for those that it explains, and for stored ones.

@@ -19,3 +19,5 @@ Requiring more files only moves the limit: if `n` correct files publish a window
 **Open: the source feeds a temporal join.** It holds a file's only row at the submission, which may be the file's only version, and [confirms it after 1 s of silence](bug-trusted-early-jump.md). The expected failure is `confirmsNoMisdatedFirstRecordBeforeAJoin`.
 An attempt let that file follow the source's log time instead, as without a join. The test passed, but correct input never got its last output: `confirmsTheOnlyRecordOfALaterPartitionBeforeAJoin` failed.
 That input is a prefix of the misdated one. It needs all output before the row's time after a finite silence, while the misdated one adds rows to that output after a longer silence. So no rule is right for both.
+
+**Closed** by [own time or reject](own-time-or-reject.md): no file's first row confirms another's, and no silence confirms one before a join. Files of one row each declare `withoutJumpConfirmation()`.

@@ -15,3 +15,5 @@
 Until the publication, the inputs have the same rows and timing in all sources, so the other source's log time is no evidence either. A published window is final.
 The row's age only selects which input fails: 1 for an old row, whose output waits, and 2 for a recent one.
 The expected failure `closesAUnionsWindowsBeforeAnOldOnlyRecord` is input 1. `confirmsNoMisdatedFirstRecordOfTheOnlyPartition` is input 2 with the same row.
+
+**Closed** by [own time or reject](own-time-or-reject.md): input 1 waits, which is late and not wrong. `job status` names the jump and `withoutJumpConfirmation()`, which declares the row correct.

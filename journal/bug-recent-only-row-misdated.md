@@ -6,3 +6,5 @@
 - **Open.** [No rule suits both a correct and a misdated row](bug-one-row-source-holds-watermark.md). Waiting for a second row was tried, and caused that bug: correct input got no output.
   The rows go to `getRejects()`, or stop a job that does not consume those.
 - **Test.** `IdlePartitionTest.confirmsNoOnlyRecordThatIsMisdatedIntoTheLastHour` is expected to fail. `confirmsTheOnlyRecordOfASourceIfItIsRecent` has the same row, and no successor.
+
+**Closed** by [own time or reject](own-time-or-reject.md): a first row always needs a successor, whatever its age.

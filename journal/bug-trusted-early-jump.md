@@ -23,3 +23,5 @@ So the record is rejected, and never dropped: it goes to `getRejects()`, or stop
 An attempt made every such jump wait for its successors. Case 3 passed, but `TimeJumpTest.ignoresMisdatedFirstRecordsOfABacklog` failed: windows before the last correct records stayed unpublished, as in case 1.
 
 **Test.** `HeldVersionsTest.acceptsTheSuccessorOfAMisdatedRecordThatEndedTheLog` is case 3, and expected to fail.
+
+**Closed** by [own time or reject](own-time-or-reject.md): no clock confirms a jump, so case 1 waits for a second record, and `job status` says so.

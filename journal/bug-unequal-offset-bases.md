@@ -14,3 +14,5 @@
   Each of these cases has an expected failure.
 - **Test.** `OffsetBaseTest`
 - **Cost.** A move between regions reads the checkpoint indexes of a source's other copies. Not measured.
+
+**Closed** by [own time or reject](own-time-or-reject.md): the copies decide jumps from the log alone, so no decision depends on an offset base.

@@ -19,7 +19,7 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   private final FileFormat<T> format;
   private final ContentValidator validator;
   private final BlockReader blockReader;
-  
+  private final long startOffset;
   private final SourceRecord record = new SourceRecord();
   private final ArrayDeque<BlockParser.Row<T>> rows = new ArrayDeque<>();
   private @Nullable BlockParser<T> parser;
@@ -47,7 +47,7 @@ final class FilePartition<T extends Record> implements Decoder<T> {
       int partition, TextFile file, FileFormat<T> format, long startOffset, String logIdentity) {
     this.file = file;
     this.format = format;
-    
+    this.startOffset = startOffset;
     validator = ContentValidator.restoreIdentity(partition, file, logIdentity);
     // The validator's 4 fields come first. Releases up to 0.3.0 stored no state.
     String[] fields = logIdentity.split(" ", -1);

@@ -126,11 +126,15 @@ final class CorrectInputTest {
       pipeTimes(driver, "versions", log);
       pipeTimes(driver, "events", log);
       driver.finishInput();
-      List<String> expectedRejects = leadMinutes > 60 ? List.of(misdatedIndex + ":FUTURE") : List.of();
-if (!expectedRejects.isEmpty()) { times.remove(misdatedIndex); }
-assertThat(driver.readOutput("rejects", String.class)).isEqualTo(expectedRejects);
-assertThat(driver.readOutput("event-rejects", String.class)).isEqualTo(expectedRejects);
-assertThat(driver.readOutput("results", String.class)) .extracting(line -> Long.parseLong(line.split("=", 2)[0]))
+      List<String> expectedRejects =
+          leadMinutes > 60 ? List.of(misdatedIndex + ":FUTURE") : List.of();
+      if (!expectedRejects.isEmpty()) {
+        times.remove(misdatedIndex);
+      }
+      assertThat(driver.readOutput("rejects", String.class)).isEqualTo(expectedRejects);
+      assertThat(driver.readOutput("event-rejects", String.class)).isEqualTo(expectedRejects);
+      assertThat(driver.readOutput("results", String.class))
+          .extracting(line -> Long.parseLong(line.split("=", 2)[0]))
           .isEqualTo(times);
     }
   }
@@ -150,8 +154,9 @@ assertThat(driver.readOutput("results", String.class)) .extracting(line -> Long.
       }
       assertThat(driver.readOutput("rejects", String.class)).isEmpty();
       driver.pipeTombstone("events", 0, START + 4 * MINUTE, new byte[1]);
-assertThat(driver.readOutput("results", String.class)).isEmpty();
-driver.pipeTombstone("events", 0, START + 4 * MINUTE, new byte[1]); assertThat(driver.readOutput("results", String.class))
+      assertThat(driver.readOutput("results", String.class)).isEmpty();
+      driver.pipeTombstone("events", 0, START + 4 * MINUTE, new byte[1]);
+      assertThat(driver.readOutput("results", String.class))
           .containsExactly(START / MINUTE + ":60");
     }
   }
@@ -202,8 +207,8 @@ driver.pipeTombstone("events", 0, START + 4 * MINUTE, new byte[1]); assertThat(d
   }
 
   @Test
- void rejectsNoRefutedRecordAfterAShortPause() {
- long pauseMillis = 12_000;
+  void rejectsNoRefutedRecordAfterAShortPause() {
+    long pauseMillis = 12_000;
     EventTime<Event> eventTime =
         EventTime.withinLogTime(Event::time, Duration.ofSeconds(10), Duration.ofSeconds(5));
     long[] times =
@@ -227,7 +232,8 @@ driver.pipeTombstone("events", 0, START + 4 * MINUTE, new byte[1]); assertThat(d
         driver.pipeInput("versions", new Event("key", START + 24 * HOUR, "x".repeat(100_000)));
       }
       pipeTimes(driver, "versions", START + 2);
-      assertThat(finishJob(driver)).isEqualTo(IntStream.range(2, 32).mapToObj(offset -> offset + ":FUTURE").toList());
+      assertThat(finishJob(driver))
+          .isEqualTo(IntStream.range(2, 32).mapToObj(offset -> offset + ":FUTURE").toList());
     }
   }
 

@@ -11,7 +11,6 @@ import io.weir.api.EventTime;
 import io.weir.api.Job;
 import io.weir.api.SourceStream;
 import io.weir.operator.TimeJobs.Event;
-import io.weir.testing.ExpectedFailure;
 import io.weir.testing.job.JobTestDriver;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +21,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Versions that a source has held at a time jump keep their times and their order, or are rejects. */
+/**
+ * Versions that a source has held at a time jump keep their times and their order, or are rejects.
+ */
 final class HeldVersionsTest {
   private static final long START = 1_704_067_200_000L;
 
@@ -87,7 +88,8 @@ final class HeldVersionsTest {
       }
       driver.finishInput();
       assertThat(driver.readOutput("log", String.class)).hasSize(7);
-assertThat(driver.readOutput("rejects", String.class)).containsExactly("FUTURE", "FUTURE", "FUTURE");
+      assertThat(driver.readOutput("rejects", String.class))
+          .containsExactly("FUTURE", "FUTURE", "FUTURE");
     }
   }
 
@@ -156,8 +158,9 @@ assertThat(driver.readOutput("rejects", String.class)).containsExactly("FUTURE",
       LongStream.range(0, 30).forEach(second -> pipeVersion(driver, "other", 1000 * second, ""));
       pipeVersion(driver, "key", outageMillis, "new");
       pipeVersion(driver, "delayed", 29_000, "");
-      assertThat(lookUpVersions(driver, MINUTE, outageMillis)).containsExactly("=initial", "=initial");
-assertThat(driver.readOutput("rejects", String.class)).containsExactly("32:FUTURE");
+      assertThat(lookUpVersions(driver, MINUTE, outageMillis))
+          .containsExactly("=initial", "=initial");
+      assertThat(driver.readOutput("rejects", String.class)).containsExactly("32:FUTURE");
     }
   }
 
@@ -183,7 +186,7 @@ assertThat(driver.readOutput("rejects", String.class)).containsExactly("32:FUTUR
         pipeVersion(driver, "other", nowMillis - START + 1000 * second, "");
       }
       assertThat(driver.readOutput("results", String.class)).hasSize(31);
-assertThat(driver.readOutput("event-rejects", String.class)).containsExactly("30:FUTURE");
+      assertThat(driver.readOutput("event-rejects", String.class)).containsExactly("30:FUTURE");
     }
   }
 
@@ -197,7 +200,7 @@ assertThat(driver.readOutput("event-rejects", String.class)).containsExactly("30
                   LongStream.of(6 * HOUR, 30_000))
               .toArray();
       assertThat(lookUpVersions(driver, millis)).hasSize(31).containsOnly("=initial");
-assertThat(driver.readOutput("event-rejects", String.class)).containsExactly("30:FUTURE");
+      assertThat(driver.readOutput("event-rejects", String.class)).containsExactly("30:FUTURE");
     }
   }
 
@@ -208,7 +211,7 @@ assertThat(driver.readOutput("event-rejects", String.class)).containsExactly("30
       pipeVersion(driver, "key", HOUR, "new");
       pipeVersion(driver, "delayed", 29_000, "");
       assertThat(lookUpVersions(driver, MINUTE, HOUR)).containsExactly("=old", "=old");
-assertThat(driver.readOutput("rejects", String.class)).containsExactly("FUTURE");
+      assertThat(driver.readOutput("rejects", String.class)).containsExactly("FUTURE");
     }
   }
 
@@ -227,7 +230,7 @@ assertThat(driver.readOutput("rejects", String.class)).containsExactly("FUTURE")
       assertThat(driver.readOutput("log", String.class))
           .filteredOn(name -> !name.isEmpty())
           .containsExactly("second", "third", "fourth");
-assertThat(driver.readOutput("rejects", String.class)).containsExactly("FUTURE");
+      assertThat(driver.readOutput("rejects", String.class)).containsExactly("FUTURE");
     }
   }
 
@@ -266,7 +269,6 @@ assertThat(driver.readOutput("rejects", String.class)).containsExactly("FUTURE")
   }
 
   @Test
-  
   void acceptsTheSuccessorOfAMisdatedRecordThatEndedTheLog() {
     try (var driver = createDriver(EVENT_TIME)) {
       pipeVersion(driver, "misdated", 4 * MINUTE, "");
@@ -282,7 +284,6 @@ assertThat(driver.readOutput("rejects", String.class)).containsExactly("FUTURE")
   }
 
   @Test
-  
   void publishesTheSuccessorsOfARecordWithAWrongYear() {
     assertPublicationAfterRecordAt(24 * 365 * HOUR, List.of("30:FUTURE"));
   }
@@ -295,7 +296,7 @@ assertThat(driver.readOutput("rejects", String.class)).containsExactly("FUTURE")
       }
       LongStream.range(0, 90).forEach(second -> pipeVersion(driver, "other", 1000 * second, ""));
       assertThat(driver.readOutput("results", String.class)).hasSize(60 - expectedRejects.size());
-assertThat(driver.readOutput("event-rejects", String.class)).isEqualTo(expectedRejects);
+      assertThat(driver.readOutput("event-rejects", String.class)).isEqualTo(expectedRejects);
     }
   }
 
@@ -329,7 +330,7 @@ assertThat(driver.readOutput("event-rejects", String.class)).isEqualTo(expectedR
       pipeVersion(driver, "last", 1, "");
       driver.finishInput();
       assertThat(driver.readOutput("log", String.class)).containsExactly("first", "first", "last");
-assertThat(driver.readOutput("rejects", String.class)).hasSize(30).containsOnly("FUTURE");
+      assertThat(driver.readOutput("rejects", String.class)).hasSize(30).containsOnly("FUTURE");
     }
   }
 

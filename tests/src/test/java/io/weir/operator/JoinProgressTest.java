@@ -3,13 +3,13 @@ package io.weir.operator;
 import static io.weir.operator.TimeJobs.CENTURY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.api.SourceStream;
 import io.weir.api.Aggregation;
 import io.weir.api.DataStream;
 import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.Job;
 import io.weir.api.KeyedStream;
+import io.weir.api.SourceStream;
 import io.weir.api.Windows;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
@@ -27,9 +27,10 @@ final class JoinProgressTest {
   @Test
   void rejectsAMisdatedPairThatWouldBlockTheJoin() {
     Job job =
-        (graph, _) -> { SourceStream<Event> events = readEvents(graph, "events");
-TimeJobs.writeRejects("rejects", events);
-DataStream<Event> pairs =
+        (graph, _) -> {
+          SourceStream<Event> events = readEvents(graph, "events");
+          TimeJobs.writeRejects("rejects", events);
+          DataStream<Event> pairs =
               keyEvents(events.filter(event -> event.name().equals("off")))
                   .<Event, Event>joinInterval(
                       "pairs",
@@ -49,7 +50,8 @@ DataStream<Event> pairs =
       driver.pipeInput("versions", new Event("key", 3000, ""), new Event("key", 3000, ""));
       assertThat(driver.readOutput("results", String.class))
           .containsExactlyInAnyOrder("1000", "2000");
-assertThat(driver.readOutput("rejects", String.class)).containsExactly("2:FUTURE", "3:FUTURE");
+      assertThat(driver.readOutput("rejects", String.class))
+          .containsExactly("2:FUTURE", "3:FUTURE");
     }
   }
 

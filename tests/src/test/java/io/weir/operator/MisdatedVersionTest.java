@@ -4,11 +4,11 @@ import static io.weir.operator.TimeJobs.HOUR;
 import static io.weir.operator.TimeJobs.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.api.SourceStream;
 import io.weir.api.DataStream;
 import io.weir.api.EventTime;
 import io.weir.api.Job;
 import io.weir.api.KeyedStream;
+import io.weir.api.SourceStream;
 import io.weir.operator.TimeJobs.Event;
 import io.weir.testing.job.JobTestDriver;
 import java.time.Duration;
@@ -121,7 +121,7 @@ final class MisdatedVersionTest {
 
   @ParameterizedTest
   @EnumSource(Route.class)
- void rejectsAVersionBetweenAnOutageAndADelayedRecord(Route route) {
+  void rejectsAVersionBetweenAnOutageAndADelayedRecord(Route route) {
     try (var driver = new JobTestDriver(createJob(route), Map.of())) {
       for (int second = 0; second < 30; second++) {
         pipeVersion(driver, 0, "key", 1000L * second, "old");
@@ -129,7 +129,7 @@ final class MisdatedVersionTest {
       pipeVersion(driver, 0, "key", HOUR, "new");
       pipeVersion(driver, 0, "delayed", 29_000, "");
       assertThat(lookUpVersions(driver, MINUTE, HOUR)).containsExactly("old", "old");
-assertThat(driver.readOutput("rejects", String.class)).containsExactly("30:FUTURE");
+      assertThat(driver.readOutput("rejects", String.class)).containsExactly("30:FUTURE");
     }
   }
 
@@ -156,7 +156,8 @@ assertThat(driver.readOutput("rejects", String.class)).containsExactly("30:FUTUR
       driver.updateJob(job, Map.of());
       pipeVersion(driver, 0, "key", 32_000, "c");
       assertThat(lookUpVersions(driver, MINUTE, 3 * HOUR)).containsExactly("c", "c");
-assertThat(driver.readOutput("rejects", String.class)).containsExactly("30:FUTURE", "32:FUTURE");
+      assertThat(driver.readOutput("rejects", String.class))
+          .containsExactly("30:FUTURE", "32:FUTURE");
     }
   }
 
@@ -198,8 +199,8 @@ assertThat(driver.readOutput("rejects", String.class)).containsExactly("30:FUTUR
   private static Job createJob(UnaryOperator<DataStream<Event>> route) {
     return (graph, _) -> {
       SourceStream<Event> source = graph.readFrom("versions", TimeJobs.SOURCE, EVENT_TIME);
-TimeJobs.writeRejects("rejects", source);
-DataStream<Event> versions = route.apply(source);
+      TimeJobs.writeRejects("rejects", source);
+      DataStream<Event> versions = route.apply(source);
       TimeJobs.writeLines(
           "results",
           graph

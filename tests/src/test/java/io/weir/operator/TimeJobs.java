@@ -72,9 +72,9 @@ final class TimeJobs {
     return (graph, _) -> {
       SourceStream<Event> versions = graph.readFrom("versions", versionSource, eventTime);
       writeRejects("rejects", versions);
-SourceStream<Event> events = graph.readFrom("events", SOURCE, eventTime);
-writeRejects("event-rejects", events);
-KeyedStream<String, Event> left = events.keyBy(String.class, Event::key);
+      SourceStream<Event> events = graph.readFrom("events", SOURCE, eventTime);
+      writeRejects("event-rejects", events);
+      KeyedStream<String, Event> left = events.keyBy(String.class, Event::key);
       KeyedStream<String, Event> right = versions.filter(_ -> true).keyBy(String.class, Event::key);
       TemporalJoinFunction<Event, Event, String> function =
           (event, version, output) ->
@@ -92,7 +92,9 @@ KeyedStream<String, Event> left = events.keyBy(String.class, Event::key);
   }
 
   /** Writes "OFFSET:REASON" for each reject of {@code source}. */
-static void writeRejects(String sinkId, SourceStream<Event> source) { writeLines(sinkId,
+  static void writeRejects(String sinkId, SourceStream<Event> source) {
+    writeLines(
+        sinkId,
         source.getRejects().map(String.class, reject -> reject.offset() + ":" + reject.reason()));
   }
 }

@@ -98,7 +98,8 @@ final class TimeJumpTest {
   void ignoresMisdatedFirstRecordsOfABacklog(EventTime<Event> eventTime) {
     Job job = TimeJobs.createCountJob(eventTime);
     try (var driver = new JobTestDriver(job, Map.of())) {
-      for (long time : new long[] {9 * HOUR, 5 * HOUR, HOUR, HOUR + 2 * MINUTE, HOUR + 2 * MINUTE}) {
+      for (long time :
+          new long[] {9 * HOUR, 5 * HOUR, HOUR, HOUR + 2 * MINUTE, HOUR + 2 * MINUTE}) {
         pipeTimes(driver, "events", time);
         driver.updateJob(job, Map.of());
       }
@@ -152,10 +153,9 @@ final class TimeJumpTest {
       driver.updateJob(job, Map.of());
       pipeTimes(driver, "versions", 50);
       pipeTimes(driver, "events", 25, 40, HOUR + 1);
-      assertThat(readResults(driver))
-          .containsExactly("20=10", "25=10", "40=30");
-assertThat(driver.readOutput("rejects", String.class)).containsExactly("2:FUTURE");
-assertThat(driver.readOutput("event-rejects", String.class)).containsExactly("1:FUTURE");
+      assertThat(readResults(driver)).containsExactly("20=10", "25=10", "40=30");
+      assertThat(driver.readOutput("rejects", String.class)).containsExactly("2:FUTURE");
+      assertThat(driver.readOutput("event-rejects", String.class)).containsExactly("1:FUTURE");
       pipeTimes(driver, "versions", HOUR);
       driver.updateJob(job, Map.of());
       driver.advanceLogTime("versions", HOUR + 2);
@@ -189,9 +189,9 @@ assertThat(driver.readOutput("event-rejects", String.class)).containsExactly("1:
         }
       }
       driver.finishInput();
-var lines = new ArrayList<>(readResults(driver));
-lines.addAll(driver.readOutput("event-rejects", String.class));
-return lines;
+      var lines = new ArrayList<>(readResults(driver));
+      lines.addAll(driver.readOutput("event-rejects", String.class));
+      return lines;
     }
   }
 

@@ -6,11 +6,11 @@ import static io.weir.operator.TimeJobs.MINUTE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.api.SourceStream;
 import io.weir.api.DataStream;
 import io.weir.api.EventTime;
 import io.weir.api.Job;
 import io.weir.api.KeyedStream;
+import io.weir.api.SourceStream;
 import io.weir.api.function.TemporalJoinFunction;
 import io.weir.operator.TimeJobs.Event;
 import io.weir.testing.job.JobTestDriver;
@@ -29,7 +29,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * On any route to a join, a refuted version moves no other version or tombstone, and has no effect before its own time, or from its partition's next entry of its key on.
+ * On any route to a join, a refuted version moves no other version or tombstone, and has no effect
+ * before its own time, or from its partition's next entry of its key on.
  */
 final class VersionRoutePropertyTest {
   private static final long START = 1_704_067_200_000L;
@@ -108,7 +109,10 @@ final class VersionRoutePropertyTest {
             correct.add(entry);
             break;
           }
-          if (entry.event().time() <= reading.time()) { names.add(entry.event().name()); } }
+          if (entry.event().time() <= reading.time()) {
+            names.add(entry.event().name());
+          }
+        }
       }
     }
     names.add(
@@ -171,15 +175,16 @@ final class VersionRoutePropertyTest {
     return (graph, _) -> {
       var random = new SplittableRandom(routeSeed);
       SourceStream<Event> source = graph.readFrom("routed", TimeJobs.SOURCE, EVENT_TIME);
-source.getRejects().discard();
-DataStream<Event> routed = source;
+      source.getRejects().discard();
+      DataStream<Event> routed = source;
       boolean endsStateful = random.nextInt(3) > 0;
       for (int count = Math.max(1, random.nextInt(4)); count > 0; count--) {
         boolean stateful = endsStateful && (count == 1 || random.nextBoolean());
         routed = addRandomOperator(routed, "operator" + count, stateful, random);
       }
-      SourceStream<Event> deleting = graph.readFrom("deleting", TimeJobs.SOURCE_WITH_KEYS, EVENT_TIME);
-deleting.getRejects().discard();
+      SourceStream<Event> deleting =
+          graph.readFrom("deleting", TimeJobs.SOURCE_WITH_KEYS, EVENT_TIME);
+      deleting.getRejects().discard();
       if (random.nextInt(4) == 0) {
         TimeJobs.writeLines("log", routed.union(deleting).map(String.class, Event::name));
       }

@@ -61,9 +61,12 @@ final class AlertRuleSimulationTest {
 
   private static final int RECORD_INTERVAL_MILLIS = 1000;
   private static final long HOUR_MILLIS = 3_600_000;
-  
-/** The time stands still before offset 30, so the initial reporting interval explains that jump. */
-private static final LongUnaryOperator MISDATED_TIMES = offset -> offset == 30 ? HOUR_MILLIS : Math.max(29, offset) * RECORD_INTERVAL_MILLIS;
+
+  /**
+   * The time stands still before offset 30, so the initial reporting interval explains that jump.
+   */
+  private static final LongUnaryOperator MISDATED_TIMES =
+      offset -> offset == 30 ? HOUR_MILLIS : Math.max(29, offset) * RECORD_INTERVAL_MILLIS;
 
   @TempDir Path directory;
   private final EventQueue queue = new EventQueue(1);
@@ -451,7 +454,8 @@ private static final LongUnaryOperator MISDATED_TIMES = offset -> offset == 30 ?
     startJoinJob(
         route,
         offset ->
-            Math.max(29, offset) * RECORD_INTERVAL_MILLIS + (offset < 30 || offset == 31 ? 0 : HOUR_MILLIS));
+            Math.max(29, offset) * RECORD_INTERVAL_MILLIS
+                + (offset < 30 || offset == 31 ? 0 : HOUR_MILLIS));
     assertThat(status.stallCause()).isNull();
     assertThat(rules.getFiredNames()).doesNotContain(STALE_OUTPUT);
   }

@@ -60,7 +60,8 @@ final class EventTimePropertyTest {
   void matchesASequentialReplay(long seed) {
     var random = new SplittableRandom(seed);
     kind = Kind.values()[(int) (seed % Kind.values().length)];
-    latenessMillis = kind == Kind.LOG_TIME ? 0 : new long[] {0, 5_000, 2 * MINUTE}[random.nextInt(3)];
+    latenessMillis =
+        kind == Kind.LOG_TIME ? 0 : new long[] {0, 5_000, 2 * MINUTE}[random.nextInt(3)];
     feedsJoin = random.nextInt(3) > 0;
     boolean misdated = seed % 5 > 0;
     List<Entry> log = generateLog(misdated, random);
@@ -109,7 +110,8 @@ final class EventTimePropertyTest {
     assertThat(readRows(scenario, "joined")).isEqualTo(joined);
     var counts = new TreeMap<Long, Long>();
     times.forEach(row -> counts.merge(row.value() / MINUTE, 1L, Long::sum));
-    assertThat(readRows(scenario, "counts").stream().collect(Collectors.toMap(Row::key, Row::value)))
+    assertThat(
+            readRows(scenario, "counts").stream().collect(Collectors.toMap(Row::key, Row::value)))
         .isEqualTo(counts);
   }
 
@@ -151,7 +153,8 @@ final class EventTimePropertyTest {
       long delay = input == VERSIONS ? 0 : random.nextLong(latenessMillis + 1);
       int id = input == VERSIONS ? offsets[VERSIONS] : offsets[0] + offsets[1];
       log.add(
-          new Entry(input, offsets[input]++, id, times[input] + error - delay, random.nextInt(8) == 0));
+          new Entry(
+              input, offsets[input]++, id, times[input] + error - delay, random.nextInt(8) == 0));
     }
     return log;
   }
@@ -172,7 +175,8 @@ final class EventTimePropertyTest {
         scenario.cluster.restartNode(workerIds.get(random.nextInt(workerIds.size())), 100);
         scenario.advanceClock(5_000);
       }
-      case 1, 2 -> scenario.pausedRegionName = List.of("", "main", REGION_NAME).get(random.nextInt(3));
+      case 1, 2 ->
+          scenario.pausedRegionName = List.of("", "main", REGION_NAME).get(random.nextInt(3));
       case 3, 4, 5, 6 -> scenario.advanceClock(1_500);
       default -> scenario.advanceClock(random.nextInt(30));
     }
@@ -214,7 +218,9 @@ final class EventTimePropertyTest {
     SourceStream<Item> readings = builder.readLog("readings", scenario.readings, createEventTime());
     SourceStream<Item> versions =
         builder.readLog(
-            "versions", scenario.versions, EventTime.withBoundedDisorder(Item::timestamp, Duration.ZERO));
+            "versions",
+            scenario.versions,
+            EventTime.withBoundedDisorder(Item::timestamp, Duration.ZERO));
     builder.writeRows(
         readings
             .keyBy(Integer.class, Item::id)
@@ -252,7 +258,8 @@ final class EventTimePropertyTest {
         readings
             .getRejects()
             .map(Row.class, reject -> new Row(reject.partition(), reject.offset()))
-            .union(versions.getRejects().map(Row.class, reject -> new Row(VERSIONS, reject.offset())));
+            .union(
+                versions.getRejects().map(Row.class, reject -> new Row(VERSIONS, reject.offset())));
     for (String suffix : List.of("", "-copy")) {
       builder.writeRows(joined, "joined" + suffix, Row.class);
       builder.writeRows(rejects, "rejects" + suffix, Row.class);

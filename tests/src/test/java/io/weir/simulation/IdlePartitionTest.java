@@ -2,12 +2,12 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.api.SourceStream;
 import io.weir.api.Aggregation;
 import io.weir.api.DataStream;
 import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
+import io.weir.api.SourceStream;
 import io.weir.api.Windows;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.Source;
@@ -16,7 +16,6 @@ import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
 import io.weir.connector.file.FileFormat;
 import io.weir.connector.file.FileSource;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +49,7 @@ final class IdlePartitionTest {
   private final TreeSet<Long> closedStarts = new TreeSet<>();
   private final Map<Integer, Integer> readOffsets = new TreeMap<>();
   private final TreeSet<String> rejects = new TreeSet<>();
- private SimulatedCluster cluster;
+  private SimulatedCluster cluster;
   private boolean sequential;
   private boolean confirmsJumps = true;
   private boolean busy;
@@ -156,14 +155,17 @@ final class IdlePartitionTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void followsSingleRecordsOfSequentialPartitionsWithoutConfirmation(int parallelism) {
-confirmsJumps = false;
+    confirmsJumps = false;
     sequential = true;
     startJob(2, parallelism);
     for (int day = 0; day < 6; day++) {
       if (day == partitions.size()) {
         partitions.add(new ArrayList<>());
       }
-      partitions.get(day).add(24 * (day - 10) * HOUR); runFor(5_000); } assertThat(closedStarts).hasSize(5);
+      partitions.get(day).add(24 * (day - 10) * HOUR);
+      runFor(5_000);
+    }
+    assertThat(closedStarts).hasSize(5);
   }
 
   @Test
@@ -171,9 +173,13 @@ confirmsJumps = false;
     sequential = true;
     startJob(1, 1);
     partitions.get(0).addAll(List.of(-48 * HOUR, -47 * HOUR, queue.getMillis()));
-    runFor(5_000); assertThat(closedStarts).hasSize(1);
-for (int index = 0; index < 3; index++) { partitions.get(0).add(queue.getMillis()); runFor(100); }
-assertThat(closedStarts).contains(-47 * HOUR);
+    runFor(5_000);
+    assertThat(closedStarts).hasSize(1);
+    for (int index = 0; index < 3; index++) {
+      partitions.get(0).add(queue.getMillis());
+      runFor(100);
+    }
+    assertThat(closedStarts).contains(-47 * HOUR);
   }
 
   @ParameterizedTest
@@ -258,10 +264,16 @@ assertThat(closedStarts).contains(-47 * HOUR);
   }
 
   @Test
-  void reportsTheOnlyRecordOfASourceUntilItsSuccessorClosesAUnionsWindows() throws IOException { startUnionJob(1, 192 * HOUR);
-assertThat(closedStarts).isEmpty();
-assertThat(cluster.workerIds.stream().flatMap(id -> cluster.getReports(id).stream()).flatMap(report -> report.tasks().stream()).flatMap(task -> task.partitions().stream())).anyMatch(partition -> partition.jumpTime() == 192 * HOUR);
-appendHours(0, 192, 193);
+  void reportsTheOnlyRecordOfASourceUntilItsSuccessorClosesAUnionsWindows() throws IOException {
+    startUnionJob(1, 192 * HOUR);
+    assertThat(closedStarts).isEmpty();
+    assertThat(
+            cluster.workerIds.stream()
+                .flatMap(id -> cluster.getReports(id).stream())
+                .flatMap(report -> report.tasks().stream())
+                .flatMap(task -> task.partitions().stream()))
+        .anyMatch(partition -> partition.jumpTime() == 192 * HOUR);
+    appendHours(0, 192, 193);
     assertThat(closedStarts).containsExactly(24 * HOUR);
   }
 
@@ -297,7 +309,7 @@ appendHours(0, 192, 193);
   void confirmsNoMisdatedFirstRecordBeforeAJoin() {
     feedsJoin = true;
     confirmsNoMisdatedFirstRecordAtTheSubmission(1, false);
-assertThat(rejects).containsExactly("0:FUTURE");
+    assertThat(rejects).containsExactly("0:FUTURE");
   }
 
   @Test
@@ -349,7 +361,7 @@ assertThat(rejects).containsExactly("0:FUTURE");
   private EventTime<Long> createEventTime() {
     EventTime<Long> eventTime = EventTime.withBoundedDisorder(time -> time, Duration.ZERO);
     eventTime = confirmsJumps ? eventTime : eventTime.withoutJumpConfirmation();
-return idleTimeout.isZero() ? eventTime : eventTime.withIdleTimeout(idleTimeout);
+    return idleTimeout.isZero() ? eventTime : eventTime.withIdleTimeout(idleTimeout);
   }
 
   private void startSequentialJob(int parallelism) {
@@ -414,8 +426,9 @@ return idleTimeout.isZero() ? eventTime : eventTime.withIdleTimeout(idleTimeout)
 
                   @Override
                   public void buildGraph(Graph graph, Parameters parameters) {
-                    SourceStream<Long> input = graph.readFrom("input", new Log(), createEventTime());
-DataStream<Long> times = input;
+                    SourceStream<Long> input =
+                        graph.readFrom("input", new Log(), createEventTime());
+                    DataStream<Long> times = input;
                     Path unionFile = directory.resolve(UNION_FILE);
                     if (Files.exists(unionFile)) {
                       var rows =
@@ -426,7 +439,10 @@ DataStream<Long> times = input;
                       times = times.union(rows.map(Long.class, Row::time));
                     }
                     if (feedsJoin) {
- input.getRejects().filter(reject -> rejects.add(reject.offset() + ":" + reject.reason())).discard();
+                      input
+                          .getRejects()
+                          .filter(reject -> rejects.add(reject.offset() + ":" + reject.reason()))
+                          .discard();
                       var keyed = times.keyBy(Long.class, time -> time);
                       keyed
                           .<Long, Long>joinTemporal("join", keyed, Long.class, (_, _, _) -> {})

@@ -169,7 +169,7 @@ final class JobRepairTest {
             leader -> leader.submitJob(new JobSpec("", 0, "job", "", Map.of(), List.of(), 3)));
     waitUntil(() -> cluster.getLastRecord() != null && cluster.getLastRecord().errors().size() > 1);
     assertThat(cluster.getLastRecord().errors().getLast().error().message())
-        .contains("getRejects().discard()");
+        .contains("getRejects() to a sink");
 
     SimulatedCluster.COORDINATOR_IDS.forEach(
         id -> cluster.nodes.get(id).messageListener = this::recordAlignedProposal);

@@ -111,8 +111,9 @@ final class JobStopTest {
 
     private static KeyedStream<Long, Item> readItems(
         Graph graph, String id, SimulatedSource<Item> source) {
+      // computeVersionTime expects that each acknowledged version has advanced the log time.
       return graph
-          .readFrom(id, source, EventTime.ofLogTime())
+          .readFrom(id, source, EventTime.<Item>ofLogTime().withoutJumpConfirmation())
           .keyBy(Long.class, item -> item.id() % 16);
     }
 

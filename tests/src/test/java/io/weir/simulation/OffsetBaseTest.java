@@ -9,7 +9,6 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.store.MemoryStore;
-import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -85,7 +85,7 @@ final class SharedSourceJumpTest {
     scenario.advanceClock(30_000);
     scenario.pausedRegionName = REGION_NAME;
     // The reports that start the cut do not show the heartbeat yet.
- appendHeartbeats(scenario);
+    appendHeartbeats(scenario);
     scenario.advanceClock(25);
     var update =
         scenario.cluster.callLeader(
@@ -112,7 +112,8 @@ final class SharedSourceJumpTest {
     assertThat(scenario.callLeader(leader -> leader.repairJob("job", repair))).isCompleted();
     assertThat(scenario.updateJob(REGIONS)).isCompleted();
     scenario.pausedRegionName = REGION_NAME;
-    for (int index = 0; index < 70; index++) { appendHeartbeats(scenario);
+    for (int index = 0; index < 70; index++) {
+      appendHeartbeats(scenario);
       scenario.advanceClock(2_000);
       appendItem(scenario, -4_000);
       for (int offsetMillis = -40; offsetMillis < 0; offsetMillis++) {
@@ -135,7 +136,8 @@ final class SharedSourceJumpTest {
     scenario.readings.heartbeatIds.add(scenario.readings.appendItem(0).id());
     appendReading(scenario, 86_400_000);
     scenario.readings.heartbeatIds.add(scenario.readings.appendItem(0).id());
-    scenario.advanceClock(5_000); assertJoinsFirstVersion(scenario, 20);
+    scenario.advanceClock(5_000);
+    assertJoinsFirstVersion(scenario, 20);
   }
 
   @ParameterizedTest
@@ -206,7 +208,9 @@ final class SharedSourceJumpTest {
     scenario.appendReading(0);
     scenario.advanceClock(40_000);
     assertThat(scenario.acknowledgedOffset).isEqualTo(1);
-    scenario.appendReading(0); scenario.advanceClock(30_000); assertThat(scenario.acknowledgedOffset).isEqualTo(3);
+    scenario.appendReading(0);
+    scenario.advanceClock(30_000);
+    assertThat(scenario.acknowledgedOffset).isEqualTo(3);
   }
 
   /** The sink behind the join moves between the regions, so both must hold the same records. */
@@ -309,15 +313,20 @@ final class SharedSourceJumpTest {
   }
 
   private static void appendHeartbeats(UpdateScenario scenario) {
-for (int index = 0; index < 2; index++) { scenario.versions.heartbeatIds.add(scenario.versions.appendItem(0).id()); } }
+    for (int index = 0; index < 2; index++) {
+      scenario.versions.heartbeatIds.add(scenario.versions.appendItem(0).id());
+    }
+  }
 
-private static void assertRejectedLateItem(UpdateScenario scenario) {
+  private static void assertRejectedLateItem(UpdateScenario scenario) {
     scenario.advanceClock(10_000);
     assertThat(scenario.readColumn("copy", "id")).endsWith(19, 23);
   }
 
   private static void assertClosesWindow(UpdateScenario scenario) {
-    scenario.advanceClock(30_000); appendHeartbeats(scenario); scenario.advanceClock(30_000);
+    scenario.advanceClock(30_000);
+    appendHeartbeats(scenario);
+    scenario.advanceClock(30_000);
     assertThat(scenario.readColumn("counts", "count")).containsExactly(20);
   }
 

@@ -31,7 +31,8 @@ final class SourceSimulationTest {
   @SeededTest(seedCount = 1)
   void requestsNoCountOfFixedPartitions(long seed) {
     var run = new ScriptedLogRun(seed, directory, EventTime::withFixedPartitions);
-run.appendToAll(1); long lastTime = run.queue.getMillis();
+    run.appendToAll(1);
+    long lastTime = run.queue.getMillis();
     run.appendToAll(1);
 
     run.waitUntil(() -> run.getWatermark() == lastTime);

@@ -5,7 +5,9 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Defines a source's timestamps and watermark. They depend on the contents of its log alone, except after an idle timeout and at the start of an added partition. A source before a window, a join, a timer or a time to live needs one.
+ * Defines a source's timestamps and watermark. They depend on the contents of its log alone, except
+ * after an idle timeout and at the start of an added partition. A source before a window, a join, a
+ * timer or a time to live needs one.
  *
  * <p>Each partition has a <em>log time</em> that never decreases. A record whose timestamp is more
  * than the lateness behind it is rejected. The watermark is the lowest log time of all partitions

@@ -27,7 +27,10 @@ public record RejectedRecord(
     MALFORMED,
     /** Its timestamp is too far behind its partition's log time. */
     LATE,
-    /** Its timestamp is more than the allowed skew ahead of its partition's log time, or is a refuted jump that a temporal join cannot take at its own time. */
+    /**
+     * Its timestamp is more than the allowed skew ahead of its partition's log time, or is a
+     * refuted jump that a temporal join cannot take at its own time.
+     */
     FUTURE
   }
 }

@@ -69,14 +69,19 @@ class DiagnosisTest {
   }
 
   @Test
-void namesAnUndecidedJump() {
-job.partitions.put(2, new PartitionReport(2, 7, 100_000, 0, 0, 3_600_000));
-assertThat(sampleStatus(1).watermarkHolder().description()).contains("partition 2 of input", "jump to time=1970-01-01T01:00:00Z is undecided");
-for (int index = 0; index < 4; index++) { job.partitions.put(index, new PartitionReport(index, 1, Long.MIN_VALUE, 0, 0, 1000 + index)); }
-assertThat(sampleStatus(2).watermarkHolder().description()).contains("partition 0 of input", "jump to time=1970-01-01T00:00:01Z is undecided");
-}
+  void namesAnUndecidedJump() {
+    job.partitions.put(2, new PartitionReport(2, 7, 100_000, 0, 0, 3_600_000));
+    assertThat(sampleStatus(1).watermarkHolder().description())
+        .contains("partition 2 of input", "jump to time=1970-01-01T01:00:00Z is undecided");
+    for (int index = 0; index < 4; index++) {
+      job.partitions.put(index, new PartitionReport(index, 1, Long.MIN_VALUE, 0, 0, 1000 + index));
+    }
+    assertThat(sampleStatus(2).watermarkHolder().description())
+        .contains("partition 0 of input", "jump to time=1970-01-01T00:00:01Z is undecided");
+  }
 
-@Test void resetsRatesOfSilentWorkers() {
+  @Test
+  void resetsRatesOfSilentWorkers() {
     sampleStatus(1);
     clockMillis.addAndGet(10_000);
     assertThat(sampleStatus(1).recordsPerSecond()).isZero();

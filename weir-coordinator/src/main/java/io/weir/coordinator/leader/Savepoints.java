@@ -13,7 +13,6 @@ import io.weir.protocol.job.SavepointMarkers;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.CheckpointCopy;
 import io.weir.state.checkpoint.CheckpointReferences;
-
 import io.weir.state.checkpoint.PinningStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -129,14 +128,13 @@ final class Savepoints {
         link == null
             ? CompletableFuture.completedFuture(null)
             : context.runInStore(() -> link.writeTo(target.store(), jobId));
-    return linked
-        .thenCompose(
-            _ ->
-                copyCheckpoint(
-                    new Location(source, Savepoint.getRegionId(spec.region().name())),
-                    base,
-                    target,
-                    link));
+    return linked.thenCompose(
+        _ ->
+            copyCheckpoint(
+                new Location(source, Savepoint.getRegionId(spec.region().name())),
+                base,
+                target,
+                link));
   }
 
   /** Throws a RefusalException if {@code store} lacks an object that {@code base} refers to. */
@@ -192,9 +190,7 @@ final class Savepoints {
                 .toArray(CompletableFuture<?>[]::new));
     JobRecord record = regions.getFirst().record();
     Deployment.Base base = regions.getFirst().base();
-    CompletableFuture<?> recorded =
-        context.runInStore(
-() -> exportMarkers(regions, target));
+    CompletableFuture<?> recorded = context.runInStore(() -> exportMarkers(regions, target));
     // A savepoint does not depend on a worker.
     return planning
         .describePlan(base.plan(), record.deployment())

@@ -92,7 +92,8 @@ final class SharedSources {
   }
 
   /**
-   * Returns true unless the copies of a partition have different log times, as after skip-record in one.
+   * Returns true unless the copies of a partition have different log times, as after skip-record in
+   * one.
    */
   boolean hasEqualLogTimes() {
     return regions.stream()

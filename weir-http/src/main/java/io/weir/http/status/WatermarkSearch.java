@@ -1,9 +1,9 @@
 package io.weir.http.status;
 
-import java.time.Instant;
 import io.weir.protocol.job.AttemptReport.PartitionReport;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.OperatorDescription;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,8 +24,8 @@ final class WatermarkSearch {
   private WatermarkSearch() {}
 
   /**
-   * Returns the unfinished partition with the oldest log time if it is well behind the newest, or has an undecided jump.
-   * {@code tasks} is indexed by vertex, then by task.
+   * Returns the unfinished partition with the oldest log time if it is well behind the newest, or
+   * has an undecided jump. {@code tasks} is indexed by vertex, then by task.
    */
   static JobStatus.@Nullable WatermarkHolder findHolder(
       JobPlan plan, List<List<TaskStatus>> tasks) {
@@ -40,7 +40,11 @@ final class WatermarkSearch {
                     task.partitions().stream()
                         .filter(partition -> partition.logTime() != Long.MAX_VALUE)
                         .map(partition -> new Candidate(task, partition)))
-            .sorted(Comparator.comparing(Candidate::partition, Comparator.comparingLong(PartitionReport::logTime).thenComparingLong(PartitionReport::jumpTime)))
+            .sorted(
+                Comparator.comparing(
+                    Candidate::partition,
+                    Comparator.comparingLong(PartitionReport::logTime)
+                        .thenComparingLong(PartitionReport::jumpTime)))
             .toList();
     if (candidates.isEmpty()) {
       return null;
@@ -53,15 +57,26 @@ final class WatermarkSearch {
             ? null
             : candidates.getLast().partition().logTime() - partition.logTime();
     boolean hasJump = partition.jumpTime() != Long.MAX_VALUE;
-    boolean isBehind = lagMillis == null ? silent && candidates.getLast().partition().logTime() != Long.MIN_VALUE : lagMillis >= MIN_LAG_MILLIS;
-    if (!hasJump && !isBehind) { return null; }
-    String reason = hasJump ? "its jump to time=%s is undecided until further records confirm it. If none will follow, declare withMaxJump or withoutJumpConfirmation".formatted(Instant.ofEpochMilli(partition.jumpTime())) : lagMillis == null ? "it has had no record"
-            : "it is "
-                + Units.formatMillis(lagMillis)
-                + " behind the newest partition"
-                + (silent
-                    ? " and has not advanced for " + Units.formatMillis(partition.silenceMillis())
-                    : "");
+    boolean isBehind =
+        lagMillis == null
+            ? silent && candidates.getLast().partition().logTime() != Long.MIN_VALUE
+            : lagMillis >= MIN_LAG_MILLIS;
+    if (!hasJump && !isBehind) {
+      return null;
+    }
+    String reason =
+        hasJump
+            ? "its jump to time=%s is undecided until further records confirm it. If none will follow, declare withMaxJump or withoutJumpConfirmation"
+                .formatted(Instant.ofEpochMilli(partition.jumpTime()))
+            : lagMillis == null
+                ? "it has had no record"
+                : "it is "
+                    + Units.formatMillis(lagMillis)
+                    + " behind the newest partition"
+                    + (silent
+                        ? " and has not advanced for "
+                            + Units.formatMillis(partition.silenceMillis())
+                        : "");
     String source = plan.vertices().get(oldest.task().vertexIndex()).id();
     return new JobStatus.WatermarkHolder(
         source,

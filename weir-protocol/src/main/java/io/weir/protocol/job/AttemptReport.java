@@ -115,7 +115,13 @@ public record AttemptReport(
    * @param maxLeadMillis how far its reporting interval can put a record ahead of {@code logTime}
    * @param jumpTime its lowest time that further records must confirm, or {@code Long.MAX_VALUE}
    */
-  public record PartitionReport(int partition, long nextOffset, long logTime, long silenceMillis, long maxLeadMillis, long jumpTime) {
+  public record PartitionReport(
+      int partition,
+      long nextOffset,
+      long logTime,
+      long silenceMillis,
+      long maxLeadMillis,
+      long jumpTime) {
     /** Creates a report without a reporting interval and without a jump. */
     public PartitionReport(int partition, long nextOffset, long logTime, long silenceMillis) {
       this(partition, nextOffset, logTime, silenceMillis, 0, Long.MAX_VALUE);

@@ -29,10 +29,7 @@ public record SharedPosition(
 
   /** Returns true if only a further record can advance the start time, and no record is held. */
   public boolean remainsAtStartTime() {
-    return logTime == startTime
-        && startTime != Long.MIN_VALUE
-        
-        && processedOffset == nextOffset;
+    return logTime == startTime && startTime != Long.MIN_VALUE && processedOffset == nextOffset;
   }
 
   /** Returns the offset up to which another region must read to be at this position. */

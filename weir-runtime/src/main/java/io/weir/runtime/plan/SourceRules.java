@@ -7,13 +7,10 @@ import io.weir.api.graph.Input;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.codec.Codecs;
-import io.weir.runtime.record.Origins;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 public record SourceRules(
     long maxJumpMillis,
     boolean holdsJumpRecords,
-    boolean keepsLogTimeOrder, boolean feedsVersions, boolean detectsTombstones,
+    boolean keepsLogTimeOrder,
+    boolean feedsVersions,
+    boolean detectsTombstones,
     List<Integer> deletionEdges,
     boolean deletesKeys,
     int alignmentGroup) {
@@ -40,7 +39,10 @@ public record SourceRules(
   public static SourceRules deriveRules(PhysicalGraph graph, Node source) {
     var read = (Operation.Read<?>) source.operation();
     EventTime<?> eventTime = read.eventTime();
-    long maxJumpMillis = eventTime.maxJumpMillis() == 0 ? EventTime.DEFAULT_MAX_JUMP.toMillis() : eventTime.maxJumpMillis();
+    long maxJumpMillis =
+        eventTime.maxJumpMillis() == 0
+            ? EventTime.DEFAULT_MAX_JUMP.toMillis()
+            : eventTime.maxJumpMillis();
     List<PhysicalGraph> regions = graph.listRegionGraphs();
     KeyDecoder<?> keyDecoder = read.source().getKeyDecoder();
     if (keyDecoder != null && eventTime.tombstonesAsHeartbeats()) {
@@ -50,10 +52,11 @@ public record SourceRules(
     }
     return new SourceRules(
         maxJumpMillis,
-        findTypeError(read.source().getRecordType()) == null && regions.stream().anyMatch(region -> holdsJumpRecords(region, source)),
-regions.stream().anyMatch(region -> feedsSortedFunction(region, source)),
-regions.stream().anyMatch(region -> feedsJoin(region, source, 1)),
-!eventTime.tombstonesAsHeartbeats(),
+        findTypeError(read.source().getRecordType()) == null
+            && regions.stream().anyMatch(region -> holdsJumpRecords(region, source)),
+        regions.stream().anyMatch(region -> feedsSortedFunction(region, source)),
+        regions.stream().anyMatch(region -> feedsJoin(region, source, 1)),
+        !eventTime.tombstonesAsHeartbeats(),
         keyDecoder == null ? List.of() : findDeletionEdges(graph, source, keyDecoder),
         keyDecoder != null
             && regions.stream()
@@ -76,7 +79,9 @@ regions.stream().anyMatch(region -> feedsJoin(region, source, 1)),
 
   private static boolean holdsJumpRecords(PhysicalGraph graph, Node source) {
     return ((Operation.Read<?>) source.operation()).eventTime().maxJumpMillis() != Long.MAX_VALUE
-        && (feedsJoin(graph, source, 0) || feedsJoin(graph, source, 1) || feedsSortedFunction(graph, source));
+        && (feedsJoin(graph, source, 0)
+            || feedsJoin(graph, source, 1)
+            || feedsSortedFunction(graph, source));
   }
 
   private static boolean feedsJoin(PhysicalGraph graph, Node source, int port) {
@@ -93,7 +98,10 @@ regions.stream().anyMatch(region -> feedsJoin(region, source, 1)),
         .anyMatch(node -> receivesLogTimes(node, 0, source));
   }
 
-  /** Returns true if the log times of the source's records reach {@code port}. A window replaces them. */
+  /**
+   * Returns true if the log times of the source's records reach {@code port}. A window replaces
+   * them.
+   */
   private static boolean receivesLogTimes(Node node, int port, Node source) {
     BiPredicate<Node, Input> passesLogTime =
         (consumer, input) ->

@@ -121,7 +121,6 @@ final class InputLog {
     private final Class<T> type;
     private final Runnable wakeUp;
     private final Map<Integer, Integer> nextOffsets = new TreeMap<>();
-    
 
     Reader(Class<T> type, Runnable wakeUp) {
       this.type = type;
@@ -131,7 +130,6 @@ final class InputLog {
     @Override
     public void addPartition(int partition, long startOffset) {
       nextOffsets.put(partition, (int) Math.max(0, startOffset));
-      
     }
 
     @Override

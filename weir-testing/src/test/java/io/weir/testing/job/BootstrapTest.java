@@ -108,7 +108,10 @@ final class BootstrapTest {
         .hasMessageContaining("another run has finished it");
     mergeParts(1);
     try (var driver = new JobTestDriver(new StatefulJob(), Map.of(), Map.of(), savepoint)) {
-      driver.pipeInputAt("left", 0, 5000, new Event("k0", 8)); driver.advanceLogTime("left", 5000); assertThat(driver.readOutput("profile-sink", String.class)) .containsExactly("unknown 0 0 [0] {}");
+      driver.pipeInputAt("left", 0, 5000, new Event("k0", 8));
+      driver.advanceLogTime("left", 5000);
+      assertThat(driver.readOutput("profile-sink", String.class))
+          .containsExactly("unknown 0 0 [0] {}");
     }
   }
 

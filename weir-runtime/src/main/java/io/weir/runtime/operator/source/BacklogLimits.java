@@ -1,12 +1,8 @@
 package io.weir.runtime.operator.source;
 
 import io.weir.runtime.record.Times;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * For each group of connected sources, the log time beyond which a task pauses for another's

@@ -82,7 +82,7 @@ final class IdlenessDetector {
       long clockTime = Times.subtractMillis(observation.requestEpochMillis(), timeoutMillis);
       if (sequential != null) {
         // The clock is no evidence for an old jump, but the reporting interval is.
- partition.jumps.confirmPlausibleJumps(clockTime);
+        partition.jumps.confirmPlausibleJumps(clockTime);
       }
       long time = sequential == null ? clockTime : sequential.findIdleTime(partition, clockTime);
       if (time != Times.UNKNOWN) {
@@ -94,7 +94,8 @@ final class IdlenessDetector {
 
   private CompletableFuture<Observation> requestEndOffset(int partition) {
     // Either clock may be ahead.
- long epochMillis = Math.min(scheduler.getEpochMillis(), context.leaderEpochMillis().getAsLong());
+    long epochMillis =
+        Math.min(scheduler.getEpochMillis(), context.leaderEpochMillis().getAsLong());
     long startNanos = scheduler.getNanoTime();
     CompletableFuture<Observation> request =
         reader

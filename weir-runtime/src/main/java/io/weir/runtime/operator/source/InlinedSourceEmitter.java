@@ -23,7 +23,7 @@ final class InlinedSourceEmitter extends SourceEmitter {
   private final Consumer<Object> next;
   private final @Nullable ToLongFunction<Object> timestampFunction;
   private final boolean logTimeFromValues;
-  
+
   private final long latenessMillis;
   private final long maxSkewMillis;
   private final EventTime.Kind kind;
@@ -38,10 +38,11 @@ final class InlinedSourceEmitter extends SourceEmitter {
     next = setup.targets().main();
     timestampFunction = eventTime.timestampFunction();
     logTimeFromValues = eventTime.logTimeFromValues();
-    
+
     kind = eventTime.kind();
     maxJumpMillis = setup.rules().maxJumpMillis();
-    latenessMillis = kind == EventTime.Kind.UNDECLARED ? Long.MAX_VALUE : eventTime.latenessMillis();
+    latenessMillis =
+        kind == EventTime.Kind.UNDECLARED ? Long.MAX_VALUE : eventTime.latenessMillis();
     maxSkewMillis = eventTime.maxSkewMillis();
   }
 
@@ -120,9 +121,7 @@ final class InlinedSourceEmitter extends SourceEmitter {
                 : findLogTimestamp(time, logTime);
     if (timestamp < logTime
         ? timestamp < Math.max(minTimestamp, Times.subtractMillis(logTime, latenessMillis))
-        : timestampFunction != null
-            && timestamp - Math.max(0, logTime) > maxSkewMillis
-            ) {
+        : timestampFunction != null && timestamp - Math.max(0, logTime) > maxSkewMillis) {
       rejectTimestamp(record, timestamp, logTime);
     } else {
       current.timestamp = timestamp;
@@ -132,14 +131,15 @@ final class InlinedSourceEmitter extends SourceEmitter {
   }
 
   /**
-   * Returns the timestamp of a record that has {@code time} in the log. A negative time is a missing
-   * one, and gets a timestamp that is always rejected unless the job needs none.
+   * Returns the timestamp of a record that has {@code time} in the log. A negative time is a
+   * missing one, and gets a timestamp that is always rejected unless the job needs none.
    */
   private long findLogTimestamp(long time, long logTime) {
     if (kind == EventTime.Kind.UNDECLARED) {
       return Math.clamp(time, 0, SourcePartition.MAX_LOG_TIME);
     }
-    if (kind == EventTime.Kind.LOG_TIME && (maxJumpMillis == Long.MAX_VALUE || (time >= 0 && time >= logTime - maxJumpMillis))) {
+    if (kind == EventTime.Kind.LOG_TIME
+        && (maxJumpMillis == Long.MAX_VALUE || (time >= 0 && time >= logTime - maxJumpMillis))) {
       return logTime;
     }
     return time < 0 ? Long.MIN_VALUE : time;

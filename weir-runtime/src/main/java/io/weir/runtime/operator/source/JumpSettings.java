@@ -2,8 +2,6 @@ package io.weir.runtime.operator.source;
 
 import io.weir.api.EventTime;
 import io.weir.runtime.plan.SourceRules;
-import io.weir.runtime.record.Times;
-import java.util.function.LongSupplier;
 
 /**
  * The settings of the {@link TimeJumpFilter}s of one source.
@@ -18,7 +16,6 @@ record JumpSettings(
     long latenessMillis,
     long disorderMillis,
     long minLogTime,
-    
     Output output) {
   /** Shorter pauses are common in any producer. */
   private static final long MIN_JUMP_MILLIS = 1_000;
@@ -42,7 +39,6 @@ record JumpSettings(
         eventTime.kind() == EventTime.Kind.LOG_TIME ? MIN_JUMP_MILLIS : eventTime.latenessMillis(),
         // A log reports a missing timestamp as a negative one.
         eventTime.logTimeFromValues() ? -SourcePartition.MAX_LOG_TIME + 1 : 0,
-        
         output);
   }
 

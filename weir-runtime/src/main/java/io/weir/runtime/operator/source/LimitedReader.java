@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,8 +29,6 @@ final class LimitedReader implements SourceReader<Object> {
 
     /** Returns the offsets at which another copy has finished partitions, which may have grown. */
     Map<Integer, Long> getEndOffsets();
-
-    
   }
 
   private final Supplier<SourceReader<Object>> factory;
@@ -50,9 +47,6 @@ final class LimitedReader implements SourceReader<Object> {
   /** The identities of the partitions that a replaced reader has finished. */
   private final Map<Integer, String> finishedIdentities = new HashMap<>();
 
-  
-
-  
   private final AtomicInteger replacementCount = new AtomicInteger();
   private SourceReader<Object> reader;
   private CompletableFuture<Integer> partitionCount = CompletableFuture.completedFuture(0);
@@ -76,18 +70,14 @@ final class LimitedReader implements SourceReader<Object> {
                     overrunPartitions.contains(partition.index) && !isAtLimit(partition))) {
       replaceReader();
     }
-    
+
     // A reader may answer only in a poll, and the task's time waits for the answer.
-    if (isLimited()
-        && partitionCount.isDone()
-        
-        && partitions.stream().allMatch(this::isAtLimit)
-        ) {
+    if (isLimited() && partitionCount.isDone() && partitions.stream().allMatch(this::isAtLimit)) {
+
       return false;
     }
     for (SourcePartition partition : partitions) {
-      if (!partition.finished
-          && isAtLimit(partition)) {
+      if (!partition.finished && isAtLimit(partition)) {
         logIdentities.put(partition.index, getLogIdentity(partition.index));
       } else {
         logIdentities.remove(partition.index);
@@ -115,7 +105,7 @@ final class LimitedReader implements SourceReader<Object> {
     }
     overrunPartitions.clear();
     closedPartitions.clear();
-    
+
     replacementCount.incrementAndGet();
     reader.close();
     reader = factory.get();
@@ -237,9 +227,7 @@ final class LimitedReader implements SourceReader<Object> {
   }
 
   private boolean isAtLimit(SourcePartition partition) {
-    return partition.finished
-        || partition.nextOffset >= limits.getLimit(partition.index)
-        ;
+    return partition.finished || partition.nextOffset >= limits.getLimit(partition.index);
   }
 
   private final class LimitedOutput implements SourceOutput<Object> {
@@ -256,17 +244,17 @@ final class LimitedReader implements SourceReader<Object> {
     @Override
     public boolean emitRecord(SourceRecord record, Decoder<Object> decoder) {
       finishAtEnd(record.partition, record.offset + 1);
-      return  admitOffset(record.partition, record.nextOffset)
+      return admitOffset(record.partition, record.nextOffset)
           && output.emitRecord(record, decoder)
-          && record.nextOffset < limits.getLimit(record.partition)
-          ;
+          && record.nextOffset < limits.getLimit(record.partition);
     }
 
-    
     @Override
     public boolean emitRecords(SourceCursor cursor, SourceRecord record, Decoder<Object> decoder)
         throws IOException {
-      return isLimited() ? SourceOutput.super.emitRecords(cursor, record, decoder) : output.emitRecords(cursor, record, decoder);
+      return isLimited()
+          ? SourceOutput.super.emitRecords(cursor, record, decoder)
+          : output.emitRecords(cursor, record, decoder);
     }
 
     @Override
@@ -282,17 +270,16 @@ final class LimitedReader implements SourceReader<Object> {
     @Override
     public void advanceOffset(int partition, long nextOffset) {
       finishAtEnd(partition, nextOffset);
-      if ( admitOffset(partition, nextOffset)) {
+      if (admitOffset(partition, nextOffset)) {
         output.advanceOffset(partition, nextOffset);
       }
     }
 
-    
     @Override
     public void finishPartition(int partition) {
       closedPartitions.add(partition);
-      
-      if ( limits.getLimit(partition) < Long.MAX_VALUE) {
+
+      if (limits.getLimit(partition) < Long.MAX_VALUE) {
         overrunPartitions.add(partition);
       } else if (!overrunPartitions.contains(partition)) {
         output.finishPartition(partition);
@@ -308,7 +295,6 @@ final class LimitedReader implements SourceReader<Object> {
     private void finishAtEnd(int index, long readerOffset) {
       long endOffset = limits.getEndOffsets().getOrDefault(index, Long.MAX_VALUE);
       if (readerOffset > endOffset
-          
           && limits.getLimit(index) == Long.MAX_VALUE
           && partitions.stream()
               .anyMatch(partition -> partition.index == index && partition.nextOffset <= endOffset)

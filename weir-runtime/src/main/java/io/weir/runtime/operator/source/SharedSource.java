@@ -39,7 +39,7 @@ public final class SharedSource implements LimitedReader.Limits {
   record State(List<Start> starts) {}
 
   final LimitedReader reader;
-  
+
   private final OperatorContext context;
   private final List<SourcePartition> partitions;
   private final Map<Integer, Start> starts = new TreeMap<>();
@@ -56,7 +56,7 @@ public final class SharedSource implements LimitedReader.Limits {
       List<SourcePartition> partitions) {
     this.context = context;
     this.partitions = partitions;
-    
+
     reader = new LimitedReader(readerFactory, partitions, this);
   }
 
@@ -69,7 +69,7 @@ public final class SharedSource implements LimitedReader.Limits {
     var state = new RestoredState(List.of(snapshot), false);
     Map<Integer, Start> starts = readStarts(state);
     Map<Integer, Long> heldOffsets = StoredTimeJumps.readFirstHeldOffsets(state);
-    
+
     var result = new ArrayList<SharedPosition>();
     SourcePositions.State source =
         state.readSections(SourcePositions.SECTION, SourcePositions.State.class).getFirst().value();
@@ -181,7 +181,6 @@ public final class SharedSource implements LimitedReader.Limits {
       Long offset = directive.committedOffsets().get(partition.index);
       if (offset != null) {
         committedOffsets.put(partition.index, offset);
-        
       }
     }
     if (!committedOffsets.isEmpty()) {
@@ -228,7 +227,9 @@ public final class SharedSource implements LimitedReader.Limits {
   }
 
   private boolean allowsUnequalOffsets() {
-    return "true".equals(context.deployment().job().parameters().get(RuntimeParameters.ALLOW_UNEQUAL_OFFSETS));
+    return "true"
+        .equals(
+            context.deployment().job().parameters().get(RuntimeParameters.ALLOW_UNEQUAL_OFFSETS));
   }
 
   private void proposeStart(SourcePartition partition) {
@@ -239,7 +240,7 @@ public final class SharedSource implements LimitedReader.Limits {
   private void adoptStart(SourcePartition partition, long logTime) throws IOException {
     starts.put(partition.index, new Start(partition.index, logTime, true));
     partition.logTime = logTime;
- partition.markImposedTime();
+    partition.markImposedTime();
     if (logTime == Times.END && !partition.finished) {
       // The input had ended in another region before the partition appeared.
       partition.finished = true;

@@ -97,7 +97,9 @@ abstract class SourceEmitter {
 
   final void setFloor(TimestampFloor floor) {
     if (setup.read().eventTime().kind() != EventTime.Kind.UNDECLARED) {
-minTimestamp = floor.findMinSafeTimestamp(); earlierWatermark = floor.minTimestamp(); }
+      minTimestamp = floor.findMinSafeTimestamp();
+      earlierWatermark = floor.minTimestamp();
+    }
   }
 
   final void startPoll() {
@@ -145,7 +147,7 @@ minTimestamp = floor.findMinSafeTimestamp(); earlierWatermark = floor.minTimesta
       @Nullable String error) {
     TimeJumpFilter jumps = partition.jumps;
     boolean hasOutput = value != null || error != null || isTombstone(record);
-    
+
     if (record.logAppendTime && !setup.read().eventTime().logTimeFromValues()) {
       jumps.advanceTrustedTime(time);
     }
@@ -165,7 +167,7 @@ minTimestamp = floor.findMinSafeTimestamp(); earlierWatermark = floor.minTimesta
     } else {
       emitDecoded(partition, record, value, error, time, jumps.addEmittedRecord(time, !hasOutput));
     }
-    if ( spilled.hasDecidedRecords()) {
+    if (spilled.hasDecidedRecords()) {
       // The next record must wait, so this one ends the poll.
       pollEndCount = getRecordCount() + 1;
       remainingCount = 1;
@@ -222,19 +224,32 @@ minTimestamp = floor.findMinSafeTimestamp(); earlierWatermark = floor.minTimesta
       long logTime) {
     context.record().origin = partition.origin;
     context.record().offset = partition.offsetBase + record.offset;
-    boolean takesEffect = time != TimeJumpFilter.NO_TIME && (value != null || (isTombstone(record) && setup.rules().deletesKeys()));
- if (value != null && time == TimeJumpFilter.NO_TIME && logTime == Times.UNKNOWN) {
+    boolean takesEffect =
+        time != TimeJumpFilter.NO_TIME
+            && (value != null || (isTombstone(record) && setup.rules().deletesKeys()));
+    if (value != null && time == TimeJumpFilter.NO_TIME && logTime == Times.UNKNOWN) {
       rejectRecord(
           record,
           logTime,
           RejectedRecord.Reason.LATE,
           "timestamp=" + time + " is before any log time");
     } else if (takesEffect && partition.clampTime(time) > logTime) {
-      rejectRecord(record, logTime, RejectedRecord.Reason.FUTURE,
-          "time=%d is a jump from logTime=%d that the following records did not confirm".formatted(time, logTime));
-    } else if (takesEffect && time < logTime && logTime == partition.imposedTime && takesLogTime()) {
-      rejectRecord(record, logTime, RejectedRecord.Reason.LATE,
-          "time=%d is behind logTime=%d, which an idle timeout, the discovery of its partition or a repair has set".formatted(time, logTime));
+      rejectRecord(
+          record,
+          logTime,
+          RejectedRecord.Reason.FUTURE,
+          "time=%d is a jump from logTime=%d that the following records did not confirm"
+              .formatted(time, logTime));
+    } else if (takesEffect
+        && time < logTime
+        && logTime == partition.imposedTime
+        && takesLogTime()) {
+      rejectRecord(
+          record,
+          logTime,
+          RejectedRecord.Reason.LATE,
+          "time=%d is behind logTime=%d, which an idle timeout, the discovery of its partition or a repair has set"
+              .formatted(time, logTime));
     } else if (value != null) {
       emitValue(record, value, time, logTime);
     } else {
@@ -255,7 +270,8 @@ minTimestamp = floor.findMinSafeTimestamp(); earlierWatermark = floor.minTimesta
 
   /** Returns true if a record behind its log time takes effect at that, and not at its own time. */
   private boolean takesLogTime() {
-    return setup.read().eventTime().kind() == EventTime.Kind.LOG_TIME || setup.rules().feedsVersions();
+    return setup.read().eventTime().kind() == EventTime.Kind.LOG_TIME
+        || setup.rules().feedsVersions();
   }
 
   private boolean isTombstone(SourceRecord record) {
@@ -289,7 +305,8 @@ minTimestamp = floor.findMinSafeTimestamp(); earlierWatermark = floor.minTimesta
   /** Rejects a record whose {@code timestamp} is too far from the log time of its partition. */
   final void rejectTimestamp(SourceRecord record, long timestamp, long logTime) {
     if (timestamp < 0 && setup.read().eventTime().timestampFunction() == null) {
-      rejectRecord(record, logTime, RejectedRecord.Reason.MALFORMED, "the log stores no timestamp with it");
+      rejectRecord(
+          record, logTime, RejectedRecord.Reason.MALFORMED, "the log stores no timestamp with it");
       return;
     }
     boolean late = timestamp < logTime;
@@ -321,7 +338,10 @@ minTimestamp = floor.findMinSafeTimestamp(); earlierWatermark = floor.minTimesta
               .formatted(reason.name().toLowerCase(Locale.ROOT), detail));
     }
     // Before its partition has a log time, a reject takes the log's own timestamp.
-    long timestamp = logTime != Times.UNKNOWN ? logTime : Math.clamp(record.timestamp, 0, SourcePartition.MAX_LOG_TIME);
+    long timestamp =
+        logTime != Times.UNKNOWN
+            ? logTime
+            : Math.clamp(record.timestamp, 0, SourcePartition.MAX_LOG_TIME);
     context.record().timestamp = timestamp;
     context.record().logTime = timestamp;
     byte[] key =

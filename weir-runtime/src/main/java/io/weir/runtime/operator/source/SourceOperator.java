@@ -40,7 +40,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final @Nullable SharedSource shared;
   private final @Nullable SequentialPartitions sequential;
   private final IdlenessDetector idleness;
-  
+
   private final PartitionDiscovery discovery;
   private final StoredTimeJumps storedJumps;
   private final TimestampFloor floor;
@@ -93,10 +93,12 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
             : null;
     this.idleness =
         new IdlenessDetector(reader, context, eventTime.idleTimeoutMillis(), sequential);
-    
+
     this.discovery = new PartitionDiscovery(reader, context.wakeUp(), this::updatePartitionCount);
     this.positions = new SourcePositions(context, reader, shared, jumpSettings, partitions);
-    if (shared != null && jumpSettings.confirmsJumps() && eventTime.kind() != EventTime.Kind.UNDECLARED) {
+    if (shared != null
+        && jumpSettings.confirmsJumps()
+        && eventTime.kind() != EventTime.Kind.UNDECLARED) {
       shared.checkEqualJumpRules();
     }
     time = positions.readStartTime();
@@ -147,7 +149,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
       current.setDerived(0, 0);
       throw PositionErrors.createFailure(context, exception);
     }
-    
+
     if (eventTime.idleTimeoutMillis() > 0) {
       idleness.advanceIdlePartitions(partitions, hasMore);
     }
@@ -270,7 +272,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     emitter.spilled.writeSnapshot(snapshot);
     floor.writeSnapshot(snapshot);
     if (sequential != null) {
-      
+
       sequential.writeSnapshot(snapshot);
     }
     if (shared != null) {
@@ -291,7 +293,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
 
   @Override
   public void close() {
-    
+
     emitter.spilled.releaseBlobs();
     reader.close();
   }
@@ -314,16 +316,16 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     return sequential == null
         ? limits
         : new BacklogLimits(
-limits.limitByGroup(), Map.of(context.vertex().id(), sequential.getOwnTime()), BufferWaits.NONE);
+            limits.limitByGroup(),
+            Map.of(context.vertex().id(), sequential.getOwnTime()),
+            BufferWaits.NONE);
   }
 
   public void applyBacklogLimits(BacklogLimits limits) {
     alignment.applyLimits(limits);
     if (sequential != null) {
       sequential.setSharedTime(
-          limits
-              .maxTimeBySource()
-              .getOrDefault(context.vertex().id(), Times.UNKNOWN));
+          limits.maxTimeBySource().getOrDefault(context.vertex().id(), Times.UNKNOWN));
     }
   }
 
@@ -370,7 +372,10 @@ limits.limitByGroup(), Map.of(context.vertex().id(), sequential.getOwnTime()), B
                     partition.nextOffset,
                     partition.finished ? Times.END : partition.logTime,
                     partition.measureSilenceMillis(nowNanos),
-                    partition.jumps.findMaxLead(), eventTime.kind() == EventTime.Kind.UNDECLARED ? Times.END : partition.jumps.getMinJumpTime()))
+                    partition.jumps.findMaxLead(),
+                    eventTime.kind() == EventTime.Kind.UNDECLARED
+                        ? Times.END
+                        : partition.jumps.getMinJumpTime()))
         .toList();
   }
 

@@ -111,8 +111,8 @@ final class SourcePositions {
                   adjustments.getOrDefault(index, OffsetAdjustment.NONE)));
         };
     addPartitions(partitionCount, startFunction);
- ImposedTimes.restoreTimes(context.restored(), positions, partitions);
- try {
+    ImposedTimes.restoreTimes(context.restored(), positions, partitions);
+    try {
       PartitionNames.checkNames(
           reader,
           partitions.stream()
@@ -190,7 +190,7 @@ final class SourcePositions {
     List<SourcePartition.Position> positions = getPositions();
     snapshot.putSection(SECTION, State.class, new State(time, positions));
     OffsetAdjustment.writeAdjustments(partitions, snapshot);
- ImposedTimes.writeTimes(partitions, snapshot);
+    ImposedTimes.writeTimes(partitions, snapshot);
     FinishedPartitions.writeDigest(context, partitions, snapshot);
     PartitionNames.writeNames(reader, partitions, snapshot);
     try {

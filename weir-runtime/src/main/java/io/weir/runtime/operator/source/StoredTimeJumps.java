@@ -5,19 +5,16 @@ import io.weir.codec.Codecs;
 import io.weir.protocol.update.UpdateRefusals;
 import io.weir.runtime.operator.source.TimeJumpFilter.Entry;
 import io.weir.runtime.record.OrderedOffsets;
-import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.runtime.upgrade.RetentionRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 
 /**
  * Stores and restores the histories and undecided runs of a source task's {@link TimeJumpFilter}s.
@@ -43,7 +40,7 @@ final class StoredTimeJumps {
 
   private final Class<Object> recordType;
   private final List<PartitionHistory> restoredHistories;
-  
+
   private final Map<Integer, TimeJumpFilter.Evidence> restoredEvidence = new TreeMap<>();
 
   /** A task cannot emit while it is being built, so these wait for its first poll. */
@@ -61,7 +58,9 @@ final class StoredTimeJumps {
             .flatMap(section -> section.value().partitions().stream())
             .filter(stored -> ownsPartition.test(stored.partition()))
             .toList();
-    restored.readSections(EVIDENCE_SECTION, EvidenceState.class).forEach(section -> restoredEvidence.putAll(section.value().partitions()));
+    restored
+        .readSections(EVIDENCE_SECTION, EvidenceState.class)
+        .forEach(section -> restoredEvidence.putAll(section.value().partitions()));
     restoredEvidence.keySet().removeIf(partition -> !ownsPartition.test(partition));
     for (RestoredState.Section<State> section : restored.readSections(SECTION, State.class)) {
       String schema = section.value().schema();
@@ -93,7 +92,7 @@ final class StoredTimeJumps {
   void restoreHistories(IntFunction<SourcePartition> getPartition) {
     restoredHistories.forEach(
         stored -> getPartition.apply(stored.partition()).jumps.restoreHistory(stored.history()));
-    
+
     restoredEvidence.forEach(
         (partition, evidence) -> getPartition.apply(partition).jumps.restoreEvidence(evidence));
   }

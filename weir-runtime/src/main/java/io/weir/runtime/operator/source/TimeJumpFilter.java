@@ -1,6 +1,5 @@
 package io.weir.runtime.operator.source;
 
-import io.weir.runtime.plan.SourceRules;
 import io.weir.runtime.record.Times;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Advances the log time of one partition. A time beyond the jump limit starts a <em>run</em>, which
- * the following records confirm or refute. The decisions depend only on the sequence of entries and of idle times.
+ * the following records confirm or refute. The decisions depend only on the sequence of entries and
+ * of idle times.
  */
 final class TimeJumpFilter {
   /** The time of a record that has none, such as a malformed one. */
@@ -29,8 +29,6 @@ final class TimeJumpFilter {
 
   /** A smaller record leaves the heap only in a batch, by the {@link HeldRecordBudget}. */
   private static final long MIN_SPILLED_BYTES = 1024;
-
-  
 
   /** The reporting interval that a partition may have until its history is complete. */
   private static final long INITIAL_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(15);
@@ -61,7 +59,6 @@ final class TimeJumpFilter {
   private long minJumpTime = Times.END;
   private long maxJumpTime = Times.UNKNOWN;
   private long heldBytes;
-  
 
   /** True if the run has a record that is no jump, and is consistent with its first jump. */
   private boolean supported;
@@ -120,7 +117,6 @@ final class TimeJumpFilter {
   void restoreEvidence(Evidence stored) {
     cadence = stored.cadence();
     refutations = stored.refutations();
-    
   }
 
   List<Entry> getRun() {
@@ -301,7 +297,9 @@ final class TimeJumpFilter {
     partition.minFilteredTime =
         run.isEmpty()
                 && refutations.isEmpty()
-                && partition.logTime != Times.UNKNOWN && partition.logTime != partition.imposedTime && (history.isComplete() || !settings.confirmsJumps())
+                && partition.logTime != Times.UNKNOWN
+                && partition.logTime != partition.imposedTime
+                && (history.isComplete() || !settings.confirmsJumps())
             ? computeMinFilteredTime()
             : NO_TIME;
   }
@@ -353,7 +351,10 @@ final class TimeJumpFilter {
 
   /** Confirms the jumps up to {@code time} that the partition's reporting interval explains. */
   void confirmPlausibleJumps(long time) {
-    while (!run.isEmpty() && partition.logTime != Times.UNKNOWN && minJumpTime <= time && isPlausible(minJumpTime)) {
+    while (!run.isEmpty()
+        && partition.logTime != Times.UNKNOWN
+        && minJumpTime <= time
+        && isPlausible(minJumpTime)) {
       confirmRun();
     }
   }
@@ -364,7 +365,9 @@ final class TimeJumpFilter {
     }
   }
 
-  /** A heartbeat exists to end a silence, so one at {@code time} confirms the short jumps before. */
+  /**
+   * A heartbeat exists to end a silence, so one at {@code time} confirms the short jumps before.
+   */
   private void confirmShortJumps(long time) {
     while (isJump(time) && hasShortJumpWithSuccessor()) {
       confirmRun();
@@ -380,7 +383,7 @@ final class TimeJumpFilter {
 
   private void acceptEntry(Entry entry, long time) {
     if (time != NO_TIME) {
-      
+
       refutations = refutations.addStaleRecord();
       replayStartTime = Times.END;
       advanceLogTime(time);
@@ -395,15 +398,11 @@ final class TimeJumpFilter {
       history = history.addStep(previousTime, partition.logTime, settings);
       cadence = cadence.addStep(previousTime, partition.logTime, settings);
       refutations = Refutations.NONE;
-      
     }
   }
 
   private boolean refutesFirstTime(long time) {
-    return partition.logTime == Times.UNKNOWN
-        && time != NO_TIME
-        
-        && contradictsRun(time);
+    return partition.logTime == Times.UNKNOWN && time != NO_TIME && contradictsRun(time);
   }
 
   private boolean contradictsRun(long time) {
@@ -442,7 +441,8 @@ final class TimeJumpFilter {
   }
 
   private boolean isPlausible(long jumpTime) {
-    return partition.logTime == Times.UNKNOWN || jumpTime <= Times.addMillis(partition.logTime, findMaxLead());
+    return partition.logTime == Times.UNKNOWN
+        || jumpTime <= Times.addMillis(partition.logTime, findMaxLead());
   }
 
   private boolean isFarBehind(long time, long logTime) {
@@ -523,16 +523,17 @@ final class TimeJumpFilter {
 
   /**
    * Emits the held records of an unconfirmed run. A jump keeps its time as its log time if a pause
-   * or the reporting interval explains it, since the refuting record may be the delayed one. Any other jump gets the partition's lower
-   * log time, and so is rejected.
+   * or the reporting interval explains it, since the refuting record may be the delayed one. Any
+   * other jump gets the partition's lower log time, and so is rejected.
    *
    * @param refutingTime the time of the refuting record, or {@link Times#END}. A record without a
    *     time takes none from the jumps that it contradicts.
    */
   private void emitRun(long startTime, long refutingTime) {
     long maxOwnTime = settings.rules().keepsLogTimeOrder() ? startTime : findMaxOwnTime(startTime);
-    
-    long maxValidTime = Math.min(maxOwnTime, Times.addMillis(refutingTime, settings.disorderMillis()));
+
+    long maxValidTime =
+        Math.min(maxOwnTime, Times.addMillis(refutingTime, settings.disorderMillis()));
     long validTime = Math.min(startTime, replayStartTime);
     long logTime = startTime;
     for (int index = 0; index < run.size(); index++) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.runtime.plan.SourceRules;
 import io.weir.runtime.record.Times;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -13,7 +12,6 @@ import org.junit.jupiter.api.Test;
 final class TimeJumpFilterTest {
   private static final long START = 1_704_067_200_000L;
 
-  
   private final TimeJumpFilter filter =
       new SourcePartition(
               1,

@@ -1,0 +1,46 @@
+# A record is processed at its own time, or is a reject
+
+## Problem
+
+Release 0.3.0 gave a record another time wherever its own did not fit. Five scripts showed wrong output without any reject:
+
+| input | result |
+| --- | --- |
+| no `EventTime`; Kafka timestamps 2 s out of order | minute counts of 58 and 62 instead of 60 and 60 |
+| no `EventTime` on a file | all rows in the window at the epoch |
+| `ofLogTime()`; 4 records dated a day ahead | the next 270 correct records in that day's window |
+| `ofLogTime()` with an idle timeout; a producer pauses | its buffered records in the window of the wall clock |
+| one version dated a day ahead | joined at once in a fresh log, and never in a log that is 3 days old |
+
+The last row has a second cause. The [jump filter](time-jumps.md) read the wall clock and the submission time, so a replay differed from the live run,
+and regions needed a log of decisions in the store to agree. Seven known issues were left, each with a proof that no rule is right for two inputs with the same prefix.
+All those proofs assume that the ambiguous record must be processed, or that its window must close.
+
+## Decision
+
+The ambiguous record is a reject, and the ambiguous window waits. The filter is a function of a partition's entries and idle times.
+One check in `SourceEmitter` enforces the rule for held records: one whose time exceeds its decided log time is `FUTURE`. So it also covers the decisions that 0.3.0 stored.
+
+| question | options | choice |
+| --- | --- | --- |
+| a jump at the end of the log | confirm it by the clock; wait for 3 successors; wait for 1 | 1, for those that needed none. With 3, the four rows of the tutorial would close no window. Two misdated records among a partition's first 16 steps now confirm each other, which makes their successors `LATE`. |
+| a first time in the future | compare with the submission; treat it as any first time | The submission time is a clock. |
+| a refuted jump before a join | reject all; keep all; keep those that the reporting interval explains | The third. Rejecting all loses the punctual readings of a quarter-hourly feed to one delayed meter. Keeping all blocks ordered output for a year after one wrong year. |
+| a refuted version beyond that | keep its time, since it delays nothing; reject it | Reject. The key's next version would replace it without a trace, and a second rule would be needed for sources that are both records and versions. |
+| a refuted jump before a sorted function | keep its time until its key's next record overtakes it; reject it | Reject. The first guess was to keep it, as 0.3.0 did behind one shuffle. But the overtaken record enters the function's state at the earlier time: a concatenation gave `abc` a minute after the start, although `a` was dated 2 hours later. |
+| a log time from an idle timeout, a discovery or a repair | reject every record behind it; only those that would take it | Those that would take it: versions and records of `ofLogTime()`. The others keep their timestamps within the lateness. |
+| files of one row each | let a later file confirm an earlier one; a declaration | `withoutJumpConfirmation()`. The inference needed 140 lines and had three known issues. |
+| regions that an earlier release left at unequal offsets | read the stored decisions and refuse only if one lies ahead; refuse all with a source that confirms jumps | All. A refutation before a sorted function stored no decision, and yet was a substitution then and is a reject now. `--allow-unequal-offsets` continues. |
+
+A version still takes effect at its log time, and so up to the lateness after its own time. That is the declared meaning of a version: the log's order decides between those of one key.
+Joining by own times would delay every join by the versions' lateness, and change the results of stored jobs. It was not built.
+
+## What cannot be detected
+
+Enough misdated records in a row equal a real pause, so they are confirmed. Wall clocks that are all ahead equal a silence. In both cases the correct records that follow are `LATE` rejects, and `reset-time` ends that.
+With `ofLogTime()`, those within 5 minutes get the confirmed time, as that declaration says.
+
+## Evidence
+
+`EventTimePropertyTest` compares a live run, with other clocks, pauses, restarts and regions, with a replay, and checks the replay against the records' own times.
+On 0.3.0, with `withinLogTime` in the place of `ofRecordTimestamp`, 9 of its 24 seeds fail: 4 with a replaced timestamp, 3 with a wrong version, and 2 with a live run that differs from the replay.

@@ -33,7 +33,8 @@ An override is an operator id and the suffix of one `UpdateCheck`. `UpdateRefusa
 
 The first estimate was that the bypass needs to exist only in the stored graph. An update can also add one and narrow the filter behind the join, which leaves the paths through the join equal, so either graph counts.
 
-`InferredFloors` stays for a deployment that 0.2.0 or 0.3.0 planned from a savepoint of 0.1.0, and that has no checkpoint yet.
+`InferredFloors` estimated the lateness of 0.1.0 from its windows and timers. It first stayed, but only one case still reached it: a deployment that 0.2.0 or 0.3.0 planned from such a savepoint, before its first checkpoint.
+That deployment now fails until an update names the previous code. The floors that those releases stored are still read, and so is `UnknownLateness`.
 
 ## Test
 

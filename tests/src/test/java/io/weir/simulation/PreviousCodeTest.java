@@ -3,6 +3,9 @@ package io.weir.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.DataStream;
+import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.JobStore;
+import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Retention;
@@ -62,6 +65,41 @@ final class PreviousCodeTest {
 
     assertThat(restoreJob(scenario, store, Map.of("moved", "true")).exceptionNow())
         .hasMessageContaining("--previous-jar");
+  }
+
+  @Test
+  void failsInADeploymentThatAnEarlierReleasePlannedWithoutThePreviousCode() throws IOException {
+    UpdateScenario scenario = startJob(Map.of(), true);
+    scenario.callLeader(leader -> leader.stopJob("job")).join();
+    Deployment.Base undescribed = scenario.cluster.getLastRecord().deployment().base();
+    scenario.failingRegionName = "main";
+    scenario.updateJob(Map.of()).join();
+    JobRecord record = scenario.cluster.getLastRecord();
+    scenario.cluster.raft.loseMajority();
+    Deployment planned = record.deployment();
+    new JobStore(scenario.cluster.store)
+        .putRecord(
+            record
+                .withVersion(record.version() + 10)
+                .withDeployment(
+                    new Deployment(
+                        planned.job(),
+                        planned.attempt() + 10,
+                        planned.plan(),
+                        planned.placement(),
+                        undescribed)));
+    scenario.cluster.expectedErrors.add("--previous-jar");
+    scenario.cluster.workerIds.forEach(id -> scenario.cluster.restartNode(id, 100));
+    scenario.failingRegionName = "";
+    scenario.cluster.raft.electLeader();
+    scenario.advanceClock(20_000);
+
+    assertThat(scenario.cluster.getLastRecord().errors().getLast().error().message())
+        .contains("--previous-jar");
+    assertThat(updateJob(scenario, Map.of(), null).exceptionNow())
+        .hasMessageContaining("--previous-jar");
+    assertThat(updateJob(scenario, Map.of(), new PreviousCode("", Map.of()))).isCompleted();
+    checkRows(scenario);
   }
 
   @Test

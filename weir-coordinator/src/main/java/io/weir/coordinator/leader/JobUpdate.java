@@ -109,7 +109,7 @@ final class JobUpdate {
       return planning.describePlan(plan, previousCode.applyTo(deployment.job()));
     }
     // An earlier request has checked the deployed code against this state.
-    return changesResults() || plan.equals(deployment.plan())
+    return changesResults() || !plan.isDescribed() || plan.equals(deployment.plan())
         ? planning.describePlan(plan, deployment)
         : CompletableFuture.completedFuture(plan);
   }

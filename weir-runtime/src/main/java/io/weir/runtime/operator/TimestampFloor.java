@@ -6,7 +6,6 @@ import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.runtime.upgrade.UnknownLateness;
-import io.weir.state.TaskSnapshot;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
@@ -59,11 +58,6 @@ public record TimestampFloor(
     return unknownLateness == null
         ? minTimestamp
         : Math.max(minTimestamp, unknownLateness.maxClosedTime());
-  }
-
-  /** Returns {@code snapshot} with this floor, unless it has one. */
-  public TaskSnapshot addTo(TaskSnapshot snapshot) {
-    return RestoredState.addMissingSection(snapshot, SECTION, TimestampFloor.class, this);
   }
 
   public void writeSnapshot(SnapshotWriter snapshot) {

@@ -91,19 +91,6 @@ public final class RestoredState {
             });
   }
 
-  /** Returns {@code snapshot} with the section {@code name}, which keeps any value that it has. */
-  public static <S extends Record> TaskSnapshot addMissingSection(
-      TaskSnapshot snapshot, String name, Class<S> type, S value) {
-    var sections = new LinkedHashMap<>(SnapshotSections.decodeSections(snapshot.metadata()));
-    sections.putIfAbsent(name, Codecs.forType(type).toBytes(value));
-    return new TaskSnapshot(
-        snapshot.vertexIndex(),
-        snapshot.taskIndex(),
-        SnapshotSections.encodeSections(sections),
-        snapshot.blobs(),
-        snapshot.keyedState());
-  }
-
   /** Returns {@code snapshot} without its keyed state and the section {@code name}. */
   public static TaskSnapshot removeKeyedOperator(TaskSnapshot snapshot, String name) {
     var sections = new LinkedHashMap<>(SnapshotSections.decodeSections(snapshot.metadata()));

@@ -26,13 +26,13 @@ import org.jspecify.annotations.Nullable;
 public final class StateRules {
   private final List<JobPlan.Vertex> previousVertices;
   private final List<JobPlan.Edge> previousEdges;
-  private final List<OperatorDescription> previousOperators;
+
   private final UpdateRefusals refusals;
 
   public StateRules(@Nullable JobPlan previous, UpdateRefusals refusals) {
     previousVertices = previous == null ? List.of() : previous.vertices();
     previousEdges = previous == null ? List.of() : previous.edges();
-    previousOperators = previous == null ? List.of() : previous.operators();
+
     this.refusals = refusals;
   }
 
@@ -170,7 +170,6 @@ public final class StateRules {
     return declaration.retained()
         || followsKeyedOperator(vertexId)
         || findSchema(listSchemas(previousVertices, vertexId), Retention.SORTED_INPUT) != null
-        || producesVersions(vertexId)
         || findSchema(listSchemas(previousVertices, vertexId), StateDeclaration.REORDER_BUFFER)
             != null;
   }
@@ -183,16 +182,6 @@ public final class StateRules {
                 previousVertices.get(edge.targetVertex()).id().equals(vertexId)
                     && previousVertices.get(edge.sourceVertex()).kind()
                         == JobPlan.VertexKind.KEYED);
-  }
-
-  /** In a plan of an earlier release, only this shows that an operator may sort its input. */
-  private boolean producesVersions(String vertexId) {
-    return previousOperators.stream()
-        .anyMatch(
-            operator ->
-                operator instanceof OperatorDescription.Keyed join
-                    && join.kind() == OperatorDescription.Kind.TEMPORAL_JOIN
-                    && join.ports().getLast().upstreamIds().contains(vertexId));
   }
 
   private static void checkRestorable(

@@ -8,7 +8,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Marks a source whose state of format version 1 was restored without its lateness. A stored form.
+ * Marks a source whose state of 0.1.0 was restored by 0.2.0 or 0.3.0 without its lateness. A stored
+ * form.
  *
  * @param logTime that of the source in that state
  * @param maxClosedTime a record behind it may belong to a window that has fired, or miss the

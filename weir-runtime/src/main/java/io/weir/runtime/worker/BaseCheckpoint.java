@@ -9,6 +9,7 @@ import io.weir.protocol.job.KeyGroupRange;
 import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.Repair;
+import io.weir.protocol.update.PreviousCode;
 import io.weir.runtime.operator.join.JoinRelocation;
 import io.weir.runtime.operator.source.UnresetTimes;
 import io.weir.runtime.plan.PhysicalGraph;
@@ -33,7 +34,7 @@ final class BaseCheckpoint {
   private final JobStorage storage;
   private final boolean samePlan;
   private final Map<Integer, List<TaskSnapshot>> snapshotsByObject = new HashMap<>();
-  private final Map<String, InferredFloors> floorsByVertex = new HashMap<>();
+
   private @Nullable Map<String, Long> unresetTimes;
 
   BaseCheckpoint(Deployment deployment, JobStorage storage) {
@@ -60,8 +61,8 @@ final class BaseCheckpoint {
   /**
    * Returns the snapshots of the tasks whose keys or partitions {@code task} takes over. Blocks.
    */
-  RestoredState readState(TaskId task, PhysicalGraph graph) throws IOException {
-    RestoredState own = readVertexState(task, graph);
+  RestoredState readState(TaskId task) throws IOException {
+    RestoredState own = readVertexState(task);
     JobPlan.Vertex vertex = deployment.plan().vertices().get(task.vertexIndex());
     String formerId = findFormerJoinVertex(vertex);
     return formerId.equals(vertex.id())
@@ -124,12 +125,19 @@ final class BaseCheckpoint {
         : holderIds.getFirst();
   }
 
-  private RestoredState readVertexState(TaskId task, PhysicalGraph graph) throws IOException {
+  private RestoredState readVertexState(TaskId task) throws IOException {
     Deployment.Base base = deployment.base();
     JobPlan.Vertex vertex = deployment.plan().vertices().get(task.vertexIndex());
     int baseVertex = base == null ? -1 : base.plan().findVertex(vertex.id());
     if (base == null || baseVertex < 0) {
       return new RestoredState(List.of(), false);
+    }
+    if (deployment.plan().isDescribed()
+        && !base.plan().isDescribed()
+        && base.plan().needsPreviousCode()) {
+      // No request has checked this plan against the lateness under which 0.1.0 closed its windows.
+      throw new IllegalStateException(
+          "the job needs `job update`, since " + PreviousCode.MISSING_MESSAGE);
     }
     int baseParallelism = base.plan().vertices().get(baseVertex).parallelism();
     boolean rescaled = baseParallelism != vertex.parallelism() || needsCommonFloor(vertex);
@@ -141,10 +149,7 @@ final class BaseCheckpoint {
         snapshots.add(readSnapshot(base, new TaskId(baseVertex, index)));
       }
     }
-    if (deployment.plan().isDescribed() && !base.plan().isDescribed() && !base.plan().isBuilt()) {
-      snapshots.replaceAll(
-          snapshot -> getFloors(graph, vertex.id()).addFloor(vertex.id(), snapshot));
-    }
+
     return new RestoredState(snapshots, rescaled);
   }
 
@@ -160,12 +165,6 @@ final class BaseCheckpoint {
         && base.plan().findOperator(vertex.id()) instanceof OperatorDescription.Source stored
         && deployment.plan().findOperator(vertex.id()) instanceof OperatorDescription.Source current
         && current.latenessMillis() > stored.latenessMillis();
-  }
-
-  private synchronized InferredFloors getFloors(PhysicalGraph graph, String vertexId) {
-    return floorsByVertex.computeIfAbsent(
-        vertexId,
-        _ -> new InferredFloors(deployment.plan(), graph, vertexId, storage, this::readVertex));
   }
 
   private List<TaskSnapshot> readVertex(String id) {

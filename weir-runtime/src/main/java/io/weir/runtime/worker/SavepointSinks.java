@@ -171,7 +171,7 @@ final class SavepointSinks {
         vertex,
         new CurrentRecord(task.taskIndex()),
         new TaskSignals(),
-        base.readState(task, graph),
+        base.readState(task),
         storage,
         services.scheduler(),
         _ -> {},

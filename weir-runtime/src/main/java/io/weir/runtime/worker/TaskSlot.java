@@ -142,7 +142,7 @@ final class TaskSlot {
       return new RestoredState(List.of(local), false);
     }
     localState.discardState();
-    RestoredState restored = base.readState(id, graph);
+    RestoredState restored = base.readState(id);
     boolean broadcast = vertex.nodes().stream().anyMatch(PhysicalGraph::isBroadcastJoin);
     boolean keyed = getVertex().kind() == JobPlan.VertexKind.KEYED;
     if (keyed && base.hasSamePlan()) {

@@ -7,11 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.store.ObjectStore;
-import io.weir.protocol.job.Retention;
-import io.weir.protocol.job.Savepoint;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -20,16 +17,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Restores the savepoint that release 0.1.0 wrote for {@link LatenessJob}, with its default
- * parameters, after {@link LatenessJob#pipeSavedInput}. Most tests start as a deployment that 0.3.0
- * planned without the previous job.
+ * parameters, after {@link LatenessJob#pipeSavedInput}. Release 0.3.0 restored it without its job
+ * and with a higher lateness, and wrote a savepoint in which the former lateness is unknown.
  */
 final class UnknownSettingsTest {
-  private static final Path FIXTURE = Path.of("src/test/resources/lateness-0.1.0.zip");
+
   private static final Map<String, String> HIGHER_LATENESS = Map.of("lateness-ms", "9000");
 
   @Test
   void acceptsAllPunctualRecordsOfAnUnchangedJob() throws IOException {
-    try (JobTestDriver driver = restoreJob(Map.of())) {
+    try (JobTestDriver driver = restoreWithPreviousJob(Map.of())) {
       SOURCE_IDS.forEach(id -> pipeTimestamps(driver, id, 6999, 7000, 7001, 7002, 7003));
       driver.finishInput();
       for (String id : SOURCE_IDS) {
@@ -69,7 +66,6 @@ final class UnknownSettingsTest {
   @Test
   void takesTheLatenessFromThePreviousJob() throws IOException {
     try (JobTestDriver driver = restoreWithPreviousJob(HIGHER_LATENESS)) {
-      LatenessJob.pipeSavedInput(driver);
       SOURCE_IDS.forEach(id -> pipeTimestamps(driver, id, 6999, 7000, 7500));
       driver.finishInput();
       SOURCE_IDS.forEach(id -> assertOutput(driver, id, "7000 1", "7500 2"));
@@ -94,13 +90,23 @@ final class UnknownSettingsTest {
 
   @Test
   void stopsBeforeAnIntervalJoinMissesAPartnerUntilTheLatenessIsDeclared() throws IOException {
-    try (JobTestDriver driver = restoreIntervalJob("interval", false, Map.of())) {
+    try (JobTestDriver driver = restoreIntervalJob("interval-0.3.0", false, Map.of())) {
       pipeTimestamps(driver, "left", 6000);
       assertThatThrownBy(() -> driver.readOutput("pairs", String.class))
           .hasMessageContaining("--param weir.previous-lateness-ms=left:MILLISECONDS");
     }
     try (JobTestDriver driver =
-        restoreIntervalJob("interval", false, Map.of("weir.previous-lateness-ms", "left:3000"))) {
+        restoreIntervalJob(
+            "interval-0.3.0", false, Map.of("weir.previous-lateness-ms", "left:3000"))) {
+      pipeTimestamps(driver, "left", 6000, 7500);
+      assertThat(driver.readOutput("pairs", String.class)).containsExactly("7500 7500");
+      assertThat(driver.readOutput("left-rejects", String.class)).containsExactly("LATE 1");
+    }
+  }
+
+  @Test
+  void takesTheLatenessOfAnIntervalJoinFromThePreviousJob() throws IOException {
+    try (JobTestDriver driver = restoreIntervalJob("interval-0.1.0", false, Map.of())) {
       pipeTimestamps(driver, "left", 6000, 7500);
       assertThat(driver.readOutput("pairs", String.class)).containsExactly("7500 7500");
       assertThat(driver.readOutput("left-rejects", String.class)).containsExactly("LATE 1");
@@ -117,7 +123,7 @@ final class UnknownSettingsTest {
   void keepsPartitionsFinishedIfPartialResultsAreAllowed() throws IOException {
     try (JobTestDriver driver =
         restoreIntervalJob(
-            "finished",
+            "finished-0.1.0",
             false,
             Map.of("weir.allow-partial-results", "left:finished,right:finished"))) {
       assertThat(driver.readOutput("pairs", String.class)).isEmpty();
@@ -125,7 +131,7 @@ final class UnknownSettingsTest {
   }
 
   private static List<String> readFinishedOutput(boolean bounded) throws IOException {
-    try (JobTestDriver driver = restoreIntervalJob("finished", bounded, Map.of())) {
+    try (JobTestDriver driver = restoreIntervalJob("finished-0.1.0", bounded, Map.of())) {
       return driver.readOutput("pairs", String.class);
     }
   }
@@ -139,40 +145,36 @@ final class UnknownSettingsTest {
             job,
             parameters,
             Map.of(),
-            readWithoutSettings(FIXTURE.resolveSibling(fixtureName + "-0.1.0.zip")));
+            readFixture(fixtureName),
+            new IntervalJob(job.source(), 3000),
+            Map.of());
     IntervalJob.pipeSavedInput(driver);
     return driver;
   }
 
   private static JobTestDriver restoreJob(Map<String, String> parameters) throws IOException {
     var driver =
-        new JobTestDriver(new LatenessJob(), parameters, Map.of(), readWithoutSettings(FIXTURE));
+        new JobTestDriver(new LatenessJob(), parameters, Map.of(), readFixture("lateness-0.3.0"));
     LatenessJob.pipeSavedInput(driver);
     return driver;
   }
 
   private static JobTestDriver restoreWithPreviousJob(Map<String, String> parameters)
       throws IOException {
-    return new JobTestDriver(
-        new LatenessJob(),
-        parameters,
-        Map.of(),
-        StoredFormatTest.readFixture(FIXTURE),
-        new LatenessJob(),
-        Map.of());
+    var driver =
+        new JobTestDriver(
+            new LatenessJob(),
+            parameters,
+            Map.of(),
+            readFixture("lateness-0.1.0"),
+            new LatenessJob(),
+            Map.of());
+    LatenessJob.pipeSavedInput(driver);
+    return driver;
   }
 
-  /** One entry makes the driver accept the plan, whose operators stay undescribed. */
-  private static ObjectStore readWithoutSettings(Path fixture) throws IOException {
-    ObjectStore store = StoredFormatTest.readFixture(fixture);
-    Savepoint savepoint = Savepoint.readFrom(store);
-    var vertices = new ArrayList<>(savepoint.plan().vertices());
-    var states = new ArrayList<>(vertices.getFirst().states());
-    states.add(Retention.createEntry(Retention.HELD_RECORDS, List.of()));
-    vertices.set(0, vertices.getFirst().withStates(states));
-    store.deleteObjects(List.of(Savepoint.JOB_ID));
-    savepoint.withPlan(savepoint.plan().withVertices(vertices)).writeTo(store);
-    return store;
+  private static ObjectStore readFixture(String name) throws IOException {
+    return StoredFormatTest.readFixture(Path.of("src/test/resources/" + name + ".zip"));
   }
 
   private static void pipeTimestamps(JobTestDriver driver, String sourceId, long... timestamps) {

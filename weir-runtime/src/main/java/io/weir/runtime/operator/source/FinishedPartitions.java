@@ -4,9 +4,9 @@ import io.weir.api.connector.InvalidPositionException;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceReader;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.update.UpdateCheck;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.snapshot.SnapshotWriter;
-import io.weir.runtime.upgrade.UnknownBoundedness;
 import java.io.IOException;
 import java.util.List;
 
@@ -28,9 +28,16 @@ record FinishedPartitions(String codeDigest) {
 
   static void checkRestore(
       OperatorContext context, List<SourcePartition> partitions, Source<?> source) {
-    if (hasFinishedPartition(partitions)) {
-      UnknownBoundedness.checkFinishedSource(
-          context.deployment(), context.vertex().id(), source, hasSameCode(context));
+    String sourceId = context.vertex().id();
+    // A bounded source that does not override isBounded needs the override too.
+    if (hasFinishedPartition(partitions)
+        && !source.isBounded()
+        && !hasSameCode(context)
+        && !UpdateCheck.FINISHED_PARTITIONS.isDisabled(
+            context.deployment().job().parameters(), sourceId)) {
+      throw new IllegalStateException(
+          "the source was bounded under an earlier JAR, parameters or release, and with isBounded=false would skip the further records of each partition that has finished: keep it bounded, or give it a new id. If those partitions have no further records, update the job with "
+              + UpdateCheck.FINISHED_PARTITIONS.formatOption(sourceId));
     }
   }
 

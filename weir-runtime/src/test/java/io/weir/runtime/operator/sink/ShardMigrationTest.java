@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.connector.SinkProgress;
+import io.weir.codec.Codecs;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.TestTasks;
 import io.weir.runtime.operator.OperatorContext;
@@ -22,6 +23,7 @@ import io.weir.state.SnapshotSections;
 import io.weir.state.TaskSnapshot;
 import io.weir.state.checkpoint.JobStorage;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -121,8 +123,21 @@ final class ShardMigrationTest {
         1024);
   }
 
+  /** Returns {@code snapshot} with the section {@code name}, which keeps any value that it has. */
+  private static <S extends Record> TaskSnapshot addMissingSection(
+      TaskSnapshot snapshot, String name, Class<S> type, S value) {
+    var sections = new LinkedHashMap<>(SnapshotSections.decodeSections(snapshot.metadata()));
+    sections.putIfAbsent(name, Codecs.forType(type).toBytes(value));
+    return new TaskSnapshot(
+        snapshot.vertexIndex(),
+        snapshot.taskIndex(),
+        SnapshotSections.encodeSections(sections),
+        snapshot.blobs(),
+        snapshot.keyedState());
+  }
+
   private static TaskSnapshot createLimitedSnapshot() {
-    return RestoredState.addMissingSection(
+    return addMissingSection(
         createSnapshot(List.of(), ""),
         "publication-limit",
         PublicationLimit.class,
@@ -133,7 +148,7 @@ final class ShardMigrationTest {
     var ownership =
         new Ownership3("job", Status.RECORDED, predecessors, Permission.NONE, conflict, 0, 0);
     List<Blob> blobs = List.of(createStub(Blob.class, Map.of("readBytes", PACK)));
-    return RestoredState.addMissingSection(
+    return addMissingSection(
         new TaskSnapshot(0, 0, SnapshotSections.encodeSections(Map.of()), blobs, null),
         "shard-3",
         Version3.class,

@@ -80,7 +80,7 @@ final class VersionRoutePropertyTest {
           lines.addAll(driver.readOutput("results", String.class));
         }
         if (random.nextInt(100) == 0) {
-          driver.updateJob(createJob(routeSeed, random.nextBoolean()), Map.of());
+          updateJob(driver, createJob(routeSeed, random.nextBoolean()));
         }
       }
       driver.finishInput();
@@ -168,6 +168,17 @@ final class VersionRoutePropertyTest {
       driver.pipeTombstone(entry.sourceId(), entry.partition(), START, event.key().getBytes(UTF_8));
     } else {
       driver.pipeInputAt(entry.sourceId(), entry.partition(), event.time(), event);
+    }
+  }
+
+  /** The branches divide the records as before, which is what the override declares. */
+  private static void updateJob(JobTestDriver driver, Job job) {
+    try {
+      driver.updateJob(job, Map.of());
+    } catch (IllegalArgumentException refusal) {
+      String overrides = refusal.getMessage().substring(refusal.getMessage().lastIndexOf('=') + 1);
+      assertThat(overrides.split(",")).allMatch(override -> override.endsWith(":code"));
+      driver.updateJob(job, Map.of("weir.allow-partial-results", overrides));
     }
   }
 

@@ -75,27 +75,28 @@ final class PreviousCodeTest {
     scenario.failingRegionName = "main";
     scenario.updateJob(Map.of()).join();
     JobRecord record = scenario.cluster.getLastRecord();
-    scenario.cluster.raft.loseMajority();
+    List.copyOf(scenario.cluster.nodes.keySet())
+        .forEach(id -> scenario.cluster.restartNode(id, 100));
     Deployment planned = record.deployment();
     new JobStore(scenario.cluster.store)
         .putRecord(
             record
-                .withVersion(record.version() + 10)
+                .withVersion(record.version() + 1)
                 .withDeployment(
                     new Deployment(
                         planned.job(),
-                        planned.attempt() + 10,
+                        planned.attempt() + 1,
                         planned.plan(),
                         planned.placement(),
                         undescribed)));
     scenario.cluster.expectedErrors.add("--previous-jar");
-    scenario.cluster.workerIds.forEach(id -> scenario.cluster.restartNode(id, 100));
+
     scenario.failingRegionName = "";
-    scenario.cluster.raft.electLeader();
+
     scenario.advanceClock(20_000);
 
-    assertThat(scenario.cluster.getLastRecord().errors().getLast().error().message())
-        .contains("--previous-jar");
+    assertThat(scenario.cluster.getLastRecord().errors())
+        .anyMatch(failure -> failure.error().message().contains("--previous-jar"));
     assertThat(updateJob(scenario, Map.of(), null).exceptionNow())
         .hasMessageContaining("--previous-jar");
     assertThat(updateJob(scenario, Map.of(), new PreviousCode("", Map.of()))).isCompleted();

@@ -35,6 +35,7 @@ The first estimate was that the bypass needs to exist only in the stored graph. 
 
 `InferredFloors` estimated the lateness of 0.1.0 from its windows and timers. It first stayed, but only one case still reached it: a deployment that 0.2.0 or 0.3.0 planned from such a savepoint, before its first checkpoint.
 That deployment now fails until an update names the previous code. The floors that those releases stored are still read, and so is `UnknownLateness`.
+That failure did not occur in its first test: each restart let the base adopt the descriptions of the deployed plan, if their structure was equal. A restart now describes no such base.
 
 ## Test
 

@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
  */
 record JobChange(JobSpec spec, JobPlan plan, @Nullable JobPlan statePlan) {
   static JobChange keepDeployment(Deployment deployment) {
-    return new JobChange(deployment.job(), deployment.plan(), deployment.plan());
+    // The base would adopt the descriptions of its successor, which say nothing about it.
+    Deployment.Base base = deployment.base();
+    return new JobChange(
+        deployment.job(),
+        deployment.plan(),
+        base != null && base.lacksSettingsFor(deployment.plan()) ? base.plan() : deployment.plan());
   }
 
   /**

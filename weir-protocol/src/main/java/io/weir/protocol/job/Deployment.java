@@ -97,6 +97,13 @@ public record Deployment(
       this(checkpointId, plan, placement, savepoint, null, false, false, false);
     }
 
+    /**
+     * Returns true if {@code successor} was planned without the settings of this state of 0.1.0.
+     */
+    public boolean lacksSettingsFor(JobPlan successor) {
+      return successor.isDescribed() && !plan.isDescribed() && plan.needsPreviousCode();
+    }
+
     public Base withPlan(JobPlan replacement) {
       return new Base(
           checkpointId,

@@ -132,9 +132,7 @@ final class BaseCheckpoint {
     if (base == null || baseVertex < 0) {
       return new RestoredState(List.of(), false);
     }
-    if (deployment.plan().isDescribed()
-        && !base.plan().isDescribed()
-        && base.plan().needsPreviousCode()) {
+    if (base.lacksSettingsFor(deployment.plan())) {
       // No request has checked this plan against the lateness under which 0.1.0 closed its windows.
       throw new IllegalStateException(
           "the job needs `job update`, since " + PreviousCode.MISSING_MESSAGE);

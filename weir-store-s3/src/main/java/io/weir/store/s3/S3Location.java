@@ -16,6 +16,7 @@ import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
@@ -45,7 +46,7 @@ record S3Location(
   private static final Set<String> PARAMETERS =
       Set.of("endpoint", "region", "credentials", "copies");
   static final int MAX_ATTEMPT_COUNT = 6;
-  private static final int MAX_CONNECTION_COUNT = 64;
+  static final int MAX_CONNECTION_COUNT = 64;
 
   /** Errors never quote the URI or its values, since a user may have put a secret there. */
   static S3Location parseUri(URI uri) {
@@ -90,12 +91,7 @@ record S3Location(
             // The mode "auto" would query instance metadata.
             .defaultsMode(DefaultsMode.STANDARD)
             .credentialsProvider(selectCredentials())
-            .httpClientBuilder(
-                Apache5HttpClient.builder()
-                    .maxConnections(MAX_CONNECTION_COUNT)
-                    .expectContinueEnabled(false)
-                    .connectionTimeout(Duration.ofSeconds(3))
-                    .socketTimeout(socketTimeout))
+            .httpClientBuilder(createHttpClient(socketTimeout))
             .overrideConfiguration(
                 configuration ->
                     configuration
@@ -114,6 +110,15 @@ record S3Location(
           .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
     }
     return builder.build();
+  }
+
+  static SdkHttpClient.Builder<?> createHttpClient(Duration socketTimeout) {
+    return new AbortableHttpClient.Builder(
+        Apache5HttpClient.builder()
+            .maxConnections(MAX_CONNECTION_COUNT)
+            .expectContinueEnabled(false)
+            .connectionTimeout(Duration.ofSeconds(3))
+            .socketTimeout(socketTimeout));
   }
 
   private AwsCredentialsProvider selectCredentials() {

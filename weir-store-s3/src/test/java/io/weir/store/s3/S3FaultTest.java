@@ -15,9 +15,11 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -35,6 +37,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.http.ExecutableHttpRequest;
+import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
 
 /** Runs the store against scripted responses. */
 class S3FaultTest {
@@ -159,6 +166,31 @@ class S3FaultTest {
           exchange.getResponseHeaders().add(header, storedToken.apply(token.get()));
           exchange.sendResponseHeaders(200, -1);
         });
+  }
+
+  /** The unread responses hold all connections. */
+  @Test
+  void reportsARequestThatIsAbortedWithoutAConnectionAsAnIoError() throws IOException {
+    var request =
+        HttpExecuteRequest.builder()
+            .request(
+                SdkHttpRequest.builder()
+                    .method(SdkHttpMethod.GET)
+                    .uri(URI.create("http://127.0.0.1:" + server.getAddress().getPort()))
+                    .build())
+            .build();
+    try (SdkHttpClient client = S3Location.createHttpClient(Duration.ofSeconds(10)).build()) {
+      for (int index = 0; index < S3Location.MAX_CONNECTION_COUNT; index++) {
+        addResponse(200, "a", 0);
+        client.prepareRequest(request).call();
+      }
+      ExecutableHttpRequest waiting = client.prepareRequest(request);
+      waiting.abort();
+
+      assertThatThrownBy(waiting::call)
+          .isInstanceOf(IOException.class)
+          .hasCauseInstanceOf(CancellationException.class);
+    }
   }
 
   @Test

@@ -128,6 +128,14 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   }
 
   @Override
+  public void checkPosition(
+      ConnectorContext context, int partition, long nextOffset, String logIdentity)
+      throws InvalidPositionException {
+    boolean adoptsLog = logIdentity.isEmpty() || logIdentity.startsWith("@");
+    checkOffset(partition, nextOffset, adoptsLog ? identity : logIdentity);
+  }
+
+  @Override
   public String createStartIdentity(long startOffset) {
     return checksStartOffsets ? "@" + startOffset : "";
   }
@@ -141,6 +149,20 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   @Override
   public SourceReader<Item> createReader(ConnectorContext context, Runnable wakeUp) {
     return new Reader(wakeUp);
+  }
+
+  private void checkOffset(int partition, long offset, String logIdentity)
+      throws InvalidPositionException {
+    if (!logIdentity.equals(identity)) {
+      throw new InvalidPositionException(partition, Reason.LOG_CHANGED, "injected replacement");
+    }
+    if (truncationOffset >= 0 && offset > partitions.get(partition).size()) {
+      throw new InvalidPositionException(
+          partition, Reason.LOG_CHANGED, truncationOffset, "injected truncation");
+    }
+    if (offset < getStartOffset(partition)) {
+      throw new InvalidPositionException(partition, Reason.RECORDS_REMOVED, "injected retention");
+    }
   }
 
   private int getStartOffset(int partition) {
@@ -219,7 +241,7 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
         return false;
       }
       for (Map.Entry<Integer, Integer> position : offsets.entrySet()) {
-        checkPosition(position.getKey(), position.getValue());
+        checkOffset(position.getKey(), position.getValue(), identities.get(position.getKey()));
         List<Item> items = partitions.get(position.getKey());
         while (position.getValue() < items.size()
             && !output.shouldPausePartition(position.getKey())) {
@@ -266,19 +288,6 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
       responses.removeIf(CompletableFuture::isDone);
       responses.add(response);
       return response;
-    }
-
-    private void checkPosition(int partition, int offset) throws InvalidPositionException {
-      if (!identities.get(partition).equals(identity)) {
-        throw new InvalidPositionException(partition, Reason.LOG_CHANGED, "injected replacement");
-      }
-      if (truncationOffset >= 0 && offset > partitions.get(partition).size()) {
-        throw new InvalidPositionException(
-            partition, Reason.LOG_CHANGED, truncationOffset, "injected truncation");
-      }
-      if (offset < getStartOffset(partition)) {
-        throw new InvalidPositionException(partition, Reason.RECORDS_REMOVED, "injected retention");
-      }
     }
 
     private void scheduleWakeUp() {

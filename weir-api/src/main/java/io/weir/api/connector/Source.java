@@ -73,6 +73,17 @@ public interface Source<T> {
   }
 
   /**
+   * Throws an {@link InvalidPositionException} if the log no longer has the records that were read
+   * before {@code nextOffset}, as a reader that is restored there would. Otherwise a move to an
+   * earlier offset counts as a repetition of records. Called to repair a position; may block.
+   *
+   * @param logIdentity the {@link SourceReader#getLogIdentity} of that position, or ""
+   */
+  default void checkPosition(
+      ConnectorContext context, int partition, long nextOffset, String logIdentity)
+      throws IOException {}
+
+  /**
    * Returns the position that skips the backlog of {@code partition}. It differs from {@code
    * endOffset}, a result of {@link #fetchOffsetRange}, if that lies inside a record. May block.
    *

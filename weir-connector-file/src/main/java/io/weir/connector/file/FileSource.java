@@ -95,6 +95,15 @@ public final class FileSource<T extends Record> implements Source<T> {
     return Optional.of(new OffsetRange(0, file.findEndOffset()));
   }
 
+  @Override
+  public void checkPosition(
+      ConnectorContext context, int partition, long nextOffset, String logIdentity)
+      throws IOException {
+    var file = new TextFile(selectFile(listFiles(), partition), following);
+    var validator = ContentValidator.restoreIdentity(partition, file, logIdentity);
+    while (!validator.validateTo(nextOffset)) {}
+  }
+
   /** A quoted value can span lines, so the last line break can lie inside an incomplete row. */
   @Override
   public long findRecordBoundary(int partition, long nextOffset, String logIdentity, long endOffset)

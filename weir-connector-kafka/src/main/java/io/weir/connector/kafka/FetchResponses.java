@@ -55,9 +55,14 @@ final class FetchResponses {
   static void confirmDivergence(
       BrokerClient client,
       TopicLayout layout,
+      Node broker,
       PartitionCursor cursor,
       FetchResponseData.PartitionData data)
       throws IOException {
+    if (!FetchResponse.isDivergingEpoch(data)
+        || broker.equals(layout.leaders().get(cursor.partition))) {
+      return;
+    }
     var partition = new TopicPartition(layout.topic(), cursor.partition);
     int epoch = cursor.identity.getLeaderEpoch().orElseThrow();
     var end =

@@ -148,6 +148,18 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
     }
   }
 
+  @Override
+  public void checkPosition(
+      ConnectorContext context, int partition, long nextOffset, String logIdentity)
+      throws IOException {
+    try (var client = new BrokerClient(settings)) {
+      new PositionValidator(topic, getGroup(context))
+          .checkPosition(
+              client,
+              new PartitionCursor(partition, nextOffset, PartitionIdentity.parseText(logIdentity)));
+    }
+  }
+
   /**
    * Retries with new metadata during a failover. A partition for which no leader answers within
    * {@link #FAILOVER_TIMEOUT_NANOS} starts at 0, so that no removal goes undetected.
@@ -197,11 +209,15 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
 
   @Override
   public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
-    String group = "weir-" + context.jobName() + (sharesTopic ? "." + context.operatorId() : "");
+    String group = getGroup(context);
     KafkaSettings shared = settings.withSharedConnections(context);
     return new KafkaReader<>(
         new TopicFetcher(shared, topic, group, bounded, keyDecoder != null, context, wakeUp),
         new TopicMonitor(shared, topic),
         decoder);
+  }
+
+  private String getGroup(ConnectorContext context) {
+    return "weir-" + context.jobName() + (sharesTopic ? "." + context.operatorId() : "");
   }
 }

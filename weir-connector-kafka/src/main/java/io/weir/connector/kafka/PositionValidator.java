@@ -6,6 +6,7 @@ import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.SourceReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.Node;
@@ -16,6 +17,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +27,52 @@ import org.jspecify.annotations.Nullable;
  * InvalidPositionException} in an unchecked one, which a {@link ClientThread} does not retry.
  */
 final class PositionValidator {
+  private static final int MAX_FETCH_COUNT = 4;
+
   private final String topic;
   private final String group;
 
   PositionValidator(String topic, String group) {
     this.group = group;
     this.topic = topic;
+  }
+
+  /** Checks a cursor that no fetcher reads, and throws its InvalidPositionException unwrapped. */
+  void checkPosition(BrokerClient client, PartitionCursor cursor) throws IOException {
+    TopicLayout layout = client.fetchLayout(topic);
+    try {
+      checkTopicId(client, layout, cursor);
+      // A response decides nothing if it is throttled, redirects, or asks for another fetch.
+      for (int index = 0; index < MAX_FETCH_COUNT; index++) {
+        if (checkFetch(client, layout, cursor)) {
+          return;
+        }
+      }
+    } catch (UncheckedIOException exception) {
+      throw exception.getCause();
+    }
+    throw new IOException(
+        "no broker has validated offset=%d of topic=%s partition=%d"
+            .formatted(cursor.offset, topic, cursor.partition));
+  }
+
+  private boolean checkFetch(BrokerClient client, TopicLayout layout, PartitionCursor cursor)
+      throws IOException {
+    Node broker = cursor.selectTarget(layout).broker();
+    cursor.setReplica(broker, layout.leaderEpochs().get(cursor.partition));
+    var partitions = Map.of(new TopicPartition(topic, cursor.partition), cursor.createRequest(1));
+    FetchResponse response =
+        client.sendRequest(
+            broker, FetchRequest.Builder.forConsumer(TopicFetcher.FETCH_VERSION, 0, 1, partitions));
+    for (var data : LogRequests.getPartitions(response, topic)) {
+      if (FetchResponse.isPreferredReplica(data)) {
+        cursor.acceptRedirection(layout, data);
+      } else {
+        FetchResponses.confirmDivergence(client, layout, broker, cursor, data);
+        return checkResponse(client, layout, cursor, data);
+      }
+    }
+    return false;
   }
 
   /** A cursor without a topic id adopts that of {@code layout}. */

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopicFetcher {
   /** The first version with topic ids. An older broker gets the topic's name. */
-  private static final short FETCH_VERSION = 13;
+  static final short FETCH_VERSION = 13;
 
   private static final int MAX_WAIT_MILLIS = 100;
 
@@ -501,10 +501,7 @@ final class TopicFetcher {
       cursor.acceptRedirection(layout, data);
       return;
     }
-    if (FetchResponse.isDivergingEpoch(data)
-        && !broker.equals(layout.leaders().get(cursor.partition))) {
-      FetchResponses.confirmDivergence(client, layout, cursor, data);
-    }
+    FetchResponses.confirmDivergence(client, layout, broker, cursor, data);
     FetchedBatches fetched;
     try {
       if (cursor.lastFetchWasScan) {

@@ -93,9 +93,12 @@ public abstract class SourceContract {
     readAfterRestore(source, "", 10);
     appendRecords(0, createSamples(20, 21));
     String adoptedIdentity = readAfterRestore(source, "", 11);
+    long nextOffset = output.nextOffsets.getOrDefault(0, 0L);
+    source.checkPosition(CONTEXT, 0, nextOffset, adoptedIdentity);
     replaceLog();
     for (int start = 30; start < 54; start += 8) {
       appendRecords(0, createSamples(start, start + 8));
+      assertLogChanged(() -> source.checkPosition(CONTEXT, 0, nextOffset, adoptedIdentity));
       assertLogChanged(() -> readAfterRestore(source, adoptedIdentity, 12));
     }
     assertThat(output.listValues()).isEqualTo(createSamples(10, 21));

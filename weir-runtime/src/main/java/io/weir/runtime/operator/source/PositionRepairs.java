@@ -11,6 +11,7 @@ import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.operator.source.SourcePartition.Position;
 import io.weir.runtime.record.OrderedOffsets;
+import io.weir.runtime.record.Times;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -23,12 +24,6 @@ import org.slf4j.LoggerFactory;
 
 /** Applies an attempt's repairs to the positions that a source task restores. May block. */
 final class PositionRepairs {
-  /** The restored records that wait for the decision on a time jump. */
-  interface HeldRecords {
-    /** Returns true if it has removed the record with that ordered offset. */
-    boolean removeRecord(int partition, long orderedOffset);
-  }
-
   private static final Logger LOGGER = LoggerFactory.getLogger(PositionRepairs.class);
   private static final Set<Repair.Action> ACTIONS =
       Set.of(
@@ -42,6 +37,8 @@ final class PositionRepairs {
   private final List<Repair> repairs;
   private final HeldRecords heldRecords;
   private final int partitionCount;
+  private final RewindCheck rewindCheck;
+  private boolean hasRewound;
 
   /** {@code knownCount} covers the partitions of the plan and of the restored checkpoint. */
   PositionRepairs(
@@ -49,6 +46,7 @@ final class PositionRepairs {
     this.heldRecords = heldRecords;
     this.context = context;
     this.source = source;
+    rewindCheck = new RewindCheck(context, source);
     repairs =
         context.listRepairs().stream().filter(repair -> ACTIONS.contains(repair.action())).toList();
     partitionCount = fetchPartitionCount(knownCount);
@@ -77,13 +75,18 @@ final class PositionRepairs {
                     && !skipsRemovedRecords(repair));
   }
 
+  /** Returns true if a partition reads records again, and so starts without a log time. */
+  boolean hasRewound() {
+    return hasRewound;
+  }
+
   PartitionStart applyRepairs(PartitionStart restored) {
     PartitionStart start = restored;
     int partition = start.position().partition();
     for (Repair repair : repairs) {
       if (repair.coversPartition(partition)) {
         long previousOffset = start.position().nextOffset();
-        start = applyRepair(repair, start);
+        start = applyRepair(repair, start, restored.position().nextOffset());
         LOGGER.warn(
             "applying `{}`: partition={} was at offset={} and continues at offset={}",
             repair.formatCommand(context.deployment().job().name()),
@@ -118,7 +121,7 @@ final class PositionRepairs {
     }
   }
 
-  private PartitionStart applyRepair(Repair repair, PartitionStart start) {
+  private PartitionStart applyRepair(Repair repair, PartitionStart start, long restoredOffset) {
     if (!coversOwnRegion(repair)) {
       return advanceOffsetBase(repair, start);
     }
@@ -152,9 +155,34 @@ final class PositionRepairs {
           source.mergeRepairedIdentity(start.logIdentity(), identity, true),
           start.adjustment());
     }
-    return skipsRemovedRecords(repair) && offset == position.nextOffset()
-        ? start
-        : movePosition(repair, start, offset);
+    if (skipsRemovedRecords(repair) && offset == position.nextOffset()) {
+      return start;
+    }
+    // An earlier repair may have skipped records, which this one can return to.
+    long readOffset = Math.min(restoredOffset, position.nextOffset());
+    if (!repeatsRecords(start, readOffset, offset)) {
+      return movePosition(repair, start, offset, position.logTime());
+    }
+    rewindCheck.checkState(repair, position.partition(), readOffset);
+    long heldOffset = heldRecords.findFirstOffset(position.partition());
+    if (heldOffset < start.adjustment().offsetBase() + offset) {
+      throw new RepairException(
+          repair,
+          "partition=%d holds its records from offset=%d at a time jump: move it to that offset or an earlier one"
+              .formatted(position.partition(), OrderedOffsets.getLogOffset(heldOffset)));
+    }
+    heldRecords.clearPartition(position.partition());
+    hasRewound = true;
+    return movePosition(repair, start, offset, Times.UNKNOWN);
+  }
+
+  private boolean repeatsRecords(PartitionStart start, long readOffset, long targetOffset) {
+    int partition = start.position().partition();
+    try {
+      return rewindCheck.repeatsRecords(partition, readOffset, start.logIdentity(), targetOffset);
+    } catch (IOException exception) {
+      throw createFetchFailure("the log of partition=" + partition, exception);
+    }
   }
 
   private boolean coversOwnRegion(Repair repair) {
@@ -284,7 +312,8 @@ final class PositionRepairs {
   }
 
   /** Resets the identity. Drops the skipped offsets if {@code repair} may lead to another log. */
-  private PartitionStart movePosition(Repair repair, PartitionStart start, long offset) {
+  private PartitionStart movePosition(
+      Repair repair, PartitionStart start, long offset, long logTime) {
     Position position = start.position();
     long offsetBase = start.adjustment().offsetBase();
     if (offset < position.nextOffset()) {
@@ -303,7 +332,7 @@ final class PositionRepairs {
       offsetBase = OrderedOffsets.computeNextBase(offsetBase);
     }
     return new PartitionStart(
-        new Position(position.partition(), offset, position.logTime(), false),
+        new Position(position.partition(), offset, logTime, false),
         source.mergeRepairedIdentity(
             start.logIdentity(), offset < 0 ? fetchStartIdentity(position.partition()) : "", false),
         new OffsetAdjustment(

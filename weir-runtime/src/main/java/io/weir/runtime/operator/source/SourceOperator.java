@@ -101,8 +101,8 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
         && eventTime.kind() != EventTime.Kind.UNDECLARED) {
       shared.checkEqualJumpRules();
     }
-    time = positions.readStartTime();
-    positions.restorePartitions(read.source(), time, this::removeHeldRecord);
+    time =
+        positions.restorePartitions(read.source(), new HeldRecords(storedJumps, emitter.spilled));
     if (readsInput) {
       positions.checkIdentified();
     }
@@ -402,11 +402,6 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   }
 
   /** A spilled record of an undecided run is in both collections. */
-  private boolean removeHeldRecord(int partition, long orderedOffset) {
-    boolean spilled = emitter.spilled.discardRecord(partition, orderedOffset);
-    return storedJumps.discardRecord(partition, orderedOffset) || spilled;
-  }
-
   private SourcePartition getPartition(int partition) {
     return partitions.get(partition / parallelism);
   }

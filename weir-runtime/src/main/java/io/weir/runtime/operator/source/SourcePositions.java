@@ -71,14 +71,14 @@ final class SourcePositions {
     this.partitions = partitions;
   }
 
-  /** Returns the log time at which the task starts. */
-  long readStartTime() {
+  private long readStartTime() {
     long time = readStates().stream().mapToLong(State::time).min().orElse(Times.UNKNOWN);
     return time == Times.END ? time : TimeResets.findForSource(context).limitWatermark(time);
   }
 
-  /** A partition without a stored position starts at the log time {@code time}. */
-  void restorePartitions(Source<?> source, long time, PositionRepairs.HeldRecords heldRecords) {
+  /** Returns the log time at which the task starts. */
+  long restorePartitions(Source<?> source, HeldRecords heldRecords) {
+    long time = readStartTime();
     addedIdentity = source.createStartIdentity(0);
     var positions = new HashMap<Integer, SourcePartition.Position>();
     readStates()
@@ -154,6 +154,7 @@ final class SourcePositions {
     if (context.listRepairs().isEmpty()) {
       acknowledgePositions(getPositions());
     }
+    return repairs.hasRewound() ? Times.UNKNOWN : time;
   }
 
   /** Throws unless each restored position can be compared with its log. */

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -120,6 +121,25 @@ final class SpilledHeldRecords {
       cachedRecords = records;
     }
     return record;
+  }
+
+  /** Returns the ordered offset of the first record of {@code partition}, or Long.MAX_VALUE. */
+  long findFirstOffset(int partition) {
+    return selectBlobs(partition).keySet().stream()
+        .mapToLong(RecordId::offset)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  void clearPartition(int partition) {
+    selectBlobs(partition).values().forEach(Blob::releaseBlob);
+    selectBlobs(partition).clear();
+    decided.removeIf(decision -> decision.id().partition() == partition);
+  }
+
+  private Map<RecordId, Blob> selectBlobs(int partition) {
+    return blobs.subMap(
+        new RecordId(partition, Long.MIN_VALUE), new RecordId(partition, Long.MAX_VALUE));
   }
 
   /** Returns true if it has discarded the record with that ordered offset. */

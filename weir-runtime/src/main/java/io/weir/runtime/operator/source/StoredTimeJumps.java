@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * Stores and restores the histories and undecided runs of a source task's {@link TimeJumpFilter}s.
@@ -57,7 +58,7 @@ final class StoredTimeJumps {
         restored.readSections(HISTORY_SECTION, Histories.class).stream()
             .flatMap(section -> section.value().partitions().stream())
             .filter(stored -> ownsPartition.test(stored.partition()))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
     restored
         .readSections(EVIDENCE_SECTION, EvidenceState.class)
         .forEach(section -> restoredEvidence.putAll(section.value().partitions()));
@@ -119,6 +120,23 @@ final class StoredTimeJumps {
       }
     }
     return false;
+  }
+
+  /** Returns the ordered offset of the first restored record, or Long.MAX_VALUE. */
+  long findFirstOffset(int partition) {
+    return restoredRuns.stream()
+        .filter(run -> run.partition() == partition)
+        .flatMap(run -> run.entries().stream())
+        .mapToLong(entry -> entry.record() == null ? Long.MAX_VALUE : entry.record().offset())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Must precede {@link #restoreHistories}. */
+  void clearPartition(int partition) {
+    restoredHistories.removeIf(stored -> stored.partition() == partition);
+    restoredEvidence.remove(partition);
+    restoredRuns.removeIf(run -> run.partition() == partition);
   }
 
   boolean hasRestoredRuns() {

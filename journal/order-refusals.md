@@ -35,3 +35,8 @@ results of a `flatMap`, and 4 with reordered pairs. A first version shuffled by 
 
 It also found two hangs of 0.3.0. A sorted function without state passed its sort keys on as stamps, which its consumers waited for forever; that graph is now refused.
 And a function with two states never ran if their prefetches evicted each other from the cache.
+
+## Stored jobs
+
+Three jobs of 0.3.0 on a real cluster stopped after the upgrade, and continued after the `reduce`, the separate sink and the window, without a missing or repeated result. The `reduce` needed no override.
+The other two needed two each, because the update rules cannot tell a moved consumer from a removed one, and the last records always wait in the sorter of a stopped job.

@@ -149,6 +149,8 @@ final class FaultSchedule {
             overrides,
             RuntimeParameters.CHECKPOINT_LOG,
             spec.parameters().getOrDefault(RuntimeParameters.CHECKPOINT_LOG, "none"),
+            RuntimeParameters.MAX_WAITING_BYTES,
+            Long.toString(RuntimeParameters.readMaxWaitingBytes(spec.parameters())),
             RuntimeParameters.CONSOLIDATION_INTERVAL,
             "4"),
         spec.transportOverrides(),

@@ -12,12 +12,17 @@ import io.weir.protocol.job.KeyGroupRange;
 import io.weir.protocol.job.Repair;
 import io.weir.runtime.TestTasks;
 import io.weir.runtime.operator.TimeResets;
+import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Origins;
+import io.weir.runtime.record.RecordCursor;
+import io.weir.runtime.record.Records;
+import io.weir.runtime.snapshot.RestoredState;
 import io.weir.state.KeyHash;
 import io.weir.state.StateKey;
 import io.weir.state.checkpoint.StateBackend;
 import io.weir.state.keyed.KeyedStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -35,8 +40,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class VersionHistoryTest {
   private static final int VERSION_COUNT = 1000;
 
-  /** Decodes the number at the start of a value. */
-  private static final Codec<Object> ID_CODEC =
+  /** Decodes a value as the hash of all its bytes. */
+  private static final Codec<Object> HASH_CODEC =
       new Codec<>() {
         @Override
         public void writeValue(Object value, ByteWriter output) {
@@ -45,7 +50,8 @@ final class VersionHistoryTest {
 
         @Override
         public Object readValue(ByteReader input) {
-          return input.readInt();
+          return ByteBuffer.wrap(input.getArray(), input.getPosition(), input.getRemaining())
+              .hashCode();
         }
       };
 
@@ -109,7 +115,7 @@ final class VersionHistoryTest {
           var storage = new VersionStorage(store, storedCount % 2 == 0, 300_000);
           var model = new VersionSegment();
           for (int count = 0; count < storedCount; count++) {
-            Version version = createVersion(random, 0);
+            Version version = createVersion(random, 0, 200_000);
             model.addVersion(version);
             storage.appendVersion(key, VersionStorage.FIRST_START, version);
           }
@@ -120,18 +126,18 @@ final class VersionHistoryTest {
             var history = new VersionHistory(key, storage);
             for (long time = minTime; time < minTime + 4; time++) {
               int count = model.countVersionsThrough(time);
-              assertThat(history.findValue(time, ID_CODEC, key, new RecentLookups(1)))
+              assertThat(history.findValue(time, HASH_CODEC, key, new RecentLookups(1)))
                   .isEqualTo(
                       count == 0
                           ? null
                           : model
                               .versions
                               .get(count - 1)
-                              .getValue(ID_CODEC, UnaryOperator.identity()));
+                              .getValue(HASH_CODEC, UnaryOperator.identity()));
             }
             assertSegmentSizesAndReferences(store, storage, key);
 
-            Version version = createVersion(random, minTime);
+            Version version = createVersion(random, minTime, step % 5 == 0 ? 800_000 : 200_000);
             switch (random.nextInt(20)) {
               case 0 -> history.pruneVersions(++minTime);
               case 1, 2 -> {
@@ -146,6 +152,33 @@ final class VersionHistoryTest {
                 model.addVersion(version);
               }
             }
+          }
+        });
+  }
+
+  @Test
+  void findsTheVersionThatFollowsACachedOneAboveTheBudget() throws IOException {
+    runWithStore(
+        store -> {
+          var replaced = new ReplacedVersions(new RestoredState(List.of(), false), TimeResets.NONE);
+          var table = new VersionTable(store, HASH_CODEC, 100_000, replaced, false);
+          var record = new CurrentRecord(0);
+          var cursor = new RecordCursor(record);
+          for (int time = 1; time <= 3; time++) {
+            var value = new byte[600_000];
+            value[value.length - 1] = (byte) time;
+            var bytes = new ByteWriter();
+            record.setDerived(time, time);
+            int start = Records.startRecord(bytes, record, createKey().array, 0, 1);
+            bytes.writeBytes(value);
+            Records.finishRecord(bytes, start);
+            cursor.wrapRange(bytes.getArray(), 0, bytes.getPosition());
+            assertThat(cursor.advance()).isTrue();
+            table.addVersion(cursor, record, 0);
+
+            Object decoded = table.findValue(createKey(), 10);
+            assertThat(decoded).isEqualTo(ByteBuffer.wrap(value).hashCode());
+            assertThat(table.findValue(createKey(), 11)).isSameAs(decoded);
           }
         });
   }
@@ -186,7 +219,9 @@ final class VersionHistoryTest {
                     random.nextInt(timeCount),
                     createOrigin(random.nextInt(6)),
                     offset,
-                    new ByteReader(createVersion(random, 0).getEncodedValue()));
+                    new ByteReader(
+                        createVersion(random, 0, offset % 5 == 0 ? 800_000 : 200_000)
+                            .getEncodedValue()));
             history.addVersion(version, -1);
             model.addVersion(version);
           }
@@ -201,7 +236,7 @@ final class VersionHistoryTest {
           for (Version version : model.versions) {
             expectedValues.put(
                 resets.limitLogTime(version.origin, version.logTime),
-                version.getValue(ID_CODEC, UnaryOperator.identity()));
+                version.getValue(HASH_CODEC, UnaryOperator.identity()));
           }
 
           new VersionHistory(key, storage).applyResets(resets);
@@ -209,7 +244,7 @@ final class VersionHistoryTest {
           var restored = new VersionHistory(key, storage);
           assertThat(restored.isAffectedBy(resets)).isFalse();
           for (long time = 0; time < timeCount; time++) {
-            assertThat(restored.findValue(time, ID_CODEC, key, new RecentLookups(1)))
+            assertThat(restored.findValue(time, HASH_CODEC, key, new RecentLookups(1)))
                 .isEqualTo(expectedValues.floorEntry(time).getValue());
           }
           assertSegmentSizesAndReferences(store, storage, key);
@@ -218,17 +253,22 @@ final class VersionHistoryTest {
 
   private static void assertSegmentSizesAndReferences(
       KeyedStore store, VersionStorage storage, StateKey key) {
-    long referenceCount = 0;
+    long partCount = 0;
     for (long start : storage.readIndex(key)) {
       VersionSegment segment = storage.readSegment(key, start);
       assertThat(segment.storedBytes).isLessThan(500_000);
-      referenceCount += segment.versions.stream().filter(Version::isReference).count();
+      partCount +=
+          segment.versions.stream()
+              .mapToLong(
+                  version ->
+                      Math.ceilDiv(version.getReferencedLength(), VersionStorage.VALUE_PART_BYTES))
+              .sum();
     }
     var valueCount = new AtomicLong();
     store
         .getTable("version-values", KeyedStore.NO_LIST)
         .visitKeys(0, _ -> valueCount.incrementAndGet());
-    assertThat(valueCount).hasValue(referenceCount);
+    assertThat(valueCount).hasValue(partCount);
   }
 
   private static int createOrigin(int partition) {
@@ -239,10 +279,10 @@ final class VersionHistoryTest {
     return new Repair(0, Repair.Action.RESET_TIME, "versions", partition, null, timeMillis);
   }
 
-  private static Version createVersion(Random random, long minTime) {
-    var value = new byte[random.nextInt(8) == 0 ? 0 : random.nextInt(4, 200_000)];
-    if (value.length > 0) {
-      Bytes.putInt(value, 0, random.nextInt());
+  private static Version createVersion(Random random, long minTime, int maxBytes) {
+    var value = new byte[random.nextInt(8) == 0 ? 0 : random.nextInt(4, maxBytes)];
+    for (int start = 0; start + Integer.BYTES <= value.length; start += 100_000) {
+      Bytes.putInt(value, start, random.nextInt());
     }
     return new Version(
         minTime + random.nextInt(4),

@@ -84,6 +84,38 @@ final class RefusedJobTest {
     continueJob();
   }
 
+  @SeededTest(seedCount = 3)
+  void keepsTheWaitingRecordsOfAJobThatReliedOnTheDefaultEventTime(long seed) {
+    upgraded = false;
+    scenario =
+        new UpdateScenario(
+            seed,
+            directory,
+            (owner, builder) -> {
+              var readings =
+                  upgraded && !builder.isEnabled("declares-rule")
+                      ? builder.graph.readFrom("readings", owner.readings)
+                      : builder.readLog(
+                          "readings",
+                          owner.readings,
+                          EventTime.<Item>ofLogTime().withoutJumpConfirmation());
+              builder.writeRows(builder.joinItems(readings, false), "joined", Item.class);
+            });
+    scenario.readings.hasTimestamps = true;
+    scenario.cluster.planning.earlierRules = new InputRules(true, true);
+    scenario.submitJob(Map.of());
+    scenario.appendReading(0);
+    scenario.appendReading(1);
+    upgradeCluster();
+    scenario.releaseAllReadings();
+
+    waitForStop();
+    assertThat(getView().stallCause()).contains("source readings declares no EventTime");
+    assertThat(scenario.updateJob(Map.of("declares-rule", "true"))).isCompleted();
+
+    scenario.checkReadings("joined");
+  }
+
   @SeededTest(seedCount = 2)
   void continuesAnAcceptedJobWithoutAnUpdate(long seed) {
     startJob(seed, new InputRules(true, true));

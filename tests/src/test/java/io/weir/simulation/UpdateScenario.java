@@ -50,7 +50,7 @@ final class UpdateScenario {
   /** Declares the operators of one graph. */
   final class Builder {
     final Parameters parameters;
-    private final Graph graph;
+    final Graph graph;
     private DataStream<Item> readingStream;
 
     private Builder(Graph graph, Parameters parameters) {

@@ -47,6 +47,11 @@ public record JobPlan(
     return inputRules != null;
   }
 
+  /** Returns true for a plan of 0.1.0, and for its successors up to release 0.3.0. */
+  public boolean hasFirstReleaseRules() {
+    return VERSION_1_INPUT_RULES.equals(inputRules);
+  }
+
   public boolean isDescribed() {
     return !operators.isEmpty();
   }

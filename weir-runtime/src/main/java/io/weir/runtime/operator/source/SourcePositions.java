@@ -3,6 +3,7 @@ package io.weir.runtime.operator.source;
 import io.weir.api.connector.InvalidPositionException;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceReader;
+import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.InitialIdentities;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.TimeResets;
@@ -130,7 +131,8 @@ final class SourcePositions {
             identity = FinishedPartitions.checkLog(reader, index, identity);
           }
           finishedIdentities.put(index, identity);
-        } else if (partition.nextOffset > 0
+        } else if (mayPrecedeIdentities()
+            && partition.nextOffset > 0
             && !logIdentities.containsKey(partition.index)
             && !repairs.acceptsOtherLog(partition.index)
             && !reader.getLogIdentity(partition.index).isEmpty()) {
@@ -155,6 +157,12 @@ final class SourcePositions {
       acknowledgePositions(getPositions());
     }
     return repairs.hasRewound() ? Times.UNKNOWN : time;
+  }
+
+  /** Later releases store no identity only where the reader has reported none, as at a cut. */
+  private boolean mayPrecedeIdentities() {
+    return context.deployment().base() instanceof Deployment.Base base
+        && base.plan().hasFirstReleaseRules();
   }
 
   /** Throws unless each restored position can be compared with its log. */

@@ -98,15 +98,12 @@ class Injector:
             sleep_until(period_ms + 100)
 
     def inject_overload(self, _target, seconds):
-        """Kills half of the workers, and binds the others to the cores that the alerts and half of the windows have used. They stay bound."""
-        samples = self.monitor.samples[-CALIBRATION_SAMPLE_COUNT:]
-        alert_workers = self.monitor.regions["alerts"]["workers"]
+        """Kills half of the workers, and binds the others to half of the cores that all have used. They stay bound."""
+        used_cores = compute_cores(self.monitor.samples[-CALIBRATION_SAMPLE_COUNT:], "worker")
+        core_count = max(1, int(used_cores / 2))
+        print(f"workers with used_cores={used_cores:.2f} get core_count={core_count}", file=sys.stderr)
         workers = self.monitor.list_nodes("worker")
-        alert_cores = compute_cores(samples, tuple(f"{worker}/" for worker in alert_workers))
-        window_cores = compute_cores(samples, "worker") - alert_cores
-        core_count = max(1, int(alert_cores + window_cores / 2))
-        print(f"alert_cores={alert_cores:.2f} and window_cores={window_cores:.2f} get core_count={core_count}", file=sys.stderr)
-        lost = [worker for worker in workers if worker not in alert_workers][:len(workers) // 2]
+        lost = [worker for worker in workers if worker not in self.monitor.regions["alerts"]["workers"]][:len(workers) // 2]
         first_cpu = int(self.arguments.engine_cpus.split("-")[0])
         send_signal(self.list_pids(lost), signal.SIGKILL)
         for pid in self.list_pids(set(workers) - set(lost)):

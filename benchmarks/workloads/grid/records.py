@@ -13,7 +13,7 @@ CURRENT_WINDOW_MILLIS = 10_000
 
 
 def compute_cores(samples, prefix=""):
-    """Returns the average core count of the processes whose name starts with `prefix`, which may be a tuple."""
+    """Returns the average core count of the processes whose name starts with `prefix`."""
     cpu_seconds = sum(max(0, seconds - previous["cpu_seconds"].get(name, 0))
                       for previous, sample in itertools.pairwise(samples)
                       for name, seconds in sample["cpu_seconds"].items() if name.startswith(prefix))

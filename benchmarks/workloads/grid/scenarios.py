@@ -164,7 +164,7 @@ def measure_half_capacity(runner):
         raise InvalidRunError(f"window_share={window_share:.2f} exceeds 0.9, so the workers were not overloaded: raise rate={runner.rate}")
     lags = run.list_lags("main", return_ms)
     peak_ms = max(lags, key=lambda pair: pair[1])[0]
-    return [Figure("alert_p99_ms", get_p99(run, "alert"), 1000), Figure("rollbacks", count_rollbacks(run.select_samples(end_ms=return_ms)), 2),
+    return [Figure("alert_p99_ms", get_p99(run, "alert"), 1000), Figure("later_rollbacks", count_rollbacks(run.select_samples(run.get_time(60), return_ms)), 1),
             Figure("lag_falls_after_s", math.inf if peak_ms == lags[-1][0] else (peak_ms - return_ms) / 1000, 30),
             Figure("window_share", window_share), *list_context(run)]
 
@@ -173,7 +173,7 @@ def measure_backlog(runner):
     live_cores = runner.run_live(80, *S3).compute_cores()
     core_count = int(5 * live_cores)
     target_seconds = runner.seconds // 4
-    run = runner.run_live(runner.seconds + target_seconds + 60, *S3, "--backlog", runner.seconds, "--engine-cores", core_count)
+    run = runner.run_live(runner.seconds + target_seconds + 60, *S3, "--backlog", runner.seconds, "--warmup", runner.seconds, "--engine-cores", core_count)
     submit_ms = run.get_time(runner.seconds)
     if (ack_delay_ms := run.find_max_delay("ack", submit_ms, submit_ms + 1000)) > CURRENT_ALERT_MILLIS:
         raise InvalidRunError(f"the writer was ack_delay_ms={ack_delay_ms} behind at the submission: lower rate={runner.rate}")
@@ -221,7 +221,7 @@ SCENARIOS = {
     "zone-killed": define_zone_fault("a zone is killed in a storm", "kill"),
     "zone-silent": define_zone_fault("a zone is silent in a storm", "silence"),
     "partition-backlog": Scenario("one partition has a backlog", measure_partition_backlog, seconds=300),
-    "half-capacity": Scenario("the workers have the cores for the alerts and half of the windows", measure_half_capacity, 1_000_000, 90),
+    "half-capacity": Scenario("half of the workers and of their cores are lost, and return", measure_half_capacity, 2_000_000, 90),
     "backlog": Scenario("the job starts behind, on five times the cores of the live load", measure_backlog, 100_000, 3600),
     "workers-added": define_operations("two workers are added, one by one", "workers:5", "workers:6"),
     "workers-drained": define_operations("the alert worker is drained, and then another", "drain:alerts", "drain:main"),

@@ -5,5 +5,5 @@
 - **Cause.** Planning asks the catalog whether the sink may use all shards, and the routing cannot change while records are in channels or unpublished.
 - **Fix.** Such an update keeps the stored first-shard routing, which always keeps the order. A job of 0.1.0 keeps its routing and its plan's format, so that the leader changes the routing once the job runs. Any other change to the first shard is still refused, and the message now names the sink and the cause.
 - **Rejected.** Moving to the first shard with unpublished rows lets new rows overtake them.
-- **Test.** `SinkProgressSimulationTest.keepsTheFirstShardForUnpublishedOutput` and `updatesAFailingUpsertJobWithinFormatVersion1`; `JobChangeTest`.
+- **Test.** `SinkProgressSimulationTest.keepsTheFirstShardForUnpublishedOutput` and `updatesAFailingUpsertJobWithinFormatVersion1`; `RegionChangeTest`.
 - **Cost.** The sink uses one shard until its next update.

@@ -8,7 +8,7 @@ Two jobs would avoid that, but would acknowledge input separately and change the
 ## Decision
 
 A region is deployed like a job: it has its own id, store prefix, supervisor and attempts, and the marker protocol is unchanged.
-`RegionGroup` makes the regions one job. Connectors see the job's id, and attempt numbers rise across regions, so a sink that moves keeps its progress and fences its former writers.
+`JobSupervisor` makes the regions one job. Connectors see the job's id, and attempt numbers rise across regions, so a sink that moves keeps its progress and fences its former writers.
 
 | question | chosen | not built, and why |
 | --- | --- | --- |

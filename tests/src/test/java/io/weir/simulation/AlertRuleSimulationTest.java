@@ -21,7 +21,7 @@ import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
 import io.weir.api.function.TemporalJoinFunction;
-import io.weir.coordinator.leader.JobView;
+import io.weir.coordinator.job.JobView;
 import io.weir.http.AlertRules;
 import io.weir.http.status.ClusterMonitor;
 import io.weir.http.status.JobSnapshot;

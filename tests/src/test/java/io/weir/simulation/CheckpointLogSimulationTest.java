@@ -2,9 +2,9 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.coordinator.leader.JobView;
+import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.leader.Leader;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
@@ -369,7 +369,7 @@ final class CheckpointLogSimulationTest {
   private void finishJob() {
     assertThat(
             queue.runUntil(
-                60_000, () -> cluster.getLastRecord().state() == JobRecord.State.FINISHED))
+                60_000, () -> cluster.getLastRecord().state() == RegionRecord.State.FINISHED))
         .as(cluster::describeProgress)
         .isTrue();
     cluster.job.checkCompleteness();

@@ -1,6 +1,6 @@
 package io.weir.simulation;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.JobSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +17,7 @@ final class CommitHistory {
   private final Map<Long, Long> writeEventCounts = new HashMap<>();
   private final List<LongConsumer> writeListeners = new ArrayList<>();
   private final Map<String, CommitHistory> declaredRegions = new HashMap<>();
-  private List<JobRecord> records = List.of();
+  private List<RegionRecord> records = List.of();
   private long committedId;
 
   CommitHistory(EventQueue queue) {
@@ -40,11 +40,11 @@ final class CommitHistory {
   }
 
   /** Returns the committed records of the job's current regions. */
-  List<JobRecord> getRecords() {
+  List<RegionRecord> getRecords() {
     return records;
   }
 
-  void setRecords(List<JobRecord> committed) {
+  void setRecords(List<RegionRecord> committed) {
     records = committed.stream().filter(record -> !record.isRemovedRegion()).toList();
   }
 

@@ -2,10 +2,10 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.coordinator.leader.JobView;
+import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.leader.Leader;
-import io.weir.coordinator.session.ControlMessage;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
+import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.job.AttemptId;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.RuntimeParameters;
@@ -58,7 +58,7 @@ final class CrashPolicyTest {
     assertThat(update).isCompletedExceptionally();
     assertThat(cluster.getJob("job").regions())
         .hasSize(2)
-        .allMatch(region -> region.record().state() == JobRecord.State.STOPPED);
+        .allMatch(region -> region.record().state() == RegionRecord.State.STOPPED);
     cluster.callLeader(leader -> leader.updateJob("job", spec -> spec));
     cluster.advanceClock(2000);
     assertThat(cluster.getJob("job").running()).isTrue();
@@ -153,7 +153,9 @@ final class CrashPolicyTest {
   void continuesExactlyAfterTheStop(long seed, @TempDir Path directory) {
     var scenario = new RescueScenario(seed, directory);
     SimulatedCluster simulated = scenario.cluster;
-    for (int count = 0; scenario.getView().record().state() == JobRecord.State.RUNNING; count++) {
+    for (int count = 0;
+        scenario.getView().record().state() == RegionRecord.State.RUNNING;
+        count++) {
       assertThat(count).isLessThan(2);
       Deployment deployment = scenario.getView().record().deployment();
       String workerId = deployment.placement().workers().getFirst().id();
@@ -204,7 +206,7 @@ final class CrashPolicyTest {
   private List<String> listStoppedNames() {
     return cluster.queryLeader(Leader::listJobs).stream()
         .map(JobView::record)
-        .filter(record -> record.state() == JobRecord.State.STOPPED)
+        .filter(record -> record.state() == RegionRecord.State.STOPPED)
         .map(record -> record.deployment().job().name())
         .toList();
   }

@@ -2,8 +2,8 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.coordinator.session.ControlMessage;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
+import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.job.SourceDirective;
 import io.weir.protocol.net.Network;
 import java.util.List;
@@ -19,14 +19,14 @@ final class DelayedDirectiveTest {
   @CsvSource({"false,false,false", "true,false,false", "false,true,false", "false,false,true"})
   void keepsTheOffsetsAndLimitsOfTheNewLeader(boolean oldCut, boolean newCut, boolean logsLost) {
     String jobId = cluster.submitJob("job");
-    JobRecord original = cluster.getJob(jobId).record();
+    RegionRecord original = cluster.getJob(jobId).record();
     sendDirective(original, 10, oldCut);
     if (logsLost) {
       cluster.discardLogs();
     } else {
       cluster.changeLeader();
     }
-    JobRecord adopted = cluster.getJob(jobId).record();
+    RegionRecord adopted = cluster.getJob(jobId).record();
     assertThat(adopted.deployment().attempt()).isEqualTo(original.deployment().attempt());
 
     sendDirective(adopted, 30, newCut);
@@ -36,10 +36,10 @@ final class DelayedDirectiveTest {
     assertThat(cluster.workers.getFirst().sourceDirectives).isEqualTo(createSources(40, newCut));
   }
 
-  private void sendDirective(JobRecord record, long offset, boolean cut) {
+  private void sendDirective(RegionRecord record, long offset, boolean cut) {
     var directive =
         new ControlMessage.Directive(
-            record.getJobId(),
+            record.getRegionId(),
             record.deployment().attempt(),
             0,
             record.version() << Integer.SIZE,

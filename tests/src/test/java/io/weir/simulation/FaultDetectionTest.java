@@ -3,9 +3,9 @@ package io.weir.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.weir.coordinator.leader.JobView;
+import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.leader.Leader;
-import io.weir.coordinator.leader.RefusalException;
+import io.weir.coordinator.state.RefusalException;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;

@@ -2,7 +2,7 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
@@ -61,7 +61,7 @@ final class InPlaceRecoveryTest {
   }
 
   private void finishJob() {
-    waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    waitUntil(() -> cluster.getLastRecord().state() == RegionRecord.State.FINISHED);
     cluster.job.checkCompleteness();
   }
 

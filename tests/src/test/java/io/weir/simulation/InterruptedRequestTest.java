@@ -4,7 +4,7 @@ import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.coordinator.leader.Leader;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.StoreLayout;
@@ -86,7 +86,7 @@ final class InterruptedRequestTest {
     var _ = leader.cancelJob("job", false);
 
     assertThat(repair).isCompleted();
-    scenario.waitUntil(() -> getRecord().state() == JobRecord.State.CANCELLED);
+    scenario.waitUntil(() -> getRecord().state() == RegionRecord.State.CANCELLED);
   }
 
   @SeededTest(seedCount = 2)
@@ -105,9 +105,9 @@ final class InterruptedRequestTest {
 
     crashWorker(1);
 
-    assertThat(getRecord().state()).isEqualTo(JobRecord.State.STOPPED);
+    assertThat(getRecord().state()).isEqualTo(RegionRecord.State.STOPPED);
     assertThat(repair)
-        .isCompletedWithValueMatching(entry -> entry.state() == JobRecord.RepairState.PENDING);
+        .isCompletedWithValueMatching(entry -> entry.state() == RegionRecord.RepairState.PENDING);
   }
 
   private void crashWorker(int index) {
@@ -161,7 +161,7 @@ final class InterruptedRequestTest {
     assertThat(leader.cancelJob("job", false)).isCompletedWithValue(false);
   }
 
-  private JobRecord getRecord() {
+  private RegionRecord getRecord() {
     return leader.getJob("job").record();
   }
 

@@ -54,7 +54,7 @@ final class JobIdentityTest {
     String jobId = cluster.submitJob("job");
     assertThatThrownBy(() -> cluster.submitJob(jobId))
         .hasMessageContaining("is the id of another job");
-    assertThat(cluster.getJob(jobId).record().getJobId()).isEqualTo(jobId);
+    assertThat(cluster.getJob(jobId).record().getRegionId()).isEqualTo(jobId);
   }
 
   @Test

@@ -3,8 +3,8 @@ package io.weir.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.weir.coordinator.leader.JobView;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.job.JobView;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
@@ -97,7 +97,7 @@ final class JobIsolationTest {
   void namesTheWayOnForAJobThatWasRestoredAfterTheBackupOfTheStore() {
     var scenario = new RescueScenario(1, directory);
     SimulatedCluster cluster = scenario.cluster;
-    String earlierId = cluster.getLastRecord().getJobId();
+    String earlierId = cluster.getLastRecord().getRegionId();
     Runnable restoreBackup = cluster.store.createBackup();
     scenario.advanceClock(1000);
     var savepoint = new MemoryStore(() -> {});
@@ -123,7 +123,7 @@ final class JobIsolationTest {
     assertThatThrownBy(() -> scenario.callLeader(leader -> leader.repairJob(laterId, reset)))
         .hasMessageContaining("job cancel " + laterId);
     scenario.waitUntil(() -> scenario.callLeader(leader -> leader.cancelJob(laterId, true)));
-    assertThat(scenario.getView().record().getJobId()).isEqualTo(earlierId);
+    assertThat(scenario.getView().record().getRegionId()).isEqualTo(earlierId);
   }
 
   @Test
@@ -160,12 +160,12 @@ final class JobIsolationTest {
   @Test
   void reusesNoAttemptThatHasACheckpointInTheStore() throws IOException {
     var scenario = new RescueScenario(1, directory);
-    JobRecord record = scenario.getView().record();
+    RegionRecord record = scenario.getView().record();
     int storedAttempt = record.deployment().attempt() + 3;
     // A backup that is not atomic has such an object.
     scenario.cluster.store.putIfAbsent(
         StoreLayout.getCheckpointObject(
-            record.getJobId(), CheckpointIds.getFirstId(storedAttempt) + 100, 0),
+            record.getRegionId(), CheckpointIds.getFirstId(storedAttempt) + 100, 0),
         new byte[0]);
 
     scenario.cluster.restartNode(scenario.cluster.workerIds.getFirst(), 100);
@@ -209,7 +209,7 @@ final class JobIsolationTest {
     // Without workers, the request ends with the repair pending.
     cluster.workerIds.forEach(id -> cluster.restartNode(id, 600_000));
     scenario.waitUntil(answer::isDone);
-    var entry = (JobRecord.RepairEntry) ((Optional<?>) answer.join()).orElseThrow();
+    var entry = (RegionRecord.RepairEntry) ((Optional<?>) answer.join()).orElseThrow();
     assertThat(entry.repair().operatorId()).isEqualTo("healthy");
   }
 
@@ -218,12 +218,12 @@ final class JobIsolationTest {
     var scenario = new RescueScenario(1, directory);
     SimulatedCluster cluster = scenario.cluster;
     scenario.callLeader(leader -> leader.updateJob("job", spec -> spec.withParallelism(2)));
-    JobRecord record = cluster.getLastRecord();
+    RegionRecord record = cluster.getLastRecord();
     String basePrefix =
-        StoreLayout.getCheckpointPrefix(record.getJobId())
+        StoreLayout.getCheckpointPrefix(record.getRegionId())
             + StoreLayout.formatId(record.deployment().base().checkpointId());
     while (!cluster.store.listObjects(basePrefix, "").isEmpty()) {
-      assertThat(cluster.getLastRecord().state()).isEqualTo(JobRecord.State.RUNNING);
+      assertThat(cluster.getLastRecord().state()).isEqualTo(RegionRecord.State.RUNNING);
       scenario.advanceClock(100);
     }
     Runnable restoreBackup = cluster.store.createBackup();

@@ -8,8 +8,8 @@ import io.weir.api.Graph;
 import io.weir.api.Parameters;
 import io.weir.api.SourceStream;
 import io.weir.api.Windows;
-import io.weir.coordinator.session.ControlMessage;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
+import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.net.Network;
@@ -186,7 +186,7 @@ final class JobRepairTest {
       assertThat(updateJob(rejects, 3)).isCompleted();
       repairCount++;
     }
-    waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    waitUntil(() -> cluster.getLastRecord().state() == RegionRecord.State.FINISHED);
     cluster.job.checkCompleteness();
   }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.coordinator.leader.Leader;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
 import io.weir.store.MemoryStore;
@@ -30,7 +30,7 @@ final class JobRescueTest {
     scenario.sinkAvailable = true;
 
     assertThat(cancelJob(scenario, false)).isTrue();
-    assertThat(scenario.cluster.getLastRecord().state()).isEqualTo(JobRecord.State.CANCELLED);
+    assertThat(scenario.cluster.getLastRecord().state()).isEqualTo(RegionRecord.State.CANCELLED);
     assertThat(scenario.countUnpublishedLines(scenario.unreliableOutput))
         .as("unpublished lines, of which a failing job may have some in its channels")
         .isEqualTo(
@@ -52,7 +52,7 @@ final class JobRescueTest {
         .hasMessageContaining("--allow-dropped-output");
     assertThat(scenario.getView().record().isActive()).isTrue();
     scenario.waitUntil(() -> cancelJob(scenario, true));
-    assertThat(scenario.cluster.getLastRecord().state()).isEqualTo(JobRecord.State.CANCELLED);
+    assertThat(scenario.cluster.getLastRecord().state()).isEqualTo(RegionRecord.State.CANCELLED);
   }
 
   @SeededTest(seedCount = 2)
@@ -134,7 +134,7 @@ final class JobRescueTest {
 
     assertThat(cancelJob(scenario, false)).isTrue();
 
-    assertThat(scenario.cluster.getLastRecord().state()).isEqualTo(JobRecord.State.CANCELLED);
+    assertThat(scenario.cluster.getLastRecord().state()).isEqualTo(RegionRecord.State.CANCELLED);
     assertThat(scenario.countUnpublishedLines(scenario.unreliableOutput)).isEqualTo(healthyCount);
     restoreJob(scenario, 0);
     scenario.finishJob();
@@ -158,7 +158,7 @@ final class JobRescueTest {
     }
     scenario.advanceClock(20_000);
 
-    assertThat(cluster.getLastRecord().state()).isEqualTo(JobRecord.State.STOPPED);
+    assertThat(cluster.getLastRecord().state()).isEqualTo(RegionRecord.State.STOPPED);
     assertThat(cluster.getLastRecord().deployment().base().checkpointId()).isEqualTo(checkpointId);
     scenario.sinkAvailable = true;
     scenario.callLeader(leader -> leader.updateJob("job", spec -> spec));
@@ -188,8 +188,8 @@ final class JobRescueTest {
     if (seed % 3 != 1) {
       scenario.startFailing();
     }
-    JobRecord stopped = scenario.callLeader(leader -> leader.stopJob("job"));
-    assertThat(stopped.state()).isEqualTo(JobRecord.State.STOPPED);
+    RegionRecord stopped = scenario.callLeader(leader -> leader.stopJob("job"));
+    assertThat(stopped.state()).isEqualTo(RegionRecord.State.STOPPED);
     assertThat(stopped.deployment().base().unpublished()).isEqualTo(!scenario.sinkAvailable);
     scenario.advanceClock(2000);
     scenario.sinkAvailable = true;

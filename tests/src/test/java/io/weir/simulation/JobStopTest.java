@@ -9,7 +9,7 @@ import io.weir.api.KeyedStream;
 import io.weir.api.Parameters;
 import io.weir.api.function.TemporalJoinFunction;
 import io.weir.coordinator.leader.Leader;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.JobSpec;
 import io.weir.store.MemoryStore;
 import java.nio.file.Path;
@@ -139,7 +139,7 @@ final class JobStopTest {
 
     var job = (ReorderingJob) cluster.job;
     int stopCount = 0;
-    while (stopAfterRandomDelay() == JobRecord.State.STOPPED) {
+    while (stopAfterRandomDelay() == RegionRecord.State.STOPPED) {
       stopCount++;
       assertThat(job.countUnpublishedRecords())
           .as(
@@ -157,12 +157,12 @@ final class JobStopTest {
     assertThat(stopCount).isPositive();
     assertThat(cluster.getLastRecord().state())
         .as(cluster::describeProgress)
-        .isEqualTo(JobRecord.State.FINISHED);
+        .isEqualTo(RegionRecord.State.FINISHED);
     cluster.job.checkCompleteness();
   }
 
   /** A short delay stops tasks that are still loading. */
-  private JobRecord.State stopAfterRandomDelay() {
+  private RegionRecord.State stopAfterRandomDelay() {
     queue.runUntil(queue.random.nextInt(queue.random.nextBoolean() ? 50 : 1500), () -> false);
     var _ = callLeader(leader -> leader.stopJob("job"));
     return cluster.getLastRecord().state();

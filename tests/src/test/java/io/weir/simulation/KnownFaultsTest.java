@@ -9,7 +9,7 @@ import io.weir.api.Parameters;
 import io.weir.api.function.ProcessContext;
 import io.weir.api.function.ProcessFunction;
 import io.weir.api.state.ValueSpec;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.JobSpec;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -220,7 +220,7 @@ final class KnownFaultsTest {
   }
 
   private void finishJob() {
-    waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    waitUntil(() -> cluster.getLastRecord().state() == RegionRecord.State.FINISHED);
   }
 
   private void waitUntil(BooleanSupplier condition) {

@@ -3,7 +3,7 @@ package io.weir.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.EventTime;
-import io.weir.coordinator.leader.JobView;
+import io.weir.coordinator.job.JobView;
 import io.weir.simulation.UpdateScenario.Counted;
 import java.nio.file.Path;
 import java.time.Duration;

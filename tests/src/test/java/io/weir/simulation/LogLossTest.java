@@ -2,8 +2,8 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.coordinator.leader.JobView;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.job.JobView;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.JobSpec;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,7 +31,8 @@ final class LogLossTest {
   @SeededTest(seedCount = 8)
   void keepsTheCommitOfAFinishedJob(long seed) {
     startJob(seed);
-    checkCommitAfterLogLoss(waitForView(view -> view.record().state() == JobRecord.State.FINISHED));
+    checkCommitAfterLogLoss(
+        waitForView(view -> view.record().state() == RegionRecord.State.FINISHED));
   }
 
   private void startJob(long seed) {

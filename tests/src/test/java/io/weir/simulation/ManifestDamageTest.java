@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.weir.api.store.ObjectContent;
-import io.weir.coordinator.leader.JobView;
+import io.weir.coordinator.job.JobView;
 import io.weir.state.checkpoint.CheckpointReferences;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,7 +37,7 @@ final class ManifestDamageTest {
     JobView view = scenario.getView();
     return new CheckpointReferences(
         scenario.cluster.store,
-        view.record().getJobId(),
+        view.record().getRegionId(),
         view.committedCheckpointId(),
         view.record().deployment().placement().countObjects());
   }

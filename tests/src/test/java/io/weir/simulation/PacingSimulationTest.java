@@ -10,7 +10,7 @@ import io.weir.api.Parameters;
 import io.weir.api.Windows;
 import io.weir.api.function.ProcessContext;
 import io.weir.api.function.ProcessFunction;
-import io.weir.coordinator.leader.JobView;
+import io.weir.coordinator.job.JobView;
 import io.weir.protocol.job.JobSpec;
 import java.nio.file.Path;
 import java.time.Duration;

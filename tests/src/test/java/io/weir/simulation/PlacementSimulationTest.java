@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.api.store.ObjectContent;
 import io.weir.coordinator.leader.Coordinator;
 import io.weir.coordinator.leader.Leader;
-import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.LogEntry;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.StoreLayout;
@@ -42,15 +42,15 @@ final class PlacementSimulationTest {
           SimulatedCluster.COORDINATOR_IDS,
           (entry, _) -> {
             this.fenced |= entry instanceof LogEntry.Fence;
-            if (entry instanceof LogEntry.PutRegions(List<JobRecord> regions)) {
-              JobRecord record = regions.getFirst();
+            if (entry instanceof LogEntry.PutRegions(List<RegionRecord> regions)) {
+              RegionRecord record = regions.getFirst();
               attempt = record.deployment().attempt();
               lastRecord = record;
             }
           });
   private final MemoryStore objectStore = new MemoryStore(() -> {});
   private int attempt;
-  private JobRecord lastRecord;
+  private RegionRecord lastRecord;
   private boolean fenced;
 
   @BeforeEach
@@ -169,7 +169,7 @@ final class PlacementSimulationTest {
     CompletableFuture<?> stop = callLeader(leader -> leader.stopJob("job"));
     advanceClock(25_000);
     assertThat(stop).isCompleted();
-    assertThat(lastRecord.state()).isEqualTo(JobRecord.State.STOPPED);
+    assertThat(lastRecord.state()).isEqualTo(RegionRecord.State.STOPPED);
     assertThat(lastRecord.deployment().base().checkpointId()).isEqualTo(1);
     assertThat(lastRecord.deployment().base().unaligned()).isTrue();
   }
@@ -258,7 +258,7 @@ final class PlacementSimulationTest {
   private void commitCheckpoint(long checkpointId) throws IOException {
     for (int index = 0; index < workers.size(); index++) {
       objectStore.putObject(
-          StoreLayout.getCheckpointObject(lastRecord.getJobId(), checkpointId, index),
+          StoreLayout.getCheckpointObject(lastRecord.getRegionId(), checkpointId, index),
           ObjectContent.wrapBytes(new byte[0]));
     }
     workers.getFirst().proposeCommit(checkpointId);
@@ -269,7 +269,7 @@ final class PlacementSimulationTest {
     CompletableFuture<?> cancellation = callLeader(leader -> leader.cancelJob("job", false));
     queue.runUntil(MINUTE_MILLIS, cancellation::isDone);
     advanceClock(1000);
-    assertThat(lastRecord.state()).isEqualTo(JobRecord.State.CANCELLED);
+    assertThat(lastRecord.state()).isEqualTo(RegionRecord.State.CANCELLED);
   }
 
   private void setDrained(boolean drained) {

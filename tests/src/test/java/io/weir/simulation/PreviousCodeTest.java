@@ -3,8 +3,8 @@ package io.weir.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.DataStream;
-import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
@@ -74,7 +74,7 @@ final class PreviousCodeTest {
     Deployment.Base undescribed = scenario.cluster.getLastRecord().deployment().base();
     scenario.failingRegionName = "main";
     scenario.updateJob(Map.of()).join();
-    JobRecord record = scenario.cluster.getLastRecord();
+    RegionRecord record = scenario.cluster.getLastRecord();
     List.copyOf(scenario.cluster.nodes.keySet())
         .forEach(id -> scenario.cluster.restartNode(id, 100));
     Deployment planned = record.deployment();

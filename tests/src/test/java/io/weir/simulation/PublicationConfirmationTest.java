@@ -13,7 +13,7 @@ import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
 import io.weir.coordinator.leader.Leader;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.RuntimeParameters;
@@ -155,7 +155,7 @@ final class PublicationConfirmationTest {
   void confirmsTheOutputBeforeTheJobFinishes(long seed) {
     startJob(seed);
 
-    assertConfirmedIn(JobRecord.State.FINISHED);
+    assertConfirmedIn(RegionRecord.State.FINISHED);
   }
 
   @SeededTest(seedCount = 4)
@@ -163,7 +163,7 @@ final class PublicationConfirmationTest {
     startJob(seed);
     var _ = cluster.callLeader(leader -> leader.stopJob("job"));
 
-    assertConfirmedIn(JobRecord.State.STOPPED);
+    assertConfirmedIn(RegionRecord.State.STOPPED);
   }
 
   @SeededTest(seedCount = 4)
@@ -171,7 +171,7 @@ final class PublicationConfirmationTest {
     startJob(seed);
     var _ = cluster.callLeader(leader -> leader.cancelJob("job", false));
 
-    assertConfirmedIn(JobRecord.State.CANCELLED);
+    assertConfirmedIn(RegionRecord.State.CANCELLED);
   }
 
   @SeededTest(seedCount = 4)
@@ -186,17 +186,17 @@ final class PublicationConfirmationTest {
 
     var _ = cluster.callLeader(leader -> leader.cancelJob("job", false));
     queue.runUntil(20_000, () -> false);
-    assertThat(cluster.getLastRecord().state()).isEqualTo(JobRecord.State.RUNNING);
+    assertThat(cluster.getLastRecord().state()).isEqualTo(RegionRecord.State.RUNNING);
 
     sink.confirmationFails = false;
-    assertConfirmedIn(JobRecord.State.FINISHED);
+    assertConfirmedIn(RegionRecord.State.FINISHED);
   }
 
   @SeededTest(seedCount = 8)
   void keepsAConfirmationIfTheJobStopsWhileAnotherSinkIsDown(long seed) {
     startJob(seed, Map.of(UNAVAILABLE_SINK_PARAMETER, "true"));
     callLeader(leader -> leader.stopJob("job"));
-    assertConfirmedIn(JobRecord.State.STOPPED);
+    assertConfirmedIn(RegionRecord.State.STOPPED);
 
     if (seed % 2 == 0) {
       callLeader(leader -> leader.updateJob("job", spec -> spec));
@@ -205,7 +205,7 @@ final class PublicationConfirmationTest {
       callLeader(leader -> leader.createSavepoint("job", savepoint));
       Deployment stopped = cluster.getLastRecord().deployment();
       callLeader(leader -> leader.cancelJob("job", true));
-      assertConfirmedIn(JobRecord.State.CANCELLED);
+      assertConfirmedIn(RegionRecord.State.CANCELLED);
       queue.runUntil(2000, () -> false);
       var job = (CopyJob) cluster.job;
       job.source.clearAcknowledgments();
@@ -299,7 +299,7 @@ final class PublicationConfirmationTest {
     assertThat(queue.runUntil(60_000, () -> sink.publicationCount > 1)).isTrue();
   }
 
-  private void assertConfirmedIn(JobRecord.State state) {
+  private void assertConfirmedIn(RegionRecord.State state) {
     assertThat(queue.runUntil(60_000, () -> cluster.getLastRecord().state() == state))
         .as(cluster::describeProgress)
         .isTrue();

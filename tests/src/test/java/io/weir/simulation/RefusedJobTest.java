@@ -3,9 +3,9 @@ package io.weir.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.EventTime;
-import io.weir.coordinator.leader.JobView;
+import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.leader.Leader;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.InputRules;
 import io.weir.simulation.ScriptedLog.Item;
@@ -176,7 +176,8 @@ final class RefusedJobTest {
   }
 
   private void waitForStop() {
-    scenario.waitUntil(() -> scenario.cluster.getLastRecord().state() == JobRecord.State.STOPPED);
+    scenario.waitUntil(
+        () -> scenario.cluster.getLastRecord().state() == RegionRecord.State.STOPPED);
   }
 
   private void continueJob() {
@@ -190,7 +191,7 @@ final class RefusedJobTest {
     scenario.checkReadings("copy");
     assertThat(scenario.readColumn("counts", "count")).isSorted().doesNotHaveDuplicates();
     scenario.advanceClock(40_000);
-    assertThat(getView().record().state()).isEqualTo(JobRecord.State.RUNNING);
+    assertThat(getView().record().state()).isEqualTo(RegionRecord.State.RUNNING);
     assertThat(getView().stallCause()).isNull();
   }
 

@@ -5,7 +5,7 @@ import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.simulation.ScriptedLog.Item;
@@ -80,7 +80,7 @@ final class RegionHaltTest {
                     "job",
                     spec -> spec.withParameters(Map.of(REGION_PARAMETER, "alerts", "a", "1"))));
     scenario.advanceClock(4900);
-    String prefix = StoreLayout.getCheckpointPrefix(scenario.cluster.getLastRecord().getJobId());
+    String prefix = StoreLayout.getCheckpointPrefix(scenario.cluster.getLastRecord().getRegionId());
     var proposed = new AtomicBoolean();
     // The leader lists the main region's aligned checkpoint before its commit.
     scenario.cluster.store.listingErrorFilter =
@@ -122,7 +122,8 @@ final class RegionHaltTest {
     scenario.readings.appendItem(0);
     scenario.pausedRegionName = "";
 
-    scenario.waitUntil(() -> scenario.cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    scenario.waitUntil(
+        () -> scenario.cluster.getLastRecord().state() == RegionRecord.State.FINISHED);
     scenario.checkReadings("alerts");
     scenario.checkReadings("counted");
   }
@@ -225,13 +226,14 @@ final class RegionHaltTest {
     scenario.checkReadings("counted");
     scenario.advanceClock(5000);
 
-    assertThat(scenario.cluster.getLastRecord().state()).isEqualTo(JobRecord.State.RUNNING);
+    assertThat(scenario.cluster.getLastRecord().state()).isEqualTo(RegionRecord.State.RUNNING);
     CompletableFuture<?> cause =
         scenario.callLeader(
             leader -> CompletableFuture.completedFuture(leader.getJob("job").stallCause()));
     assertThat(((Optional<?>) cause.join()).orElseThrow()).asString().contains("grew while");
     assertThat(scenario.updateJob(UNEQUAL_OFFSETS)).isCompleted();
-    scenario.waitUntil(() -> scenario.cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    scenario.waitUntil(
+        () -> scenario.cluster.getLastRecord().state() == RegionRecord.State.FINISHED);
   }
 
   @SeededTest(seedCount = 1)

@@ -422,7 +422,7 @@ final class RegionPlacementTest {
   }
 
   private Deployment getDeployment(boolean declared) {
-    return state.listJobs().stream()
+    return state.listRegions().stream()
         .map(job -> job.record().deployment())
         .filter(deployment -> deployment.job().region().isDeclared() == declared)
         .findFirst()

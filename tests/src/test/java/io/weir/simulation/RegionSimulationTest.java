@@ -2,7 +2,7 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.RuntimeParameters;
 import java.nio.file.Path;
@@ -53,7 +53,7 @@ final class RegionSimulationTest {
             queue.runUntil(
                 TIMEOUT_MILLIS, cluster.callLeader(leader -> leader.submitJob(spec))::isDone))
         .isTrue();
-    BooleanSupplier finished = () -> cluster.getLastRecord().state() == JobRecord.State.FINISHED;
+    BooleanSupplier finished = () -> cluster.getLastRecord().state() == RegionRecord.State.FINISHED;
     for (int index = 0; index < 6 && !queue.runUntil(500, finished); index++) {
       var update = cluster.callLeader(leader -> leader.updateJob("job", faults::drawRelease));
       assertThat(queue.runUntil(TIMEOUT_MILLIS, update::isDone)).isTrue();

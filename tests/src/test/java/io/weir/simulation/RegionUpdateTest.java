@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.api.Aggregation;
 import io.weir.api.Windows;
 import io.weir.api.store.ObjectStore;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
@@ -255,15 +255,15 @@ final class RegionUpdateTest {
     assertThat(scenario.updateJob(Map.of(REGION_PARAMETER, "counted"))).isCompleted();
     scenario.failingRegionName = REGION_NAME;
     scenario.advanceClock(3000);
-    long laterVersion = JobRecord.findMaxVersion(scenario.cluster.listRecords());
+    long laterVersion = RegionRecord.findMaxVersion(scenario.cluster.listRecords());
 
     restoreStore(scenario, restoreBackup);
 
     // Each election writes the next version, until the store has that of the later region.
     for (int electionCount = 0; electionCount < laterVersion; electionCount++) {
       assertThat(scenario.cluster.listRecords())
-          .extracting(JobRecord::state)
-          .containsExactly(JobRecord.State.STOPPED);
+          .extracting(RegionRecord::state)
+          .containsExactly(RegionRecord.State.STOPPED);
       scenario.cluster.raft.electLeader();
       scenario.advanceClock(3000);
     }

@@ -3,9 +3,9 @@ package io.weir.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.weir.coordinator.state.JobRecord;
-import io.weir.coordinator.state.JobRecord.RepairEntry;
-import io.weir.coordinator.state.JobRecord.RepairState;
+import io.weir.coordinator.state.RegionRecord;
+import io.weir.coordinator.state.RegionRecord.RepairEntry;
+import io.weir.coordinator.state.RegionRecord.RepairState;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Repair;
@@ -78,7 +78,7 @@ final class RepairDeliveryTest {
     RepairEntry entry = repairJob(scenario, ACCEPT_LOG);
 
     assertThat(entry.state()).isEqualTo(RepairState.PENDING);
-    assertThat(scenario.cluster.getLastRecord().state()).isEqualTo(JobRecord.State.STOPPED);
+    assertThat(scenario.cluster.getLastRecord().state()).isEqualTo(RegionRecord.State.STOPPED);
     scenario.callLeader(leader -> leader.updateJob("job", spec -> spec.withParallelism(2)));
     assertThat(scenario.cluster.getLastRecord().deployment().repairs())
         .containsExactly(entry.repair());

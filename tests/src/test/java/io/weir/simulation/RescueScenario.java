@@ -6,9 +6,9 @@ import io.weir.api.DataStream;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
 import io.weir.api.state.ValueSpec;
-import io.weir.coordinator.leader.JobView;
+import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.leader.Leader;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.JobSpec;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -110,7 +110,7 @@ final class RescueScenario {
   }
 
   void finishJob() {
-    waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    waitUntil(() -> cluster.getLastRecord().state() == RegionRecord.State.FINISHED);
     cluster.job.checkCompleteness();
   }
 

@@ -11,7 +11,7 @@ import io.weir.api.SourceStream;
 import io.weir.api.Windows;
 import io.weir.api.function.ProcessContext;
 import io.weir.api.function.ProcessFunction;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Repair;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -137,7 +137,7 @@ final class ResetStateTest {
     resetTime();
     assertThat(
             queue.runUntil(
-                60_000, () -> cluster.getLastRecord().state() == JobRecord.State.FINISHED))
+                60_000, () -> cluster.getLastRecord().state() == RegionRecord.State.FINISHED))
         .isTrue();
     expected.checkCompleteness();
   }

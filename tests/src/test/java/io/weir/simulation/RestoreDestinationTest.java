@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
 import io.weir.coordinator.leader.Leader;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Savepoint;
@@ -164,7 +164,7 @@ final class RestoreDestinationTest {
     assertRefused(savepoint);
     restoreJob("job", savepoint, NO_OUTPUT_PARAMETER, RESET_SINKS).join();
 
-    waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    waitUntil(() -> cluster.getLastRecord().state() == RegionRecord.State.FINISHED);
     assertThat(cluster.getLastRecord().errors()).isEmpty();
   }
 
@@ -194,7 +194,8 @@ final class RestoreDestinationTest {
       job.sink.available = true;
     }
 
-    waitUntil(() -> hasError(error) || cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    waitUntil(
+        () -> hasError(error) || cluster.getLastRecord().state() == RegionRecord.State.FINISHED);
     assertThat(hasError(error)).as(error).isTrue();
   }
 
@@ -268,7 +269,8 @@ final class RestoreDestinationTest {
     String error = "progress is absent";
     cluster.expectedErrors.add(error);
     restoreJob("job", savepoint).join();
-    waitUntil(() -> hasError(error) || cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    waitUntil(
+        () -> hasError(error) || cluster.getLastRecord().state() == RegionRecord.State.FINISHED);
     assertThat(hasError(error)).as(error).isFalse();
     job.checkCompleteness();
   }
@@ -303,7 +305,7 @@ final class RestoreDestinationTest {
 
   private void cancelJob(String name) {
     callLeader(leader -> leader.cancelJob(name, true)).join();
-    waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.CANCELLED);
+    waitUntil(() -> cluster.getLastRecord().state() == RegionRecord.State.CANCELLED);
     runFor(500);
   }
 

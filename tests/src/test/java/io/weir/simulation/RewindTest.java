@@ -8,7 +8,7 @@ import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
 import io.weir.api.Windows;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
@@ -95,7 +95,7 @@ final class RewindTest {
     update.join();
     waitUntil(expected::isComplete);
     assertThat(cluster.getLastRecord().repairs())
-        .noneMatch(entry -> entry.state() == JobRecord.RepairState.REFUSED);
+        .noneMatch(entry -> entry.state() == RegionRecord.RepairState.REFUSED);
   }
 
   @SeededTest(seedCount = 2)

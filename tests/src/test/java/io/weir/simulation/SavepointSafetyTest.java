@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
@@ -108,7 +108,7 @@ final class SavepointSafetyTest {
         createSlowLocation(() -> scenario.callLeader(leader -> leader.stopJob("job")));
     assertThat(scenario.callLeader(leader -> leader.createSavepoint("job", location)).jobStopped())
         .isFalse();
-    assertThat(scenario.getView().record().state()).isEqualTo(JobRecord.State.STOPPED);
+    assertThat(scenario.getView().record().state()).isEqualTo(RegionRecord.State.STOPPED);
   }
 
   @ParameterizedTest

@@ -1,8 +1,8 @@
 package io.weir.simulation;
 
 import io.weir.api.store.ObjectContent;
+import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.leader.Coordinator;
-import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.ReplicatedState;
@@ -61,7 +61,7 @@ final class ScriptedCluster {
   List<String> listActiveIds() {
     return queryLeader(Leader::listJobs).stream()
         .filter(job -> job.record().isActive())
-        .map(job -> job.record().getJobId())
+        .map(job -> job.record().getRegionId())
         .toList();
   }
 

@@ -1,7 +1,6 @@
 package io.weir.simulation;
 
 import io.weir.api.store.ObjectContent;
-import io.weir.coordinator.session.CoordinatorSession;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CommitProposal;
@@ -15,6 +14,7 @@ import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.SourceDirective;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.protocol.net.NodeAddress;
+import io.weir.runtime.session.CoordinatorSession;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.util.List;

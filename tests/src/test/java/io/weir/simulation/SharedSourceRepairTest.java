@@ -4,8 +4,8 @@ import static io.weir.protocol.job.Repair.Action.SET_POSITION;
 import static io.weir.protocol.job.Repair.Action.SKIP_RECORD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.coordinator.leader.JobView;
-import io.weir.coordinator.state.JobRecord.RepairState;
+import io.weir.coordinator.job.JobView;
+import io.weir.coordinator.state.RegionRecord.RepairState;
 import io.weir.http.status.ClusterMonitor;
 import io.weir.http.status.JobStatus;
 import io.weir.protocol.job.Repair;

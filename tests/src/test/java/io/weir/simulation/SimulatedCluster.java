@@ -3,16 +3,16 @@ package io.weir.simulation;
 import io.weir.api.transport.LogTransportProvider;
 import io.weir.coordinator.leader.Coordinator;
 import io.weir.coordinator.leader.Leader;
-import io.weir.coordinator.session.CoordinatorSession;
-import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.LogEntry;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.net.NodeAddress;
+import io.weir.runtime.session.CoordinatorSession;
 import io.weir.runtime.worker.WorkerRuntime;
 import io.weir.state.checkpoint.StateBackend;
 import java.io.IOException;
@@ -65,7 +65,7 @@ final class SimulatedCluster {
   private final Map<String, Coordinator> coordinators = new TreeMap<>();
   final Map<String, WorkerRuntime> workers = new TreeMap<>();
   private final List<byte[]> logBatches = new ArrayList<>();
-  private JobRecord lastRecord;
+  private RegionRecord lastRecord;
 
   SimulatedCluster(EventQueue queue, Path directory, CheckedJob.Factory jobFactory) {
     this.queue = queue;
@@ -86,22 +86,22 @@ final class SimulatedCluster {
   }
 
   /** Returns the job's last committed record, or null. */
-  JobRecord getLastRecord() {
+  RegionRecord getLastRecord() {
     return lastRecord;
   }
 
   /** Returns the last committed records of all regions. */
-  List<JobRecord> listRecords() {
+  List<RegionRecord> listRecords() {
     return commits.getRecords();
   }
 
   /** Describes the job's progress and each task's. */
   String describeProgress() {
     var text = new StringBuilder("committedCheckpoint=" + commits.getCommittedId());
-    for (JobRecord record : listRecords()) {
+    for (RegionRecord record : listRecords()) {
       text.append(
           "\n  region="
-              + record.getJobId()
+              + record.getRegionId()
               + " state="
               + record.state()
               + " attempt="
@@ -233,7 +233,7 @@ final class SimulatedCluster {
 
   private void checkEntry(LogEntry entry, ReplicatedState state) {
     entryCount++;
-    if (entry instanceof LogEntry.PutRegions(List<JobRecord> records)
+    if (entry instanceof LogEntry.PutRegions(List<RegionRecord> records)
         && (lastRecord == null
             || records.getFirst().deployment().job().sequence()
                 >= lastRecord.deployment().job().sequence())) {
@@ -241,16 +241,16 @@ final class SimulatedCluster {
       commits.setRecords(records);
       listRecords().forEach(this::checkRecord);
     }
-    for (JobRecord record : listRecords()) {
-      ReplicatedState.Job region = state.getJob(record.getJobId());
+    for (RegionRecord record : listRecords()) {
+      ReplicatedState.Region region = state.getRegion(record.getRegionId());
       commits
           .getRegion(record.deployment().job())
           .recordCommit(region == null ? 0 : region.committedCheckpointId());
     }
   }
 
-  private void checkRecord(JobRecord record) {
-    for (JobRecord.Failure failure : record.errors()) {
+  private void checkRecord(RegionRecord record) {
+    for (RegionRecord.Failure failure : record.errors()) {
       String stackTrace = failure.error().stackTrace();
       if (!stackTrace.isEmpty() && expectedErrors.stream().noneMatch(stackTrace::contains)) {
         queue.reportViolation(

@@ -5,7 +5,7 @@ import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.JobSpec;
 import java.util.ArrayList;
@@ -343,7 +343,7 @@ final class SimulatedSource<T> implements Source<T> {
 
     private List<Copy> listCurrentCopies() {
       return commits.getRecords().stream()
-          .map(JobRecord::deployment)
+          .map(RegionRecord::deployment)
           .filter(region -> region.plan().findVertex(sourceId) >= 0)
           .map(region -> copies.get(commits.getRegion(region.job())))
           .toList();

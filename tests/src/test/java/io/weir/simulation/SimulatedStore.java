@@ -3,7 +3,7 @@ package io.weir.simulation;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.CheckpointReferences;
 import java.io.ByteArrayOutputStream;
@@ -174,16 +174,16 @@ final class SimulatedStore implements ObjectStore {
     long untilMillis = errorsUntilMillis;
     errorsUntilMillis = 0;
     try {
-      for (JobRecord record : commits.getRecords()) {
+      for (RegionRecord record : commits.getRecords()) {
         long checkpointId = commits.getRegion(record.deployment().job()).getCommittedId();
         int objectCount = 0;
         while (record.isActive()
             && objects.containsKey(
-                StoreLayout.getCheckpointObject(record.getJobId(), checkpointId, objectCount))) {
+                StoreLayout.getCheckpointObject(record.getRegionId(), checkpointId, objectCount))) {
           objectCount++;
         }
         names.addAll(
-            new CheckpointReferences(this, record.getJobId(), checkpointId, objectCount)
+            new CheckpointReferences(this, record.getRegionId(), checkpointId, objectCount)
                 .listRequiredNames());
       }
       return names;
@@ -194,9 +194,9 @@ final class SimulatedStore implements ObjectStore {
 
   /** A delayed deletion takes effect after later commits. */
   private void deleteObject(String name) {
-    for (JobRecord record : commits.getRecords()) {
+    for (RegionRecord record : commits.getRecords()) {
       if (record.isActive()
-          && name.startsWith(StoreLayout.getCheckpointPrefix(record.getJobId()))
+          && name.startsWith(StoreLayout.getCheckpointPrefix(record.getRegionId()))
           && StoreLayout.parseCheckpointId(name) == commits.getOwner(name).getCommittedId()) {
         queue.reportViolation("P6: object=" + name + " of the committed checkpoint is deleted");
       }

@@ -1,7 +1,7 @@
 package io.weir.simulation;
 
 import io.weir.coordinator.leader.Leader;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
@@ -192,7 +192,7 @@ final class Simulation {
       if (!result.isDone()) {
         faults.killLeaderOrWorker();
       }
-      if (cluster.getLastRecord().state() == JobRecord.State.STOPPED) {
+      if (cluster.getLastRecord().state() == RegionRecord.State.STOPPED) {
         faults.rescaleJob();
       }
     }
@@ -217,7 +217,7 @@ final class Simulation {
     var savepoint = new MemoryStore(() -> {});
     JobSpec spec = faults.drawRelease(cluster.getLastRecord().deployment().job());
     requireOperation(leader -> leader.stopJob("job").handle((_, _) -> true));
-    if (cluster.getLastRecord().state() != JobRecord.State.FINISHED) {
+    if (cluster.getLastRecord().state() != RegionRecord.State.FINISHED) {
       requireOperation(leader -> leader.createSavepoint("job", savepoint));
       requireOperation(leader -> leader.cancelJob("job", false));
       queue.runUntil(1000 + queue.random.nextInt(2000), () -> false);
@@ -235,8 +235,8 @@ final class Simulation {
     // The workers may still publish, until they learn of the stop.
     cluster.sinkOutageUntilMillis = 0;
     cluster.jobFailuresUntilMillis = 0;
-    JobRecord stopped = cluster.getLastRecord();
-    if (stopped.state() == JobRecord.State.RUNNING) {
+    RegionRecord stopped = cluster.getLastRecord();
+    if (stopped.state() == RegionRecord.State.RUNNING) {
       throw new AssertionError("liveness: the job does not stop: " + cluster.describeProgress());
     }
     if (stopped.isActive()
@@ -290,14 +290,14 @@ final class Simulation {
     resumeIfStopped();
     requireEvent(
         "liveness: the job does not finish after the faults",
-        () -> cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+        () -> cluster.getLastRecord().state() == RegionRecord.State.FINISHED);
     cluster.job.checkCompleteness();
     // Paused workers of old attempts wake up, and must publish nothing more.
     queue.runUntil(10_000, () -> false);
   }
 
   private void resumeIfStopped() {
-    if (cluster.getLastRecord().state() == JobRecord.State.STOPPED) {
+    if (cluster.getLastRecord().state() == RegionRecord.State.STOPPED) {
       faults.rescaleJob();
     }
     queue.scheduleAfterMillis(700, this::resumeIfStopped);

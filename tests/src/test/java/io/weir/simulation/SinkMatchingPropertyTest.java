@@ -7,7 +7,7 @@ import io.weir.api.Parameters;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.leader.Leader;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
@@ -182,7 +182,7 @@ final class SinkMatchingPropertyTest {
   /** A stopped job matches production if its last attempt has just published in all shards. */
   private void createSavepoint(SimulatedCluster cluster, boolean stops) throws IOException {
     List<Shard> earlierContent = production.createBackup();
-    JobRecord running = hasRunningJob(cluster) ? cluster.getLastRecord() : null;
+    RegionRecord running = hasRunningJob(cluster) ? cluster.getLastRecord() : null;
     runFor(stops ? 1500 : 0);
     boolean stopped =
         stops && succeeds(callLeader(cluster, leader -> leader.stopJob(getName(cluster))));
@@ -303,12 +303,12 @@ final class SinkMatchingPropertyTest {
   }
 
   private static boolean hasRunningJob(SimulatedCluster cluster) {
-    JobRecord record = cluster.getLastRecord();
-    return record != null && record.state() == JobRecord.State.RUNNING;
+    RegionRecord record = cluster.getLastRecord();
+    return record != null && record.state() == RegionRecord.State.RUNNING;
   }
 
   private static String getName(SimulatedCluster cluster) {
-    JobRecord record = cluster.getLastRecord();
+    RegionRecord record = cluster.getLastRecord();
     return record == null ? "job" : record.deployment().job().name();
   }
 

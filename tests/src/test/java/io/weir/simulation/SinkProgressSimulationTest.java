@@ -13,8 +13,8 @@ import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.SinkProgress;
 import io.weir.api.store.ObjectInfo;
 import io.weir.coordinator.leader.Leader;
-import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
@@ -178,7 +178,7 @@ final class SinkProgressSimulationTest {
       runFor(5000);
       assertThat(readDivertedRecords()).containsOnlyOnce(job.sink.refusedLine);
     }
-    waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    waitUntil(() -> cluster.getLastRecord().state() == RegionRecord.State.FINISHED);
     assertThat(job.sink.lineCount).isEqualTo(job.source.listEntries().size() - 2);
   }
 
@@ -264,7 +264,7 @@ final class SinkProgressSimulationTest {
 
     restoreJob("job", second);
 
-    waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    waitUntil(() -> cluster.getLastRecord().state() == RegionRecord.State.FINISHED);
     assertThat(job.sink.lineCount).isEqualTo(lineCount);
   }
 
@@ -1114,7 +1114,7 @@ final class SinkProgressSimulationTest {
 
   private void convertToFormatVersion1() throws IOException {
     List.copyOf(cluster.nodes.keySet()).forEach(id -> cluster.restartNode(id, 100));
-    JobRecord record = cluster.getLastRecord();
+    RegionRecord record = cluster.getLastRecord();
     Deployment stored = record.deployment();
     assertThat(getSinkRouting()).isEqualTo(JobPlan.Routing.SHARDED);
     List<JobPlan.Vertex> vertices =
@@ -1302,7 +1302,7 @@ final class SinkProgressSimulationTest {
 
   private void cancelJob(String name) {
     callLeader(leader -> leader.cancelJob(name, true));
-    waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.CANCELLED);
+    waitUntil(() -> cluster.getLastRecord().state() == RegionRecord.State.CANCELLED);
     runFor(500);
   }
 
@@ -1330,7 +1330,7 @@ final class SinkProgressSimulationTest {
         .hasMessageContainingAll(expectedTexts)
         .hasMessageContainingAll("may repeat or be missing", "--reset-sink sink");
     runFor(5000);
-    assertThat(cluster.getLastRecord().state()).isEqualTo(JobRecord.State.CANCELLED);
+    assertThat(cluster.getLastRecord().state()).isEqualTo(RegionRecord.State.CANCELLED);
     assertThat(job.sink.lineCount).isEqualTo(lineCount);
   }
 
@@ -1403,7 +1403,7 @@ final class SinkProgressSimulationTest {
   }
 
   private void assertExactOutput() {
-    waitUntil(() -> cluster.getLastRecord().state() == JobRecord.State.FINISHED);
+    waitUntil(() -> cluster.getLastRecord().state() == RegionRecord.State.FINISHED);
     job.checkCompleteness();
   }
 

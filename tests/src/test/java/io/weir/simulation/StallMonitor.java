@@ -1,7 +1,7 @@
 package io.weir.simulation;
 
-import io.weir.coordinator.leader.JobView;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.job.JobView;
+import io.weir.coordinator.state.RegionRecord;
 import java.util.concurrent.CompletableFuture;
 
 /** Requires that a running job publishes output, or that its leader names a cause. */
@@ -35,7 +35,7 @@ final class StallMonitor {
     boolean explained =
         missingCount != previousCount
             || view.stallCause() != null
-            || view.record().state() != JobRecord.State.RUNNING;
+            || view.record().state() != RegionRecord.State.RUNNING;
     unexplainedSampleCount = explained ? 0 : unexplainedSampleCount + 1;
     if (unexplainedSampleCount > MAX_SAMPLE_COUNT) {
       queue.reportViolation(

@@ -22,7 +22,7 @@ final class StoreAdoptionTest {
   void fencesTheCollectorOfTheFirstReleaseUntilTheJobEnds() throws Exception {
     var scenario = new RescueScenario(1, directory);
     SimulatedStore store = scenario.cluster.store;
-    String jobId = scenario.getView().record().getJobId();
+    String jobId = scenario.getView().record().getRegionId();
     var adopted = new MemoryStore(() -> {});
     adopted.putIfAbsent(LogWitness.PREFIX + "a/0", new byte[0]);
     adopted.putIfAbsent("coordinator/jobs/" + jobId + "/" + StoreLayout.formatId(1), new byte[0]);

@@ -3,7 +3,7 @@ package io.weir.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.weir.coordinator.leader.JobView;
+import io.weir.coordinator.job.JobView;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.checkpoint.CheckpointReferences;
@@ -48,7 +48,7 @@ final class StoreConsistencyTest {
   void discardsAPinThatIsStoredAfterAnElection(long seed) throws IOException {
     var scenario = new RescueScenario(seed, directory);
     SimulatedCluster cluster = scenario.cluster;
-    String pinPrefix = StoreLayout.getPinPrefix(cluster.getLastRecord().getJobId());
+    String pinPrefix = StoreLayout.getPinPrefix(cluster.getLastRecord().getRegionId());
     cluster.store.writeListener =
         name -> {
           if (name.startsWith(pinPrefix)) {
@@ -87,7 +87,7 @@ final class StoreConsistencyTest {
   /** A worker without a group writes its stripes and its object to one store. */
   private static boolean isOwnStripe(SimulatedCluster cluster, String name) {
     return cluster.listRecords().stream()
-        .filter(record -> name.startsWith(StoreLayout.getCheckpointPrefix(record.getJobId())))
+        .filter(record -> name.startsWith(StoreLayout.getCheckpointPrefix(record.getRegionId())))
         .map(record -> record.deployment().placement())
         .anyMatch(
             placement -> {
@@ -139,7 +139,7 @@ final class StoreConsistencyTest {
           var references =
               new CheckpointReferences(
                   cluster.store,
-                  region.record().getJobId(),
+                  region.record().getRegionId(),
                   region.committedCheckpointId(),
                   region.record().deployment().placement().countObjects());
           assertThat(references.listRequiredNames()).noneMatch(hiddenNames::contains);

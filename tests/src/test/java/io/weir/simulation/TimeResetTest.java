@@ -12,8 +12,8 @@ import io.weir.api.Parameters;
 import io.weir.api.SourceStream;
 import io.weir.api.Windows;
 import io.weir.api.function.TemporalJoinFunction;
-import io.weir.coordinator.leader.JobView;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.job.JobView;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Repair;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,7 +65,7 @@ final class TimeResetTest {
     }
     assertThat(
             queue.runUntil(
-                60_000, () -> cluster.getLastRecord().state() == JobRecord.State.FINISHED))
+                60_000, () -> cluster.getLastRecord().state() == RegionRecord.State.FINISHED))
         .as(cluster::describeProgress)
         .isTrue();
     expected.checkCompleteness();

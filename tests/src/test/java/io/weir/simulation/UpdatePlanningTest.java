@@ -3,7 +3,7 @@ package io.weir.simulation;
 import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
@@ -100,7 +100,7 @@ final class UpdatePlanningTest {
     assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
     scenario.advanceClock(30_000);
 
-    assertThat(scenario.cluster.getLastRecord().state()).isEqualTo(JobRecord.State.STOPPED);
+    assertThat(scenario.cluster.getLastRecord().state()).isEqualTo(RegionRecord.State.STOPPED);
   }
 
   @SeededTest(seedCount = 2)
@@ -156,8 +156,8 @@ final class UpdatePlanningTest {
 
     Object result = repairSource(scenario, Repair.Action.SKIP_RECORD, 0, 1L).join();
 
-    var entry = (JobRecord.RepairEntry) ((Optional<?>) result).orElseThrow();
-    assertThat(entry.state()).isEqualTo(JobRecord.RepairState.APPLIED);
+    var entry = (RegionRecord.RepairEntry) ((Optional<?>) result).orElseThrow();
+    assertThat(entry.state()).isEqualTo(RegionRecord.RepairState.APPLIED);
     assertThat(entry.reason()).contains("except in one region", "already contains the record");
   }
 

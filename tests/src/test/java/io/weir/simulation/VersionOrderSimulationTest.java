@@ -9,7 +9,7 @@ import io.weir.api.Graph;
 import io.weir.api.KeyedStream;
 import io.weir.api.Parameters;
 import io.weir.api.function.TemporalJoinFunction;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -55,7 +55,7 @@ final class VersionOrderSimulationTest {
     }
     assertThat(
             queue.runUntil(
-                120_000, () -> cluster.getLastRecord().state() == JobRecord.State.FINISHED))
+                120_000, () -> cluster.getLastRecord().state() == RegionRecord.State.FINISHED))
         .as(cluster::describeProgress)
         .isTrue();
     expected.checkCompleteness();

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.api.DataStream;
 import io.weir.api.EventTime;
 import io.weir.api.Windows;
-import io.weir.coordinator.leader.JobView;
+import io.weir.coordinator.job.JobView;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.simulation.ScriptedLog.Item;

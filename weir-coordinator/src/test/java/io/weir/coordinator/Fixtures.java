@@ -1,6 +1,6 @@
 package io.weir.coordinator;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
@@ -53,7 +53,8 @@ public final class Fixtures {
         null);
   }
 
-  public static JobRecord createRecord(long version, int attempt) {
-    return new JobRecord(version, JobRecord.State.RUNNING, createDeployment(attempt, 2), List.of());
+  public static RegionRecord createRecord(long version, int attempt) {
+    return new RegionRecord(
+        version, RegionRecord.State.RUNNING, createDeployment(attempt, 2), List.of());
   }
 }

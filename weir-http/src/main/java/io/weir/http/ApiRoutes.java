@@ -5,8 +5,8 @@ import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import com.fasterxml.jackson.core.JacksonException;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
-import io.weir.coordinator.leader.JobView;
-import io.weir.coordinator.leader.RefusalException;
+import io.weir.coordinator.job.JobView;
+import io.weir.coordinator.state.RefusalException;
 import io.weir.http.status.ClusterMonitor;
 import io.weir.http.status.JobSnapshot;
 import io.weir.http.status.JobStatus;
@@ -104,7 +104,7 @@ final class ApiRoutes {
 
   private Object handleJobRequest(String method, Matcher path, byte[] body) throws IOException {
     JobView view = findJob(path.group(1));
-    String jobId = view.record().getJobId();
+    String jobId = view.record().getRegionId();
     return switch (method
         + Objects.toString(path.group(2), "")
         + (path.group(3) == null ? "" : "/INDEX")) {

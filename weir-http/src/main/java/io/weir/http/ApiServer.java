@@ -14,7 +14,7 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsServer;
 import io.weir.api.store.ObjectStore;
-import io.weir.coordinator.leader.RefusalException;
+import io.weir.coordinator.state.RefusalException;
 import io.weir.network.ClusterSecret;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -1,10 +1,10 @@
 package io.weir.http;
 
-import io.weir.coordinator.leader.JobView;
+import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.raft.ReplicaStatus;
-import io.weir.coordinator.session.Exclusion;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
+import io.weir.protocol.control.Exclusion;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Repair;
@@ -51,9 +51,9 @@ public interface ClusterControl {
   PlannedJob updateJob(
       String jobId, UnaryOperator<JobSpec> update, @Nullable PreviousCode previousCode);
 
-  JobRecord stopJob(String jobId);
+  RegionRecord stopJob(String jobId);
 
-  JobRecord.RepairEntry repairJob(String jobId, Repair repair);
+  RegionRecord.RepairEntry repairJob(String jobId, Repair repair);
 
   boolean cancelJob(String jobId, boolean allowDroppedOutput);
 }

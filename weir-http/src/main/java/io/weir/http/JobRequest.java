@@ -1,6 +1,6 @@
 package io.weir.http;
 
-import io.weir.coordinator.leader.RefusalException;
+import io.weir.coordinator.state.RefusalException;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RuntimeParameters;

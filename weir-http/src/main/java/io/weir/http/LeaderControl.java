@@ -1,13 +1,13 @@
 package io.weir.http;
 
 import io.weir.api.store.ObjectStore;
+import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.leader.Coordinator;
-import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.leader.Leader;
-import io.weir.coordinator.leader.RefusalException;
 import io.weir.coordinator.raft.ReplicaStatus;
-import io.weir.coordinator.session.Exclusion;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RefusalException;
+import io.weir.coordinator.state.RegionRecord;
+import io.weir.protocol.control.Exclusion;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Repair;
@@ -163,12 +163,12 @@ public final class LeaderControl implements ClusterControl {
   }
 
   @Override
-  public JobRecord stopJob(String jobId) {
+  public RegionRecord stopJob(String jobId) {
     return callLeader(leader -> leader.stopJob(jobId));
   }
 
   @Override
-  public JobRecord.RepairEntry repairJob(String jobId, Repair repair) {
+  public RegionRecord.RepairEntry repairJob(String jobId, Repair repair) {
     return callLeader(leader -> leader.repairJob(jobId, repair));
   }
 

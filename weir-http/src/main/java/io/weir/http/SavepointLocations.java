@@ -3,8 +3,8 @@ package io.weir.http;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.store.ObjectStore;
-import io.weir.coordinator.leader.RefusalException;
 import io.weir.coordinator.membership.ClusterIdentity;
+import io.weir.coordinator.state.RefusalException;
 import io.weir.store.ObjectStores;
 import java.io.IOException;
 import java.net.URI;

@@ -3,7 +3,7 @@ package io.weir.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.network.ClusterSecret;
 import io.weir.network.tls.ClusterKeyStore;
 import io.weir.protocol.job.JobError;
@@ -225,7 +225,7 @@ class ApiServerTest {
   @Test
   void masksSecretsInStatusAndRefusals() throws Exception {
     job.errors.add(
-        new JobRecord.Failure(
+        new RegionRecord.Failure(
             1, 0, new JobError(SampleJob.PASSWORD, "at " + SampleJob.PASSWORD, "score", "", true)));
     for (HttpResponse<String> response :
         List.of(

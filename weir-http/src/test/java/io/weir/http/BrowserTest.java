@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.weir.coordinator.raft.ReplicaStatus;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.http.SampleJob.Load;
 import io.weir.network.ClusterSecret;
 import io.weir.protocol.job.JobError;
@@ -138,7 +138,7 @@ class BrowserTest {
     String markup = "<em id=\"injected\">text</em>";
     job.parameters.put(markup, markup);
     job.errors.add(
-        new JobRecord.Failure(
+        new RegionRecord.Failure(
             1, 0, new JobError(markup, markup + SampleJob.PASSWORD, markup, "offset=7", true)));
     openJob();
     for (String tab : List.of("Exceptions", "Parameters")) {
@@ -167,7 +167,7 @@ class BrowserTest {
     job.running = false;
     job.stallCause = "no worker is available";
     job.errors.add(
-        new JobRecord.Failure(1, 0, new JobError("worker-1 is lost", "", "", "", false)));
+        new RegionRecord.Failure(1, 0, new JobError("worker-1 is lost", "", "", "", false)));
     openJob();
     waitForText(".title", "restarting stalled");
     waitForText("#findings > :first-child", job.stallCause);
@@ -178,7 +178,7 @@ class BrowserTest {
     job.running = false;
     job.attempt = 3;
     job.errors.add(
-        new JobRecord.Failure(1, 0, new JobError("worker-1 is lost", "", "", "", false)));
+        new RegionRecord.Failure(1, 0, new JobError("worker-1 is lost", "", "", "", false)));
     openJob();
     waitForText(".title .badge", "starting");
     assertThat(browser.findElement(By.id("findings")).getText()).doesNotContain("is lost");
@@ -219,7 +219,7 @@ class BrowserTest {
 
   @Test
   void showsNoSourceLagOfAStoppedJob() throws IOException {
-    job.state = JobRecord.State.STOPPED;
+    job.state = RegionRecord.State.STOPPED;
     openJob();
     waitForText("#figures", "Source lag–");
   }

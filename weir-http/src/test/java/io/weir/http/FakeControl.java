@@ -1,10 +1,10 @@
 package io.weir.http;
 
-import io.weir.coordinator.leader.JobView;
-import io.weir.coordinator.leader.RefusalException;
+import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.raft.ReplicaStatus;
-import io.weir.coordinator.session.Exclusion;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RefusalException;
+import io.weir.coordinator.state.RegionRecord;
+import io.weir.protocol.control.Exclusion;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Repair;
@@ -120,12 +120,12 @@ final class FakeControl implements ClusterControl {
   }
 
   @Override
-  public JobRecord.RepairEntry repairJob(String jobId, Repair repair) {
-    return new JobRecord.RepairEntry(repair, 0, JobRecord.RepairState.APPLIED, "");
+  public RegionRecord.RepairEntry repairJob(String jobId, Repair repair) {
+    return new RegionRecord.RepairEntry(repair, 0, RegionRecord.RepairState.APPLIED, "");
   }
 
   @Override
-  public JobRecord stopJob(String jobId) {
+  public RegionRecord stopJob(String jobId) {
     stopListener.run();
     throw new IllegalStateException("this replica no longer leads");
   }

@@ -2,8 +2,8 @@ package io.weir.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.coordinator.leader.JobView;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.job.JobView;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.http.status.ClusterMonitor;
 import io.weir.http.status.JobStatus;
 import io.weir.protocol.job.CheckpointIds;
@@ -18,7 +18,7 @@ final class JobStateTest {
     var job = new SampleJob(1);
     job.attempt = 3;
     job.errors.add(
-        new JobRecord.Failure(1, 0, new JobError("worker-1 is silent", "", "", "", false)));
+        new RegionRecord.Failure(1, 0, new JobError("worker-1 is silent", "", "", "", false)));
     JobView running = job.createView(1);
     var starting =
         new JobView(

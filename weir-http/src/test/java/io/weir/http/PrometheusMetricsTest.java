@@ -3,7 +3,7 @@ package io.weir.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.coordinator.leader.JobView;
+import io.weir.coordinator.job.JobView;
 import io.weir.http.status.ClusterMonitor;
 import io.weir.http.status.JobSnapshot;
 import io.weir.protocol.job.Deployment;

@@ -1,7 +1,7 @@
 package io.weir.http;
 
-import io.weir.coordinator.leader.JobView;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.job.JobView;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.AttemptReport.CheckpointReport;
 import io.weir.protocol.job.AttemptReport.EdgeReport;
@@ -38,12 +38,12 @@ final class SampleJob {
   final Map<List<Integer>, Load> loads = new ConcurrentHashMap<>();
 
   final Map<Integer, PartitionReport> partitions = new ConcurrentHashMap<>();
-  final List<JobRecord.Failure> errors = new CopyOnWriteArrayList<>();
+  final List<RegionRecord.Failure> errors = new CopyOnWriteArrayList<>();
   final Map<String, String> parameters = new ConcurrentHashMap<>(Map.of("db.password", PASSWORD));
   volatile int attempt = 1;
   volatile boolean running = true;
   volatile String stallCause;
-  volatile JobRecord.State state = JobRecord.State.RUNNING;
+  volatile RegionRecord.State state = RegionRecord.State.RUNNING;
   volatile long watermark = Long.MIN_VALUE;
 
   /** Makes the view that of a leader which has had no recent heartbeat, and seen no commit. */
@@ -101,7 +101,7 @@ final class SampleJob {
                         false))
             .toList();
     return new JobView(
-        new JobRecord(1, state, deployment, List.copyOf(errors)),
+        new RegionRecord(1, state, deployment, List.copyOf(errors)),
         running,
         checkpointId,
         silent ? null : Long.valueOf(250),

@@ -1,9 +1,9 @@
 package io.weir.cli.cluster;
 
-import io.weir.coordinator.session.Exclusion;
 import io.weir.http.ApiClient;
 import io.weir.http.JsonFormat;
 import io.weir.http.status.WorkerStatus;
+import io.weir.protocol.control.Exclusion;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

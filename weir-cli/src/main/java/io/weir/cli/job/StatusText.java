@@ -1,10 +1,10 @@
 package io.weir.cli.job;
 
 import io.weir.coordinator.raft.ReplicaStatus;
-import io.weir.coordinator.session.Exclusion;
 import io.weir.http.status.JobStatus;
 import io.weir.http.status.Units;
 import io.weir.http.status.WorkerStatus;
+import io.weir.protocol.control.Exclusion;
 import io.weir.protocol.job.JobPlan;
 import java.time.Instant;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.weir.cli.process;
 
-import io.weir.coordinator.session.ControlMessage;
+import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.job.AttemptId;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.weir.coordinator.leader;
 
+import io.weir.coordinator.state.RefusalException;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Retention;
 import java.io.IOException;

@@ -1,6 +1,7 @@
 package io.weir.coordinator.leader;
 
 import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.RefusalException;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.CommitProposal;

@@ -1,11 +1,11 @@
 package io.weir.coordinator.leader;
 
-import io.weir.coordinator.session.ControlMessage;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.ReplicatedLog;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.concurrent.Mailbox;
 import io.weir.protocol.concurrent.Scheduler;
+import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.net.Link;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;

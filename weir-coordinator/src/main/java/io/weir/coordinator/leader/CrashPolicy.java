@@ -1,7 +1,7 @@
 package io.weir.coordinator.leader;
 
 import io.weir.coordinator.leader.CrashHistory.Crash;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.AttemptId;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobSpec;
@@ -27,13 +27,13 @@ final class CrashPolicy {
   private final JobTable jobs;
 
   /** The jobs that were stopped after a crash that another job may have caused. */
-  private final Map<RegionGroup, Crash> uncertainStops = new HashMap<>();
+  private final Map<JobSupervisor, Crash> uncertainStops = new HashMap<>();
 
   /** A job is resumed only once, since two jobs can both be faulty. */
-  private final Set<RegionGroup> resumedJobs = new HashSet<>();
+  private final Set<JobSupervisor> resumedJobs = new HashSet<>();
 
   /** By job, the first attempt after its last stop. */
-  private final Map<RegionGroup, Integer> stopAttempts = new HashMap<>();
+  private final Map<JobSupervisor, Integer> stopAttempts = new HashMap<>();
 
   CrashPolicy(LeaderContext context, JobPlanning planning, JobTable jobs) {
     this.context = context;
@@ -44,7 +44,7 @@ final class CrashPolicy {
   void handleCrash(Crash crash) {
     LOGGER.warn("{} in {}", crash.describeCrash(), crash.attempts());
     List<Crash> history = context.workers.crashes.listCrashes();
-    RegionGroup job = findSuspect(crash, history);
+    JobSupervisor job = findSuspect(crash, history);
     if (job == null || !isRunning(job) || precedesStop(crash, job)) {
       return;
     }
@@ -75,13 +75,13 @@ final class CrashPolicy {
    * Without a marked thread, it prefers a job that other crashes name, and then the newest. It
    * chooses among several only if something points to the job.
    */
-  private @Nullable RegionGroup findSuspect(Crash crash, List<Crash> history) {
+  private @Nullable JobSupervisor findSuspect(Crash crash, List<Crash> history) {
     if (crash.report().threadAttempt() != null) {
       return findThreadJob(crash);
     }
-    ToLongFunction<RegionGroup> countNamings =
+    ToLongFunction<JobSupervisor> countNamings =
         job -> history.stream().filter(other -> job.equals(findThreadJob(other))).count();
-    List<RegionGroup> candidates =
+    List<JobSupervisor> candidates =
         jobs.listJobs().stream().filter(job -> isCandidate(crash, job)).toList();
     return candidates.stream()
         .filter(CrashPolicy::isRunning)
@@ -97,7 +97,7 @@ final class CrashPolicy {
   }
 
   /** A call of a stopped attempt can crash its worker after the job has been corrected. */
-  private boolean precedesStop(Crash crash, RegionGroup job) {
+  private boolean precedesStop(Crash crash, JobSupervisor job) {
     return listAttempts(crash, job).getFirst().attempt() < stopAttempts.getOrDefault(job, 0);
   }
 
@@ -111,7 +111,7 @@ final class CrashPolicy {
         : crash.report().suspectJobIds();
   }
 
-  private static boolean isCandidate(Crash crash, RegionGroup job) {
+  private static boolean isCandidate(Crash crash, JobSupervisor job) {
     List<String> suspectIds = listSuspectIds(crash);
     return !listAttempts(crash, job).isEmpty()
         && (suspectIds.isEmpty() || suspectIds.stream().anyMatch(id -> job.findRegion(id) != null));
@@ -120,9 +120,9 @@ final class CrashPolicy {
   /**
    * Crashes of one attempt show no repetition, and those of one worker may be its machine's fault.
    */
-  private boolean isRepetition(Crash earlier, Crash crash, RegionGroup job) {
+  private boolean isRepetition(Crash earlier, Crash crash, JobSupervisor job) {
     List<AttemptId> attempts = listAttempts(earlier, job);
-    RegionGroup named = findThreadJob(earlier);
+    JobSupervisor named = findThreadJob(earlier);
     boolean implicated =
         (earlier.report().threadAttempt() == null && isCandidate(earlier, job))
             || job.equals(named)
@@ -135,7 +135,7 @@ final class CrashPolicy {
   }
 
   /** Resumes the jobs that ran beside {@code job}, and whose stop has not ended the crashes. */
-  private void resumeFormerSuspects(RegionGroup job, Crash crash, List<Crash> history) {
+  private void resumeFormerSuspects(JobSupervisor job, Crash crash, List<Crash> history) {
     uncertainStops.forEach(
         (former, formerCrash) -> {
           if (history.contains(formerCrash)
@@ -164,23 +164,23 @@ final class CrashPolicy {
   }
 
   /** Returns null for a crash in planning, whose code may be that of a refused update. */
-  private @Nullable RegionGroup findThreadJob(Crash crash) {
+  private @Nullable JobSupervisor findThreadJob(Crash crash) {
     return jobs.listJobs().stream()
         .filter(job -> isAttemptOf(crash.report().threadAttempt(), job))
         .findFirst()
         .orElse(null);
   }
 
-  private static List<AttemptId> listAttempts(Crash crash, RegionGroup job) {
+  private static List<AttemptId> listAttempts(Crash crash, JobSupervisor job) {
     return crash.attempts().stream().filter(attempt -> isAttemptOf(attempt, job)).toList();
   }
 
-  private static boolean isAttemptOf(@Nullable AttemptId attempt, RegionGroup job) {
+  private static boolean isAttemptOf(@Nullable AttemptId attempt, JobSupervisor job) {
     return attempt != null && attempt.attempt() > 0 && job.findRegion(attempt.jobId()) != null;
   }
 
-  private static boolean isRunning(RegionGroup job) {
-    return job.getMainRegion().getRecord().state() == JobRecord.State.RUNNING
+  private static boolean isRunning(JobSupervisor job) {
+    return job.getMainRegion().getRecord().state() == RegionRecord.State.RUNNING
         && job.findStopError() == null;
   }
 }

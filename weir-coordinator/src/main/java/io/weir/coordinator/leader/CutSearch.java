@@ -40,9 +40,9 @@ final class CutSearch {
 
   private record PartitionId(String sourceId, int partition) {}
 
-  private final List<JobSupervisor> regions;
+  private final List<RegionSupervisor> regions;
   private final boolean requiresEqualTimes;
-  private final Map<JobSupervisor, Long> checkpointIds = new HashMap<>();
+  private final Map<RegionSupervisor, Long> checkpointIds = new HashMap<>();
   private State state;
   private Map<PartitionId, Long> targetOffsets = Map.of();
   private long targetMillis;
@@ -53,7 +53,7 @@ final class CutSearch {
 
   private boolean awaitsRecords;
 
-  CutSearch(List<JobSupervisor> regions, boolean requiresEqualTimes) {
+  CutSearch(List<RegionSupervisor> regions, boolean requiresEqualTimes) {
     this.requiresEqualTimes = requiresEqualTimes;
     this.regions =
         regions.stream().filter(region -> !region.getRole().sharedSourceIds().isEmpty()).toList();
@@ -95,7 +95,7 @@ final class CutSearch {
   /** Takes the steps that are possible now. */
   void advanceSearch(long nowMillis) {
     awaitsRecords = awaitsRecords && hasDivergentLogTimes();
-    if (regions.stream().anyMatch(JobSupervisor::isStoppedOrFailing)) {
+    if (regions.stream().anyMatch(RegionSupervisor::isStoppedOrFailing)) {
       abandonSearch();
     } else if (state == State.CATCHING_UP && !awaitsRecords && hasCaughtUp(nowMillis)) {
       state = State.ALIGNING;
@@ -106,7 +106,7 @@ final class CutSearch {
   }
 
   /** Returns {@code bases}, marked as having equal offsets if all are the cut's checkpoints. */
-  Map<JobSupervisor, Deployment.Base> markCut(Map<JobSupervisor, Deployment.Base> bases) {
+  Map<RegionSupervisor, Deployment.Base> markCut(Map<RegionSupervisor, Deployment.Base> bases) {
     var marked = new LinkedHashMap<>(bases);
     if (state == State.REACHED
         && checkpointIds.entrySet().stream()
@@ -120,7 +120,7 @@ final class CutSearch {
   }
 
   private void compareOffsets(long nowMillis) {
-    var sources = new SharedSources(regions.stream().map(JobSupervisor::describeCopy).toList());
+    var sources = new SharedSources(regions.stream().map(RegionSupervisor::describeCopy).toList());
     boolean equalOffsets = sources.hasEqualOffsets();
     equalOffsetsMillis = equalOffsets ? Math.min(equalOffsetsMillis, nowMillis) : Long.MAX_VALUE;
     boolean timedOut = equalOffsets && nowMillis - equalOffsetsMillis > TIME_CONVERGENCE_MILLIS;
@@ -128,7 +128,7 @@ final class CutSearch {
         && ((sources.hasEqualTimes() && sources.hasEqualLogTimes())
             || (!requiresEqualTimes && timedOut))) {
       state = State.REACHED;
-      for (JobSupervisor region : regions) {
+      for (RegionSupervisor region : regions) {
         CommitProposal.Aligned aligned = requireNonNull(region.findAligned());
         checkpointIds.put(region, aligned.checkpointId());
         region.halts.handleAligned(aligned);
@@ -158,7 +158,7 @@ final class CutSearch {
 
   private boolean hasCaughtUp(long nowMillis) {
     List<Map<PartitionId, Long>> offsetsByRegion = new ArrayList<>();
-    for (JobSupervisor region : regions) {
+    for (RegionSupervisor region : regions) {
       TaskReports reports = region.readReports();
       if (reports.reports().stream().anyMatch(report -> report == null || !report.running())) {
         return false;

@@ -1,6 +1,6 @@
 package io.weir.coordinator.leader;
 
-import io.weir.coordinator.session.ControlMessage;
+import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.RelayTable;
 import io.weir.protocol.net.NodeAddress;

@@ -3,7 +3,8 @@ package io.weir.coordinator.leader;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.coordinator.leader.RequestProgress.Phase;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RefusalException;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
@@ -94,12 +95,12 @@ final class HaltController {
   }
 
   /** Returns true if the pending request takes the job's last checkpoint now. */
-  boolean isReady(JobObservation job) {
+  boolean isReady(RegionObservation job) {
     return pending != null && pending.isReady(job);
   }
 
   /** Takes the steps that are possible now. Returns true if the next one is a transition. */
-  boolean advanceRequest(JobObservation job) {
+  boolean advanceRequest(RegionObservation job) {
     RequestProgress progress = requireNonNull(pending);
     if (isInPhase(Phase.AWAITING_SINKS)) {
       checkSinks(progress, job);
@@ -126,7 +127,7 @@ final class HaltController {
 
   /** Adds what the workers have confirmed about {@code checkpoint}. */
   Deployment.@Nullable Base describeCheckpoint(
-      Deployment.@Nullable Base checkpoint, JobObservation job) {
+      Deployment.@Nullable Base checkpoint, RegionObservation job) {
     if (checkpoint == null) {
       return null;
     }
@@ -137,7 +138,7 @@ final class HaltController {
   }
 
   /** Decides what follows the fenced attempt of {@code job}, which has left {@code base}. */
-  Successor planSuccessor(JobObservation job, Deployment.@Nullable Base base) {
+  Successor planSuccessor(RegionObservation job, Deployment.@Nullable Base base) {
     Successor requested = pending == null ? null : planRequest(pending, job, base);
     if (requested != null) {
       return requested.mode() == Deployment.Mode.PROCESS ? requested.asOutcome() : requested;
@@ -149,8 +150,8 @@ final class HaltController {
   }
 
   /** Ends the pending request of a job that has ended in {@code state}. */
-  void handleEnd(JobRecord.State state) {
-    if (isCancelling() || (state == JobRecord.State.FINISHED && isInPhase(Phase.REPAIRING))) {
+  void handleEnd(RegionRecord.State state) {
+    if (isCancelling() || (state == RegionRecord.State.FINISHED && isInPhase(Phase.REPAIRING))) {
       completeRequest();
     } else {
       refuseRequest("is " + state);
@@ -162,7 +163,7 @@ final class HaltController {
     refuseRequest("continues unchanged");
   }
 
-  private void checkSinks(RequestProgress progress, JobObservation job) {
+  private void checkSinks(RequestProgress progress, RegionObservation job) {
     if (job.isStoppedOrFailing()
         || job.checkpoint() == null
         || (job.hasWorkers() && job.reports().findPublicationStall() == null)) {
@@ -173,9 +174,9 @@ final class HaltController {
   }
 
   /** A repair stays pending after its request, if the job cannot commit it yet. */
-  private void checkRepair(RequestProgress progress, JobObservation job) {
-    JobRecord.RepairEntry entry = job.record().repairs().getLast();
-    if (entry.state() != JobRecord.RepairState.PENDING
+  private void checkRepair(RequestProgress progress, RegionObservation job) {
+    RegionRecord.RepairEntry entry = job.record().repairs().getLast();
+    if (entry.state() != RegionRecord.RepairState.PENDING
         || job.isStoppedOrFailing()
         || progress.isExpired()) {
       completeRequest();
@@ -184,12 +185,12 @@ final class HaltController {
 
   /** Returns null if the request is refused, or waits for a later attempt. */
   private @Nullable Successor planRequest(
-      RequestProgress progress, JobObservation job, Deployment.@Nullable Base base) {
+      RequestProgress progress, RegionObservation job, Deployment.@Nullable Base base) {
     return switch (progress.request) {
-      case HaltRequest.Stop _ -> planEnd(JobRecord.State.STOPPED, progress, job, base);
-      case HaltRequest.Cancel _ -> planEnd(JobRecord.State.CANCELLED, progress, job, base);
+      case HaltRequest.Stop _ -> planEnd(RegionRecord.State.STOPPED, progress, job, base);
+      case HaltRequest.Cancel _ -> planEnd(RegionRecord.State.CANCELLED, progress, job, base);
       // A failing job may never reach an aligned checkpoint, and the update may be its fix.
-      case HaltRequest.Update(JobChange change) ->
+      case HaltRequest.Update(RegionChange change) ->
           job.isStoppedOrFailing()
                   || progress.isAlignedAt(base)
                   || progress.acceptsChannelState(job)
@@ -203,7 +204,7 @@ final class HaltController {
   private @Nullable Successor planRepair(
       HaltRequest.ApplyRepair request,
       RequestProgress progress,
-      JobObservation job,
+      RegionObservation job,
       Deployment.@Nullable Base base) {
     boolean testing = isInPhase(Phase.TESTING);
     if (!testing
@@ -227,23 +228,23 @@ final class HaltController {
 
   /** A stopped job keeps unpublished output in its state, and a cancelled one cannot. */
   private @Nullable Successor planEnd(
-      JobRecord.State state,
+      RegionRecord.State state,
       RequestProgress progress,
-      JobObservation job,
+      RegionObservation job,
       Deployment.@Nullable Base base) {
     if (!isPublishing() && !progress.isReady(job)) {
       return null;
     }
     if (base != null && base.unpublished()) {
-      boolean stopped = job.record().getTargetState() == JobRecord.State.STOPPED;
-      if ((!stopped || (state == JobRecord.State.CANCELLED && !job.isStoppedAfterCrashes()))
+      boolean stopped = job.record().getTargetState() == RegionRecord.State.STOPPED;
+      if ((!stopped || (state == RegionRecord.State.CANCELLED && !job.isStoppedAfterCrashes()))
           && job.hasWorkers()
           && !progress.hasPublicationFailed(job)) {
         return Successor.keepJob(job.record(), () -> enterPhase(Phase.PUBLISHING))
-            .withState(JobRecord.State.RUNNING)
+            .withState(RegionRecord.State.RUNNING)
             .withMode(stopped ? Deployment.Mode.PUBLISH_STOPPED : Deployment.Mode.PUBLISH);
       }
-      if (state == JobRecord.State.CANCELLED) {
+      if (state == RegionRecord.State.CANCELLED) {
         refuseDroppingOutput(job);
         return null;
       }
@@ -252,8 +253,8 @@ final class HaltController {
   }
 
   private @Nullable Successor planUpdate(
-      JobChange change, JobObservation job, Deployment.@Nullable Base base) {
-    JobChange adapted = change.adaptToBase(base, job.record().deployment().plan());
+      RegionChange change, RegionObservation job, Deployment.@Nullable Base base) {
+    RegionChange adapted = change.adaptToBase(base, job.record().deployment().plan());
     String droppedOutput = change.findDroppedOutput(base);
     if (adapted == null && requireNonNull(base).unaligned()) {
       refuseRequest(
@@ -316,13 +317,13 @@ final class HaltController {
                     }));
   }
 
-  private void refuseDroppingOutput(JobObservation job) {
+  private void refuseDroppingOutput(RegionObservation job) {
     String conflict =
-        requireNonNull(pending).request instanceof HaltRequest.Update(JobChange change)
+        requireNonNull(pending).request instanceof HaltRequest.Update(RegionChange change)
             ? change.describeConflict(change.plan(), job.record().deployment().plan())
             : "";
     String remedy =
-        isCancelling() && job.record().getTargetState() == JobRecord.State.STOPPED
+        isCancelling() && job.record().getTargetState() == RegionRecord.State.STOPPED
             ? ", or pass --allow-dropped-output. That loses nothing, and needs no repair, if a job from the stopped job's savepoint continues its output"
             : ", or pass --allow-dropped-output";
     refuseRequest(

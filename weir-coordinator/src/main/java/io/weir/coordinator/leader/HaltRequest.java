@@ -20,5 +20,5 @@ sealed interface HaltRequest {
   record ApplyRepair(Repair repair, boolean trial) implements HaltRequest {}
 
   /** Runs the job with another spec and plan. */
-  record Update(JobChange change) implements HaltRequest {}
+  record Update(RegionChange change) implements HaltRequest {}
 }

@@ -3,7 +3,8 @@ package io.weir.coordinator.leader;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.store.ObjectStore;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RefusalException;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
@@ -192,10 +193,10 @@ final class JobLauncher {
   }
 
   /** Returns the job's records. A refusal discards the imported state. */
-  private CompletableFuture<List<JobRecord>> checkSinks(
+  private CompletableFuture<List<RegionRecord>> checkSinks(
       PlannedRegions planned, Map<String, Deployment.Base> bases) {
-    var checks = new ArrayList<CompletableFuture<JobChange>>();
-    for (JobChange region : planned.regions()) {
+    var checks = new ArrayList<CompletableFuture<RegionChange>>();
+    for (RegionChange region : planned.regions()) {
       Deployment.Base base = bases.get(region.spec().region().name());
       // A built savepoint continues no job's output.
       checks.add(
@@ -206,7 +207,7 @@ final class JobLauncher {
     return CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new))
         .thenApplyAsync(
             _ -> {
-              List<JobChange> regions = checks.stream().map(CompletableFuture::join).toList();
+              List<RegionChange> regions = checks.stream().map(CompletableFuture::join).toList();
               return createRecords(
                   new PlannedRegions(regions, planned.readParameterNames()), bases);
             },
@@ -278,10 +279,10 @@ final class JobLauncher {
    * A region's first attempt follows that of its base, so that its checkpoint ids are above all
    * that the base refers to.
    */
-  private List<JobRecord> createRecords(
+  private List<RegionRecord> createRecords(
       PlannedRegions planned, Map<String, Deployment.Base> bases) {
-    var records = new ArrayList<JobRecord>();
-    for (JobChange region : planned.listInPlacementOrder()) {
+    var records = new ArrayList<RegionRecord>();
+    for (RegionChange region : planned.listInPlacementOrder()) {
       Deployment.Base base = bases.get(region.spec().region().name());
       records.add(
           createFirstRecord(
@@ -292,11 +293,11 @@ final class JobLauncher {
               base == null ? 1 : CheckpointIds.getAttempt(base.checkpointId()) + 1));
     }
     RecordSizes.checkGrowth(List.of(), records);
-    records.sort(Comparator.comparing(JobRecord::getJobId));
+    records.sort(Comparator.comparing(RegionRecord::getRegionId));
     return records;
   }
 
-  private CompletableFuture<PlannedJob> addJob(PlannedRegions planned, List<JobRecord> records) {
+  private CompletableFuture<PlannedJob> addJob(PlannedRegions planned, List<RegionRecord> records) {
     var result = new CompletableFuture<PlannedJob>();
     context.continueAfter(
         context.saveRecords(records),
@@ -309,22 +310,22 @@ final class JobLauncher {
     return result;
   }
 
-  static JobRecord createFirstRecord(
+  static RegionRecord createFirstRecord(
       LeaderContext context,
-      JobChange region,
-      List<JobRecord> siblings,
+      RegionChange region,
+      List<RegionRecord> siblings,
       Deployment.@Nullable Base base,
       int attempt) {
     Placement placement =
         context.placer.placeRegion(
-            region, siblings.stream().map(JobRecord::deployment).toList(), null, false);
+            region, siblings.stream().map(RegionRecord::deployment).toList(), null, false);
     if (placement == null) {
       throw new RefusalException("no worker is available");
     }
 
-    return new JobRecord(
+    return new RegionRecord(
         1,
-        JobRecord.State.RUNNING,
+        RegionRecord.State.RUNNING,
         new Deployment(region.spec(), attempt, region.plan(), placement, base),
         List.of());
   }

@@ -1,6 +1,7 @@
 package io.weir.coordinator.leader;
 
-import io.weir.coordinator.session.ControlMessage;
+import io.weir.coordinator.state.RefusalException;
+import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
@@ -173,7 +174,7 @@ final class JobPlanning {
   }
 
   /** See {@link io.weir.protocol.job.JobHost#checkRestore}. */
-  CompletableFuture<JobChange> checkRestore(JobChange region, Deployment.Base base) {
+  CompletableFuture<RegionChange> checkRestore(RegionChange region, Deployment.Base base) {
     List<NodeAddress> workers = context.listAvailableWorkers();
     if (workers.isEmpty()) {
       return CompletableFuture.failedFuture(new RefusalException("no worker is available"));
@@ -190,7 +191,7 @@ final class JobPlanning {
             requestId -> new ControlMessage.RestoreCheckRequest(requestId, deployment),
             RESTORE_CHECK_TIMEOUT_SECONDS,
             MAX_WORKER_COUNT)
-        .thenApply(checked -> new JobChange(region.spec(), checked.plan(), region.statePlan()));
+        .thenApply(checked -> new RegionChange(region.spec(), checked.plan(), region.statePlan()));
   }
 
   /**

@@ -2,7 +2,8 @@ package io.weir.coordinator.leader;
 
 import static java.util.Objects.requireNonNull;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RefusalException;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.RegionRole;
 import io.weir.protocol.job.Repair;
@@ -15,7 +16,7 @@ final class JobRepairs {
   private JobRepairs() {}
 
   /** Implements {@link Leader#repairJob}. */
-  static CompletableFuture<JobRecord.RepairEntry> repairJob(RegionGroup job, Repair repair) {
+  static CompletableFuture<RegionRecord.RepairEntry> repairJob(JobSupervisor job, Repair repair) {
     var plans = new HashMap<String, JobPlan>();
     job.listRegions()
         .forEach(
@@ -26,13 +27,13 @@ final class JobRepairs {
     } catch (IllegalArgumentException exception) {
       throw new RefusalException(String.valueOf(exception.getMessage()));
     }
-    List<JobSupervisor> copies =
+    List<RegionSupervisor> copies =
         job.listRegions().stream()
             .filter(
                 region ->
                     region.getRecord().deployment().plan().findVertex(repair.getVertexId()) >= 0)
             .toList();
-    List<JobSupervisor> selected =
+    List<RegionSupervisor> selected =
         copies.stream().filter(region -> repair.coversRegion(region.getRole())).toList();
     if (selected.isEmpty()) {
       throw new RefusalException(
@@ -43,7 +44,7 @@ final class JobRepairs {
     }
     // The log time decides which records are late, so all copies or none must reset it.
     boolean unanimous = copies.size() > 1 && repair.action() == Repair.Action.RESET_TIME;
-    if (unanimous && copies.getFirst().getRecord().getTargetState() == JobRecord.State.STOPPED) {
+    if (unanimous && copies.getFirst().getRecord().getTargetState() == RegionRecord.State.STOPPED) {
       throw new RefusalException(
           "job "
               + job.getName()
@@ -58,14 +59,14 @@ final class JobRepairs {
   }
 
   /** A copy that is past the cause may refuse a repair that another copy needs. */
-  private static JobRecord.RepairEntry combineResults(
-      RegionGroup job, List<JobSupervisor> copies, Repair requested) {
-    JobRecord.RepairEntry entry =
+  private static RegionRecord.RepairEntry combineResults(
+      JobSupervisor job, List<RegionSupervisor> copies, Repair requested) {
+    RegionRecord.RepairEntry entry =
         copies.stream()
             .map(region -> findLastEntry(region.createCurrentRecord(), requested.operatorId()))
-            .reduce(JobRecord.RepairEntry::mergeWith)
+            .reduce(RegionRecord.RepairEntry::mergeWith)
             .orElseThrow();
-    if (entry.state() == JobRecord.RepairState.REFUSED) {
+    if (entry.state() == RegionRecord.RepairState.REFUSED) {
       throw new RefusalException(
           "job "
               + job.getName()
@@ -76,7 +77,7 @@ final class JobRepairs {
   }
 
   /** After a lost checkpoint, one request resets all sinks of the region. */
-  private static JobRecord.RepairEntry findLastEntry(JobRecord record, String operatorId) {
+  private static RegionRecord.RepairEntry findLastEntry(RegionRecord record, String operatorId) {
     return record.repairs().reversed().stream()
         .filter(entry -> entry.repair().operatorId().equals(operatorId))
         .findFirst()

@@ -1,630 +1,276 @@
 package io.weir.coordinator.leader;
 
-import static java.util.Objects.requireNonNull;
-
-import io.weir.coordinator.session.ControlMessage;
-import io.weir.coordinator.state.JobRecord;
-import io.weir.coordinator.state.ReplicatedState;
-import io.weir.protocol.job.CheckpointIds;
-import io.weir.protocol.job.CheckpointLogs;
-import io.weir.protocol.job.CommitProposal;
+import io.weir.coordinator.job.JobView;
+import io.weir.coordinator.state.RefusalException;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
-import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.RegionRole;
-import io.weir.protocol.job.Repair;
-import io.weir.protocol.net.NodeAddress;
+import io.weir.protocol.job.SourceDirective;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one region of a job in its desired state. Every transition fences the attempt in the log,
- * finds the newest durable checkpoint in the store, writes the next record to the store and the
- * log, and only then acts.
+ * One job: the supervisors of its regions, their common stored record, and the pending operation.
+ * It also keeps the regions that updates have removed, whose workers may still have to stop.
  */
 final class JobSupervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobSupervisor.class);
-  private static final long STALL_MILLIS = 3000;
-  private static final long LOAD_STALL_MILLIS = 10_000;
-
-  /**
-   * Workers stop within a heartbeat. What a paused one writes later is deleted at the next change
-   * of leader.
-   */
-  private static final long DELETION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final LeaderContext context;
   private final JobPlanning planning;
-  private final String jobId;
-  private final RegionGroup group;
-  final HaltController halts;
-  private final ConnectionProber prober;
-  private final CommitProgress progress;
 
-  /** See {@link RecordAdoption.Adopted}. */
-  private final long durableCheckpointId;
+  /** By id, so the main region is the first. */
+  private final NavigableMap<String, RegionSupervisor> supervisors = new TreeMap<>();
 
-  private JobRecord record;
-  private MigrationPolicy migration;
-  private Deployer deployer;
-  private RootSession root;
-  private RestartBackoff backoff = new RestartBackoff();
-  private boolean inTransition;
-  private @Nullable TransitionSteps lastTransition;
-  private int updateCount;
+  /** The records of the latest write, which may be in progress. */
+  private final Map<String, RegionRecord> records = new TreeMap<>();
 
-  private long restartMillis;
+  private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
+  private @Nullable JointRequest request;
 
-  /** Why the attempt must be replaced. */
-  private JobRecord.@Nullable Failure failure;
+  /** See {@link #findStopError}. */
+  private @Nullable JobError stopError;
 
-  JobSupervisor(
-      LeaderContext context,
-      JobPlanning planning,
-      RegionGroup group,
-      JobRecord record,
-      long durableCheckpointId) {
-    this.group = group;
-    this.durableCheckpointId = durableCheckpointId;
-    this.planning = planning;
+  private @Nullable String refusal;
+
+  JobSupervisor(LeaderContext context, JobPlanning planning) {
     this.context = context;
-    this.jobId = record.getJobId();
-    halts = new HaltController(context, record.deployment().job(), this::sendDirective);
-    prober = new ConnectionProber(context, planning);
-    // An adoption raises the record's version.
-    progress = new CommitProgress(context.workers.getMillis(), record.version() == 1);
-    activateRecord(record, false);
-    if (record.state() == JobRecord.State.RUNNING && getState().fenced()) {
-      recordFailure(new JobError("a change of leader interrupted a transition", "", "", "", false));
-    }
+    this.planning = planning;
   }
 
-  JobRecord getRecord() {
-    return record;
+  void addRegion(RegionRecord record, long durableCheckpointId) {
+    records.putIfAbsent(record.getRegionId(), record);
+    supervisors.put(
+        record.getRegionId(),
+        new RegionSupervisor(context, planning, this, record, durableCheckpointId));
   }
 
-  /**
-   * The log and the store can have checkpoints of a later attempt than the record's if the store is
-   * from a backup.
-   */
-  int getLastAttempt() {
-    int storedAttempt = lastTransition == null ? 0 : lastTransition.getLastStoredAttempt();
-    return Math.max(
-        Math.max(record.deployment().attempt(), storedAttempt),
-        CheckpointIds.getAttempt(getState().committedCheckpointId()));
+  RegionSupervisor getMainRegion() {
+    return supervisors.firstEntry().getValue();
   }
 
-  RegionRole getRole() {
-    return record.deployment().job().region();
+  JobSpec getSpec() {
+    return getMainRegion().getRecord().deployment().job();
   }
 
-  SharedSources.Copy describeCopy() {
-    return root.describeCopy();
+  String getName() {
+    return getSpec().name();
   }
 
-  boolean isStoppedOrFailing() {
-    return record.state() != JobRecord.State.RUNNING
-        || (failure != null && failure.error().causedByJob());
+  /** Returns the current or removed region with the {@link JobSpec#id} {@code regionId}. */
+  @Nullable RegionSupervisor findRegion(String regionId) {
+    return supervisors.get(regionId);
   }
 
-  CommitProposal.@Nullable Aligned findAligned() {
-    return inTransition ? null : root.findAligned();
+  /** Returns the current regions, the main one first. */
+  List<RegionSupervisor> listRegions() {
+    return supervisors.values().stream()
+        .filter(region -> !region.getRecord().isRemovedRegion())
+        .toList();
   }
 
-  private String getName() {
-    return getRole().qualifyName(record.deployment().job().name());
-  }
-
-  @Nullable JobPlan getStatePlan() {
-    return group.isAtTransfer()
-            && group.listRegions().stream().anyMatch(region -> region.readHistory().isFailing())
-        ? requireNonNull(record.deployment().base()).plan()
-        : readHistory().getStatePlan();
-  }
-
-  /** Returns true if the attempt has a complete checkpoint, and is not being replaced. */
-  boolean hasProposed() {
-    return !inTransition && root.hasProposed();
-  }
-
-  /** Returns true if the job should commit and has not for several seconds. */
-  boolean isStalled() {
-    return record.state() == JobRecord.State.RUNNING
-        && progress.getLastCommitAgeMillis(context.workers.getMillis())
-            > STALL_MILLIS + record.deployment().plan().checkpointIntervalMillis();
+  /** Attempts rise across regions, so that a sink that moves fences its former writers. */
+  int getNextAttempt() {
+    return 1
+        + IntStream.concat(
+                records.values().stream().mapToInt(record -> record.deployment().attempt()),
+                supervisors.values().stream().mapToInt(RegionSupervisor::getLastAttempt))
+            .max()
+            .orElseThrow();
   }
 
   JobView createView() {
-    Deployment deployment = record.deployment();
-    var reports =
-        new TaskReports(deployment.plan(), context.workers.listCurrentReports(deployment));
-    return new JobView(
-        createCurrentRecord(),
-        failure == null
-            && !inTransition
-            && deployment.mode() == Deployment.Mode.PROCESS
-            && deployer.isRunningOnAllMembers(),
-        context.reported.selectId(readHistory()),
-        progress.findExactCommitAgeMillis(context.workers.getMillis()),
-        findCause(reports),
-        reports.reports());
+    return JobView.combineRegions(
+        listRegions().stream().map(RegionSupervisor::createView).toList());
   }
 
-  void handleStatus(NodeAddress sender, ControlMessage.AttemptStatus status) {
-    Deployment deployment = record.deployment();
-    if (record.state() != JobRecord.State.RUNNING) {
-      context.sendMessage(
-          sender, new ControlMessage.Stop(jobId, deployment.attempt()).encodeMessage());
-    } else if (status.attempt() < deployment.attempt()) {
-      deployer.sendDeployMessage(sender);
-    } else if (status.attempt() == deployment.attempt() && !inTransition) {
-      if (status.failure() != null && failure == null) {
-        recordFailure(status.failure());
-        group.advanceRequest();
-        reconcileJob();
-      } else if (status.proposal() != null) {
-        if (root.isUpToDate()) {
-          progress.recordUpToDate(context.workers.getMillis());
-        }
-        root.handleProposal(status.proposal(), progress, this::handleCommit);
-      } else if (deployment.mode() != Deployment.Mode.PROCESS && deployer.isRunningOnAllMembers()) {
-        reconcileJob();
+  /** Records why this release refuses the code that an earlier one has planned. */
+  void setRefusal(String message) {
+    refusal = message;
+  }
+
+  /** Returns the message of {@link #setRefusal} until an update or the job's end, or null. */
+  @Nullable String findRefusal() {
+    RegionRecord main = getMainRegion().getRecord();
+    return main.isActive() && main.deployment().plan().isOfEarlierRelease() ? refusal : null;
+  }
+
+  /** Stops all regions at their last checkpoints, without running any further code of the job. */
+  void stopAfterCrashes(JobError error) {
+    stopError = error;
+  }
+
+  /** Returns why the running regions must stop, or null. An earlier leader may have begun that. */
+  @Nullable JobError findStopError() {
+    List<RegionSupervisor> regions = listRegions();
+    if (regions.stream()
+        .noneMatch(region -> region.getRecord().state() == RegionRecord.State.RUNNING)) {
+      return null;
+    }
+    return regions.stream()
+        .map(region -> region.readHistory().findStopError())
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(stopError);
+  }
+
+  void reconcileRegions() {
+    JobError error = findStopError();
+    JointRequest pending = findRequest();
+    if (error != null && pending != null) {
+      pending.failRequest(new RefusalException("job " + getName() + ": " + error.message()));
+    }
+    advanceRequest();
+    for (RegionSupervisor region : listRegions()) {
+      if (!region.getRecord().isActive()) {
+        listRegions().forEach(other -> other.endJob(region.getRecord().state()));
       }
+      region.reconcileJob();
     }
   }
 
-  /** Replaces an attempt that has failed or is badly placed, and repeats lost deployments. */
-  void reconcileJob() {
-    if (inTransition) {
-      return;
+  /** Starts {@code shared} in all regions. */
+  CompletableFuture<Map<RegionSupervisor, Deployment.Base>> requestHalt(
+      HaltRequest shared, JointRequest.Cut cut) {
+    return requestHalt(
+        listRegions(), _ -> shared, cut, JointRequest.RecordFactory.UNCHANGED_REGIONS);
+  }
+
+  /** See {@link JointRequest#result}. */
+  CompletableFuture<Map<RegionSupervisor, Deployment.Base>> requestHalt(
+      List<RegionSupervisor> regions,
+      Function<RegionSupervisor, HaltRequest> requestFactory,
+      JointRequest.Cut cut,
+      JointRequest.RecordFactory recordFactory) {
+    if (findRequest() != null) {
+      throw new RefusalException(
+          "job " + getName() + " is being changed or saved by another request");
     }
-    if (halts.hasRequest() && halts.advanceRequest(observeJob()) && group.allowsTransition()) {
-      backoff = new RestartBackoff();
-      replaceAttempt(record.state() == JobRecord.State.STOPPED);
-    } else if (!inTransition && record.state() == JobRecord.State.RUNNING) {
-      reconcileAttempt();
+    var requests = new LinkedHashMap<RegionSupervisor, HaltRequest>();
+    regions.forEach(region -> requests.put(region, requestFactory.apply(region)));
+    var started = new JointRequest(context, this, requests, cut, recordFactory);
+    request = started;
+    started.advanceRequest();
+    return started.result;
+  }
+
+  /** The result is false if another operation is in progress, so that the caller must try again. */
+  CompletableFuture<Boolean> cancelJob(boolean allowDroppedOutput) {
+    long activeCount =
+        listRegions().stream().filter(region -> region.getRecord().isActive()).count();
+    JointRequest pending = findRequest();
+    if (pending != null && !pending.isCancellation()) {
+      pending.failRequest(new RefusalException("job " + getName() + " is being cancelled"));
     }
-  }
-
-  /** The result is the checkpoint of a pin, and otherwise null. */
-  CompletableFuture<Deployment.@Nullable Base> requestHalt(HaltRequest request) {
-    restartMillis = context.workers.getMillis();
-    return halts.startRequest(request, record.deployment().plan(), isStalled());
-  }
-
-  /** Returns true if the pending request waits for nothing more in this region. */
-  boolean isReadyForTransition() {
-    return inTransition || halts.isReady(observeJob());
-  }
-
-  /** Ends the pending request, unless a transition may still need it. */
-  void withdrawRequest() {
-    if (!inTransition) {
-      halts.withdrawRequest();
+    if (allowDroppedOutput && activeCount > 0) {
+      LOGGER.warn("job={} is cancelled without waiting for its output", getName());
+      listRegions().forEach(region -> region.endJob(RegionRecord.State.CANCELLED));
+    } else if (findRequest() == null && activeCount == listRegions().size()) {
+      return requestHalt(new HaltRequest.Cancel(), JointRequest.Cut.UNUSED).thenApply(_ -> true);
     }
+    return CompletableFuture.completedFuture(activeCount == 0);
   }
 
-  /** Finishes the transition that has led to {@code outcome} as if there had been no request. */
-  void discardOutcome(JointRequest.Outcome outcome) {
-    saveOutcome(
-        new JointRequest.Outcome(this, Successor.keepJob(record, () -> {}), outcome.base(), false));
-    halts.withdrawRequest();
+  @Nullable JointRequest findRequest() {
+    return request == null || request.result.isDone() ? null : request;
+  }
+
+  void advanceRequest() {
+    JointRequest pending = findRequest();
+    if (pending != null) {
+      pending.advanceRequest();
+    }
   }
 
   /**
-   * Defers rebalancing until {@code update} completes, since it places the tasks anew. It must
-   * complete in the mailbox.
+   * Returns true if an update has moved operators, and no region has committed a checkpoint since.
+   * Only then can a rollback move them back without a new cut.
    */
-  void trackUpdate(CompletableFuture<?> update) {
-    updateCount++;
-    var _ = update.whenComplete((_, _) -> updateCount--);
+  boolean isAtTransfer() {
+    return RegionHistory.isAtTransfer(
+        listRegions().stream().map(RegionSupervisor::readHistory).toList());
   }
 
-  boolean isBeingUpdated() {
-    return updateCount > 0;
+  /** Returns a region for whose first checkpoint after a transfer all commits wait, or null. */
+  @Nullable RegionSupervisor findAwaitedRegion() {
+    return isAtTransfer()
+        ? listRegions().stream().filter(region -> !region.hasProposed()).findFirst().orElse(null)
+        : null;
+  }
+
+  /** Returns true if a failing region keeps all others from committing. */
+  boolean isBlockedAtTransfer() {
+    return isAtTransfer() && listRegions().stream().anyMatch(RegionSupervisor::isStoppedOrFailing);
+  }
+
+  /** Returns false while a region's halt must wait for the other regions. */
+  boolean allowsTransition() {
+    JointRequest pending = findRequest();
+    return pending == null || pending.allowsTransition();
+  }
+
+  /** Returns why the job must not end although its regions have finished, or null. */
+  @Nullable String findUnequalEnd() {
+    return new UnequalEnds(this).findUnacceptedEnd();
+  }
+
+  boolean isSearchingCut() {
+    JointRequest pending = findRequest();
+    return pending != null && pending.getSearch().isSearching();
+  }
+
+  List<SourceDirective> createDirectives(RegionRole region) {
+    if (region.sharedSourceIds().isEmpty()) {
+      return List.of();
+    }
+    JointRequest pending = findRequest();
+    return new SharedSources(listRegions().stream().map(RegionSupervisor::describeCopy).toList())
+        .createDirectives(region, pending == null ? null : pending.getSearch().getOffsetLimits());
+  }
+
+  /** Returns {@code changed}, unless {@link RecordSizes} refuses them. */
+  List<RegionRecord> checkSize(List<RegionRecord> changed) {
+    var next = new TreeMap<>(records);
+    changed.forEach(record -> next.put(record.getRegionId(), record));
+    RecordSizes.checkGrowth(records.values(), next.values());
+    return changed;
   }
 
   /**
-   * Ends an active region, unless it is in a transition. Its checkpoints are deleted, so only its
-   * record can keep the id of the last one.
+   * Stores {@code changed} atomically, under the job's next version, puts them into effect, and
+   * then runs {@code listener}.
    */
-  void endJob(JobRecord.State state) {
-    if (record.isActive() && !inTransition) {
-      startTransition()
-          .fenceAttempt(
-              () ->
-                  group.saveRecords(
-                      List.of(
-                          buildRecord(
-                              state,
-                              record.deployment().withBase(findLastCheckpoint()),
-                              List.of())),
-                      () -> halts.handleEnd(state)));
-    }
-  }
-
-  /** Returns the next record. Throws a RefusalException if it needs a worker and none is left. */
-  JobRecord createRecord(JointRequest.Outcome outcome, int attempt) {
-    return createRecord(
-        outcome, attempt, context.placer.listSmallSiblings(record.deployment().job()));
-  }
-
-  /** {@code siblings} are the deployments that the job's other regions will have. */
-  JobRecord createRecord(JointRequest.Outcome outcome, int attempt, List<Deployment> siblings) {
-    Successor successor = outcome.successor();
-    Deployment next =
-        new TransitionSteps(context, record.deployment())
-            .createDeployment(successor, outcome.base(), outcome.rebalance(), attempt, siblings);
-    if (next == null) {
-      throw new RefusalException("no worker is available");
-    }
-    return buildRecord(
-        successor.state(),
-        next,
-        successor.repairs().stream().map(repair -> repair.withId(attempt)).toList());
-  }
-
-  /** Puts a stored record into effect. */
-  void finishTransition(JobRecord next) {
-    LOGGER.info(
-        "job={} is {} at attempt={} on workerCount={}",
-        getName(),
-        next.state(),
-        next.deployment().attempt(),
-        next.deployment().placement().workers().size());
-    List<NodeAddress> formerWorkers = record.deployment().placement().workers();
-    if (CheckpointLogs.isSelected(record.deployment().job())
-        && !CheckpointLogs.isSelected(next.deployment().job())) {
-      // A later leader may have turned the log on again.
-      var _ =
-          context.confirmPeriod().thenRun(new LogRecovery(context, record.deployment())::deleteLog);
-    }
-    activateRecord(next, true);
-    if (next.state() == JobRecord.State.RUNNING) {
-      deployer.notifyFormerMembers(formerWorkers);
-    }
-  }
-
-  JobRecord createCurrentRecord() {
-    return readHistory().createCurrentRecord();
-  }
-
-  private JobObservation observeJob() {
-    return new JobObservation(
-        createCurrentRecord(),
-        findLastCheckpoint(),
-        failure == null ? null : failure.error(),
-        record.deployment().mode() == Deployment.Mode.PROCESS && group.isBlockedAtTransfer(),
-        deployer.isRunningOnAllMembers(),
-        !context.workers.listAvailable().isEmpty(),
-        readReports());
-  }
-
-  TaskReports readReports() {
-    return new TaskReports(
-        record.deployment().plan(), context.workers.listReports(record.deployment()));
-  }
-
-  Deployment.@Nullable Base findLastCheckpoint() {
-    return readHistory().findLastCheckpoint();
-  }
-
-  /** Returns why the region makes no progress, unless an operator has stopped it. */
-  private @Nullable String findCause(TaskReports reports) {
-    if (group.findRefusal() != null) {
-      return group.findRefusal();
-    }
-    if (record.state() == JobRecord.State.RUNNING) {
-      return findStallCause(reports);
-    }
-    JobError stopError = readHistory().findStopError();
-    return stopError == null ? null : stopError.message();
-  }
-
-  private @Nullable String findStallCause(TaskReports reports) {
-    boolean hasWorkers = !context.workers.listAvailable().isEmpty();
-    if (failure != null && !failure.error().causedByJob() && !hasWorkers) {
-      return "no worker is available";
-    }
-    if (failure != null || backoff.expectsFailure(migration.getAttemptMillis())) {
-      JobRecord.Failure last = readHistory().listErrors().getLast();
-      return "attempt " + last.attempt() + " failed: " + last.error().message();
-    }
-    if (root.verifier.getMismatch() != null) {
-      return root.verifier.getMismatch();
-    }
-    JobSupervisor awaited = group.findAwaitedRegion();
-    if (awaited != null && hasProposed() && isStalled()) {
-      return "operators have moved, so no region commits before region %s has completed a checkpoint"
-          .formatted(awaited.getRole().name());
-    }
-    String unequalEnd = group.findUnequalEnd();
-    if (unequalEnd != null) {
-      return unequalEnd;
-    }
-    var losses = new LossDetector(context.workers, record.deployment());
-    String linkStall = losses.findStallCause();
-    if (linkStall != null) {
-      return linkStall;
-    }
-    String taskStall = reports.findStall();
-    if (taskStall != null) {
-      return taskStall;
-    }
-    if (!isStalled()) {
-      // A loading task takes part in checkpoints.
-      if (record.deployment().mode() == Deployment.Mode.PROCESS
-          && !deployer.isRunningOnAllMembers()
-          && migration.getAttemptMillis() > LOAD_STALL_MILLIS) {
-        return "some tasks still start or load their state, and emit nothing until then";
-      }
-      String repeatedLoss =
-          readHistory().findRepeatedLoss(context.services.scheduler().getEpochMillis());
-      return repeatedLoss != null
-          ? repeatedLoss
-          : reports.findWait(record.deployment().job().name());
-    }
-    if (root.verifier.getStoreError() != null) {
-      return root.verifier.getStoreError();
-    }
-    String unheard = losses.findUnheardMember();
-    return !hasWorkers
-        ? "no worker is available"
-        : "no checkpoint has committed for %d s%s"
-            .formatted(
-                progress.getLastCommitAgeMillis(context.workers.getMillis()) / 1000,
-                unheard == null ? "" : ", and " + unheard);
-  }
-
-  private void reconcileAttempt() {
-    boolean committed = readHistory().hasCommitted();
-    progress.observeAttempt(committed, context.workers.getMillis());
-    prober.advanceRound(record.deployment());
-    LossDetector.Loss loss =
-        failure == null
-            ? new LossDetector(context.workers, record.deployment())
-                .findLoss(
-                    migration.getAttemptMillis(),
-                    committed,
-                    progress,
-                    context.placer.listAvoided(record.deployment().job()))
-            : null;
-    if (loss != null) {
-      if (!loss.networkFault()) {
-        progress.recordWorkerLoss(committed);
-      }
-      recordFailure(new JobError(loss.cause(), "", "", "", false));
-    }
-    if (group.findStopError() != null) {
-      if (failure == null || context.workers.getMillis() >= restartMillis) {
-        replaceAttempt(false);
-      }
-    } else if (failure != null) {
-      if (context.workers.getMillis() >= restartMillis && migration.hasEnoughWorkers()) {
-        replaceAttempt(false);
-      }
-    } else if (record.deployment().mode() != Deployment.Mode.PROCESS
-        && !halts.awaitsAuxiliaryAttempt()
-        && migration.hasEnoughWorkers()) {
-      // The request has ended with an earlier leader.
-      replaceAttempt(false);
-    } else if (!halts.hasRequest() && migration.hasExcludedMember()) {
-      replaceAttempt(false);
-    } else if (!halts.hasRequest()
-        && updateCount == 0
-        && migration.needsRebalancing()
-        && warmUpWorkers().isDone()) {
-      replaceAttempt(true);
-    } else if (deployer.isRepetitionDue()) {
-      deployer.sendDeployment();
-      migration.excludeSlowWorker();
-      if (migration.hasJoiningWorker()) {
-        var _ = warmUpWorkers();
-      }
-    }
-  }
-
-  private CompletableFuture<?> warmUpWorkers() {
-    Deployment deployment = record.deployment();
-    return planning.warmUpWorkers(deployment.job(), deployment.plan(), deployment);
-  }
-
-  private void handleCommit() {
-    group.listRegions().stream()
-        .filter(region -> !region.equals(this))
-        .forEach(region -> region.root.refreshDirective());
-    CommitProposal.Aligned aligned = findAligned();
-    if (group.listRegions().stream().allMatch(JobSupervisor::hasFinished)
-        && group.findUnequalEnd() == null) {
-      group.listRegions().forEach(region -> region.endJob(JobRecord.State.FINISHED));
-    } else if (aligned != null) {
-      if (!group.isSearchingCut()) {
-        halts.handleAligned(aligned);
-      }
-      group.reconcileRegions();
-    }
-  }
-
-  boolean hasFinished() {
-    return !inTransition && root.hasFinished();
-  }
-
-  private void sendDirective() {
-    root.sendDirective();
-  }
-
-  private void recordFailure(JobError error) {
-    LOGGER.warn(
-        "job={} attempt={} failed: {}", getName(), record.deployment().attempt(), error.message());
-    failure =
-        new JobRecord.Failure(
-            record.deployment().attempt(), context.services.scheduler().getEpochMillis(), error);
-    restartMillis =
-        context.workers.getMillis()
-            + backoff.computeDelayMillis(
-                error.causedByJob(), migration.getAttemptMillis(), root.hasProposed());
-  }
-
-  /** Ends the attempt, and continues as the pending request demands. */
-  private void replaceAttempt(boolean rebalance) {
-    JobObservation job = observeJob();
-    TransitionSteps steps = startTransition();
-    steps.fenceAttempt(
-        () -> {
-          Consumer<Deployment.@Nullable Base> listener =
-              found -> {
-                Deployment.Base base = halts.describeCheckpoint(found, job);
-                var outcome =
-                    new JointRequest.Outcome(this, halts.planSuccessor(job, base), base, rebalance);
-                if (outcome.successor().outcome()) {
-                  requireNonNull(group.findRequest()).addOutcome(outcome);
-                } else {
-                  saveOutcome(outcome);
-                }
-              };
-          if (group.isAtTransfer()) {
-            // A later checkpoint has not committed, and would prevent a rollback.
-            listener.accept(record.deployment().base());
-            return;
+  void saveRecords(List<RegionRecord> changed, Runnable listener) {
+    long version = RegionRecord.findMaxVersion(records.values()) + 1;
+    List<RegionRecord> next = changed.stream().map(record -> record.withVersion(version)).toList();
+    next.forEach(record -> records.put(record.getRegionId(), record));
+    List<RegionRecord> all = List.copyOf(records.values());
+    lastWrite = lastWrite.thenCompose(_ -> context.saveRecords(all));
+    context.continueAfter(
+        lastWrite,
+        _ -> {
+          for (RegionRecord record : next) {
+            RegionSupervisor region = findRegion(record.getRegionId());
+            if (region != null) {
+              region.finishTransition(record);
+            } else {
+              addRegion(record, 0);
+            }
           }
-          if (root.verifier.getMismatch() != null) {
-            // A later checkpoint may be complete, and refer to objects that only a copy has.
-            steps.limitBase(readHistory().getReportedCheckpointId());
-          }
-          steps.findBase(
-              getState().committedCheckpointId(),
-              listener,
-              cause -> {
-                // Without a proposal, the replicated log may be from a backup, and lack commits.
-                if (LogRecovery.isMissingObject(cause) && root.hasProposed()) {
-                  steps.limitBase(readHistory().getReportedCheckpointId());
-                  steps.findBase(
-                      getState().committedCheckpointId(),
-                      listener,
-                      secondCause -> handleBaseFailure(steps, job, secondCause));
-                } else {
-                  handleBaseFailure(steps, job, cause);
-                }
-              });
+          stopError = findStopError();
+          listener.run();
         });
-  }
-
-  /** Leaves the attempt fenced until a later transition, unless an operator accepts the loss. */
-  private void handleBaseFailure(TransitionSteps steps, JobObservation job, Throwable cause) {
-    var log = new LogRecovery(context, record.deployment());
-    if (LogRecovery.isLoss(cause) && halts.isResettingSink()) {
-      steps.findStoredBase(
-          0,
-          base -> {
-            Successor successor = halts.planSuccessor(job, base).withRepairs(log.listSinkResets());
-            requireNonNull(group.findRequest())
-                .addOutcome(new JointRequest.Outcome(this, successor, base, false));
-          },
-          secondCause -> abortTransition(log.describeFailure(secondCause)));
-    } else {
-      abortTransition(log.describeFailure(cause));
-    }
-  }
-
-  private void abortTransition(JobError error) {
-    deferTransition(error);
-    halts.refuseRequest("cannot change, since " + error.message());
-    group.advanceRequest();
-  }
-
-  /** The attempt stays fenced, and a later transition replaces it. */
-  private void deferTransition(JobError error) {
-    inTransition = false;
-    recordFailure(error);
-    restartMillis = context.workers.getMillis() + LogRecovery.RETRY_MILLIS;
-  }
-
-  private void saveStop(Deployment.@Nullable Base base, JobError error) {
-    Successor successor = Successor.keepJob(record, () -> {}).withState(JobRecord.State.STOPPED);
-    int attempt = group.getNextAttempt();
-    JobRecord stopped =
-        createRecord(new JointRequest.Outcome(this, successor, base, false), attempt);
-    var stop = new JobRecord.Failure(attempt, context.services.scheduler().getEpochMillis(), error);
-    group.saveRecords(
-        List.of(new RegionHistory(stopped, stop, 0, 0).createCurrentRecord()),
-        successor.listener());
-  }
-
-  private void saveOutcome(JointRequest.Outcome outcome) {
-    JobError stopError = group.findStopError();
-    if (stopError != null) {
-      saveStop(outcome.base(), stopError);
-      return;
-    }
-    try {
-      group.saveRecords(
-          List.of(createRecord(outcome, group.getNextAttempt())), outcome.successor().listener());
-    } catch (RefusalException exception) {
-      deferTransition(
-          failure != null
-              ? failure.error()
-              : new JobError(String.valueOf(exception.getMessage()), "", "", "", false));
-    }
-  }
-
-  private TransitionSteps startTransition() {
-    inTransition = true;
-    lastTransition = new TransitionSteps(context, record.deployment());
-    return lastTransition;
-  }
-
-  private JobRecord buildRecord(
-      JobRecord.State state, Deployment deployment, List<Repair> repairs) {
-    return readHistory()
-        .createNextRecord(
-            state, deployment, repairs, context.services.scheduler().getEpochMillis());
-  }
-
-  private void activateRecord(JobRecord next, boolean wasActive) {
-    record = next;
-    migration = new MigrationPolicy(context, next.deployment());
-    deployer = new Deployer(context, next.deployment());
-    inTransition = false;
-    failure = null;
-    root = new RootSession(context, group, halts, next);
-    if (record.state() == JobRecord.State.RUNNING) {
-      deployer.startDeployment();
-    } else if (!record.isActive()) {
-      scheduleDeletion(wasActive);
-    }
-  }
-
-  private void scheduleDeletion(boolean includeLog) {
-    context
-        .services
-        .scheduler()
-        .scheduleAction(DELETION_DELAY_NANOS, () -> context.execute(() -> deleteState(includeLog)));
-  }
-
-  /** The main region's deletion includes the other regions, whose records may end later. */
-  private void deleteState(boolean includeLog) {
-    if (!getRole().isDeclared()
-        && group.listRegions().stream().anyMatch(region -> region.record.isActive())) {
-      scheduleDeletion(includeLog);
-      return;
-    }
-    var _ = context.runInStore(() -> context.services.store().deleteState(jobId));
-    if (includeLog) {
-      new LogRecovery(context, record.deployment()).deleteLog();
-    }
-  }
-
-  RegionHistory readHistory() {
-    return new RegionHistory(
-        record, failure, getState().committedCheckpointId(), durableCheckpointId);
-  }
-
-  private ReplicatedState.Job getState() {
-    return requireNonNull(context.services.state().getJob(jobId));
   }
 }

@@ -1,6 +1,7 @@
 package io.weir.coordinator.leader;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RefusalException;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.JobSpec;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -19,7 +20,7 @@ final class JobTable {
 
   private final LeaderContext context;
   private final JobPlanning planning;
-  private final LinkedHashMap<String, RegionGroup> jobsById = new LinkedHashMap<>();
+  private final LinkedHashMap<String, JobSupervisor> jobsById = new LinkedHashMap<>();
   private final Map<String, String> errorsById = new TreeMap<>();
   private long lastSequence;
 
@@ -28,11 +29,11 @@ final class JobTable {
     this.planning = planning;
   }
 
-  void addJob(JobRecord record, long durableCheckpointId) {
+  void addJob(RegionRecord record, long durableCheckpointId) {
     raiseSequence(record.deployment().job().sequence());
     jobsById
         .computeIfAbsent(
-            record.deployment().job().getSubmissionId(), _ -> new RegionGroup(context, planning))
+            record.deployment().job().getSubmissionId(), _ -> new JobSupervisor(context, planning))
         .addRegion(record, durableCheckpointId);
   }
 
@@ -43,13 +44,13 @@ final class JobTable {
     errorsById.put(jobId, error);
   }
 
-  Collection<RegionGroup> listJobs() {
+  Collection<JobSupervisor> listJobs() {
     return jobsById.values();
   }
 
   /** Returns the region with this {@link JobSpec#id}, or null. */
-  @Nullable JobSupervisor findRegion(String regionId) {
-    RegionGroup job = jobsById.get(regionId);
+  @Nullable RegionSupervisor findRegion(String regionId) {
+    JobSupervisor job = jobsById.get(regionId);
     return job != null
         ? job.getMainRegion()
         : listJobs().stream()
@@ -60,8 +61,8 @@ final class JobTable {
   }
 
   /** Returns the job with this id, or else the active or latest one with this name. */
-  RegionGroup findJob(String nameOrId) {
-    RegionGroup identified = jobsById.get(nameOrId);
+  JobSupervisor findJob(String nameOrId) {
+    JobSupervisor identified = jobsById.get(nameOrId);
     if (identified != null) {
       return identified;
     }
@@ -87,7 +88,7 @@ final class JobTable {
 
   /** Returns the sequence of a new job named {@code name}, whose id is not another job's name. */
   long createSequence(String name) {
-    Set<String> names = listJobs().stream().map(RegionGroup::getName).collect(Collectors.toSet());
+    Set<String> names = listJobs().stream().map(JobSupervisor::getName).collect(Collectors.toSet());
     long sequence = createSequence();
     while (names.contains(createJobId(name, sequence))) {
       sequence = createSequence();
@@ -123,7 +124,7 @@ final class JobTable {
         });
   }
 
-  private static boolean isActive(RegionGroup job) {
+  private static boolean isActive(JobSupervisor job) {
     return job.listRegions().stream().allMatch(region -> region.getRecord().isActive());
   }
 }

@@ -1,6 +1,7 @@
 package io.weir.coordinator.leader;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RefusalException;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
@@ -26,21 +27,21 @@ import org.jspecify.annotations.Nullable;
 final class JobUpdate {
   private final LeaderContext context;
   private final JobPlanning planning;
-  private final RegionGroup job;
+  private final JobSupervisor job;
   private final JobSpec spec;
   private final @Nullable PreviousCode previousCode;
 
   /** The deployments at the time of the request, by region name. */
   private final Map<String, Deployment> deployments = new TreeMap<>();
 
-  JobUpdate(LeaderContext context, JobPlanning planning, RegionGroup job, JobSpec spec) {
+  JobUpdate(LeaderContext context, JobPlanning planning, JobSupervisor job, JobSpec spec) {
     this(context, planning, job, spec, null);
   }
 
   JobUpdate(
       LeaderContext context,
       JobPlanning planning,
-      RegionGroup job,
+      JobSupervisor job,
       JobSpec spec,
       @Nullable PreviousCode previousCode) {
     this.previousCode = previousCode;
@@ -91,7 +92,7 @@ final class JobUpdate {
     var plans = new HashMap<String, JobPlan>();
     var deployedPlans = new HashMap<String, JobPlan>();
     var descriptions = new ArrayList<CompletableFuture<?>>();
-    for (JobSupervisor region : job.listRegions()) {
+    for (RegionSupervisor region : job.listRegions()) {
       JobPlan plan = region.getStatePlan();
       deployedPlans.put(region.getRole().name(), region.getRecord().deployment().plan());
       if (plan != null) {
@@ -120,18 +121,18 @@ final class JobUpdate {
   }
 
   private CompletableFuture<?> warmUpWorkers(PlannedRegions planned) {
-    JobChange main = planned.regions().getFirst();
+    RegionChange main = planned.regions().getFirst();
     return planning.warmUpWorkers(
         main.spec(), main.plan(), job.getMainRegion().getRecord().deployment());
   }
 
   private CompletableFuture<?> replaceRegions(
       RegionPlans previous, PlannedRegions planned, boolean resumes) {
-    for (JobSupervisor region : job.listRegions()) {
+    for (RegionSupervisor region : job.listRegions()) {
       Deployment current = region.getRecord().deployment();
       Deployment expected = deployments.get(region.getRole().name());
       if (expected == null
-          || (!resumes && region.getRecord().getTargetState() != JobRecord.State.RUNNING)
+          || (!resumes && region.getRecord().getTargetState() != RegionRecord.State.RUNNING)
           || !current.plan().equals(expected.plan())
           || !current.job().equals(expected.job())) {
         throw new RefusalException("job " + spec.name() + " was changed by another request");
@@ -144,7 +145,7 @@ final class JobUpdate {
             new HaltRequest.Update(
                 Objects.requireNonNullElse(
                     planned.findRegion(region.getRole().name()),
-                    new JobChange(
+                    new RegionChange(
                         spec, RegionPlans.EMPTY_PLAN, previous.findPlan(region.getRole().name())))),
         // A refused job reads nothing, so its regions cannot reach equal offsets.
         changesResults() && job.findRefusal() == null ? selectCut(spec) : JointRequest.Cut.UNUSED,
@@ -197,7 +198,7 @@ final class JobUpdate {
     return !spec.computeCodeDigest().equals(job.getSpec().computeCodeDigest());
   }
 
-  private CompletableFuture<List<JobRecord>> createRecords(
+  private CompletableFuture<List<RegionRecord>> createRecords(
       RegionPlans previous,
       PlannedRegions planned,
       List<JointRequest.Outcome> outcomes,
@@ -225,7 +226,7 @@ final class JobUpdate {
         .transferState(planned.regions(), !changesResults())
         .thenApply(
             bases -> {
-              var records = new ArrayList<JobRecord>();
+              var records = new ArrayList<RegionRecord>();
               var outcomesByName = new HashMap<String, JointRequest.Outcome>();
               for (JointRequest.Outcome outcome : outcomes) {
                 String name = outcome.region().getRole().name();
@@ -234,32 +235,32 @@ final class JobUpdate {
                   records.add(removeRegion(outcome.region().getRecord()));
                 }
               }
-              for (JobChange region : planned.listInPlacementOrder()) {
+              for (RegionChange region : planned.listInPlacementOrder()) {
                 String name = region.spec().region().name();
                 records.add(
                     createRecord(
                         region, outcomesByName.get(name), bases.get(name), records, attempt));
               }
-              records.sort(Comparator.comparing(JobRecord::getJobId));
+              records.sort(Comparator.comparing(RegionRecord::getRegionId));
               return records;
             });
   }
 
   /** {@code outcome} is null for an added region. */
-  private JobRecord createRecord(
-      JobChange region,
+  private RegionRecord createRecord(
+      RegionChange region,
       JointRequest.@Nullable Outcome outcome,
       Deployment.@Nullable Base assembled,
-      List<JobRecord> siblings,
+      List<RegionRecord> siblings,
       int attempt) {
     if (outcome == null) {
       return JobLauncher.createFirstRecord(context, region, siblings, assembled, attempt);
     }
-    List<Deployment> placed = siblings.stream().map(JobRecord::deployment).toList();
+    List<Deployment> placed = siblings.stream().map(RegionRecord::deployment).toList();
     return replaceBase(outcome.region().createRecord(outcome, attempt, placed), assembled);
   }
 
-  private JobRecord replaceBase(JobRecord record, Deployment.@Nullable Base assembled) {
+  private RegionRecord replaceBase(RegionRecord record, Deployment.@Nullable Base assembled) {
     if (assembled != null && !record.deployment().repairs().isEmpty()) {
       throw createRepairRefusal();
     }
@@ -275,7 +276,7 @@ final class JobUpdate {
         new RepairLog(outcome.region().getRecord())
             .applyCheckpoint(base == null ? 0 : base.checkpointId())
             .listPending()) {
-      for (JobChange target : planned.regions()) {
+      for (RegionChange target : planned.regions()) {
         Deployment present = deployments.get(target.spec().region().name());
         if (target.plan().findVertex(repair.getVertexId()) >= 0
             && (present == null || present.plan().findVertex(repair.getVertexId()) < 0)) {
@@ -290,11 +291,11 @@ final class JobUpdate {
         "job " + spec.name() + " has a pending repair: keep its regions until that is applied");
   }
 
-  private static JobRecord removeRegion(JobRecord record) {
+  private static RegionRecord removeRegion(RegionRecord record) {
     Deployment last = record.deployment();
-    return new JobRecord(
+    return new RegionRecord(
         record.version(),
-        JobRecord.State.CANCELLED,
+        RegionRecord.State.CANCELLED,
         new Deployment(
             last.job(),
             last.attempt(),

@@ -2,7 +2,8 @@ package io.weir.coordinator.leader;
 
 import static java.util.Objects.requireNonNull;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RefusalException;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Deployment;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -52,7 +53,7 @@ final class JointRequest {
 
   /** A region that waits to continue from {@code base}. */
   record Outcome(
-      JobSupervisor region,
+      RegionSupervisor region,
       Successor successor,
       Deployment.@Nullable Base base,
       boolean rebalance) {
@@ -70,23 +71,24 @@ final class JointRequest {
                     .map(outcome -> outcome.region().createRecord(outcome, attempt))
                     .toList());
 
-    CompletableFuture<List<JobRecord>> createRecords(List<Outcome> outcomes, int attempt);
+    CompletableFuture<List<RegionRecord>> createRecords(List<Outcome> outcomes, int attempt);
   }
 
   /** Has the checkpoints of a pin, and is otherwise empty. */
-  final CompletableFuture<Map<JobSupervisor, Deployment.Base>> result = new CompletableFuture<>();
+  final CompletableFuture<Map<RegionSupervisor, Deployment.Base>> result =
+      new CompletableFuture<>();
 
   private final LeaderContext context;
-  private final RegionGroup job;
-  private final Map<JobSupervisor, HaltRequest> requests;
+  private final JobSupervisor job;
+  private final Map<RegionSupervisor, HaltRequest> requests;
   private final Cut cut;
   private final CutSearch search;
   private final RecordFactory recordFactory;
   private final long startMillis;
-  private final Queue<JobSupervisor> unstartedRegions;
-  private final Set<JobSupervisor> pendingRegions = new LinkedHashSet<>();
+  private final Queue<RegionSupervisor> unstartedRegions;
+  private final Set<RegionSupervisor> pendingRegions = new LinkedHashSet<>();
   private final Queue<Outcome> outcomes = new ArrayDeque<>();
-  private final Map<JobSupervisor, Deployment.Base> pins = new HashMap<>();
+  private final Map<RegionSupervisor, Deployment.Base> pins = new HashMap<>();
   private @Nullable Throwable failure;
   private WriteState writeState = WriteState.UNSTARTED;
 
@@ -98,8 +100,8 @@ final class JointRequest {
 
   JointRequest(
       LeaderContext context,
-      RegionGroup job,
-      Map<JobSupervisor, HaltRequest> requests,
+      JobSupervisor job,
+      Map<RegionSupervisor, HaltRequest> requests,
       Cut cut,
       RecordFactory recordFactory) {
     this.context = context;
@@ -128,7 +130,7 @@ final class JointRequest {
   boolean allowsTransition() {
     return !isUpdate()
         || (unstartedRegions.isEmpty()
-            && pendingRegions.stream().allMatch(JobSupervisor::isReadyForTransition));
+            && pendingRegions.stream().allMatch(RegionSupervisor::isReadyForTransition));
   }
 
   void addOutcome(Outcome outcome) {
@@ -197,7 +199,7 @@ final class JointRequest {
       }
       return;
     }
-    List<JobSupervisor> waiting =
+    List<RegionSupervisor> waiting =
         pendingRegions.stream()
             .filter(region -> region.findAligned() != null && !region.isStoppedOrFailing())
             .filter(region -> search.isSearching() || region.isReadyForTransition())
@@ -212,10 +214,10 @@ final class JointRequest {
   }
 
   /** Lets halted {@code regions} continue until their requests start again. */
-  private void releaseRegions(List<JobSupervisor> regions) {
+  private void releaseRegions(List<RegionSupervisor> regions) {
     regions.forEach(pendingRegions::remove);
     unstartedRegions.addAll(regions);
-    regions.forEach(JobSupervisor::withdrawRequest);
+    regions.forEach(RegionSupervisor::withdrawRequest);
   }
 
   private void advanceSearch() {
@@ -231,7 +233,7 @@ final class JointRequest {
       failure =
           checkOffsets(
               requests.keySet().stream()
-                  .map(JobSupervisor::findLastCheckpoint)
+                  .map(RegionSupervisor::findLastCheckpoint)
                   .filter(Objects::nonNull)
                   .toList());
     } else if (search.isAwaitingRecords()) {
@@ -252,9 +254,9 @@ final class JointRequest {
   }
 
   private void startRequests() {
-    List<JobSupervisor> regions = List.copyOf(unstartedRegions);
+    List<RegionSupervisor> regions = List.copyOf(unstartedRegions);
     unstartedRegions.clear();
-    for (JobSupervisor region : regions) {
+    for (RegionSupervisor region : regions) {
       if (!region.getRecord().isActive()) {
         failure =
             new RefusalException("job " + job.getName() + " is " + region.getRecord().state());
@@ -266,11 +268,11 @@ final class JointRequest {
               .requestHalt(requireNonNull(requests.get(region)))
               .whenComplete((pin, error) -> handleResult(region, pin, error));
     }
-    regions.forEach(JobSupervisor::reconcileJob);
+    regions.forEach(RegionSupervisor::reconcileJob);
   }
 
   private void handleResult(
-      JobSupervisor region, Deployment.@Nullable Base pin, @Nullable Throwable error) {
+      RegionSupervisor region, Deployment.@Nullable Base pin, @Nullable Throwable error) {
     if (!pendingRegions.remove(region)) {
       return; // It has been released.
     }
@@ -287,15 +289,15 @@ final class JointRequest {
     for (Outcome outcome = outcomes.poll(); outcome != null; outcome = outcomes.poll()) {
       outcome.region().discardOutcome(outcome);
     }
-    List.copyOf(pendingRegions).forEach(JobSupervisor::withdrawRequest);
+    List.copyOf(pendingRegions).forEach(RegionSupervisor::withdrawRequest);
   }
 
   private void saveOutcomes() {
-    var bases = new HashMap<JobSupervisor, Deployment.Base>();
+    var bases = new HashMap<RegionSupervisor, Deployment.Base>();
     outcomes.stream()
         .filter(outcome -> outcome.base() != null)
         .forEach(outcome -> bases.put(outcome.region(), outcome.base()));
-    Map<JobSupervisor, Deployment.Base> marked = search.markCut(bases);
+    Map<RegionSupervisor, Deployment.Base> marked = search.markCut(bases);
     List<Outcome> decided =
         outcomes.stream().map(outcome -> outcome.withBase(marked.get(outcome.region()))).toList();
     outcomes.clear();
@@ -320,7 +322,7 @@ final class JointRequest {
                 });
   }
 
-  private void writeRecords(List<JobRecord> records, List<Outcome> decided) {
+  private void writeRecords(List<RegionRecord> records, List<Outcome> decided) {
     writeState = WriteState.IN_PROGRESS;
     search.abandonSearch();
     job.saveRecords(

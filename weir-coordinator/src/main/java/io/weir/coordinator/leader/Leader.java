@@ -1,10 +1,11 @@
 package io.weir.coordinator.leader;
 
 import io.weir.api.store.ObjectStore;
-import io.weir.coordinator.session.ControlMessage;
-import io.weir.coordinator.session.Exclusion;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.job.JobView;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.StoredJobs;
+import io.weir.protocol.control.ControlMessage;
+import io.weir.protocol.control.Exclusion;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Repair;
@@ -49,7 +50,7 @@ public final class Leader {
   }
 
   public List<JobView> listJobs() {
-    return jobs.listJobs().stream().map(RegionGroup::createView).toList();
+    return jobs.listJobs().stream().map(JobSupervisor::createView).toList();
   }
 
   public List<NodeAddress> listWorkers() {
@@ -123,18 +124,18 @@ public final class Leader {
   /** Also takes the code that wrote a state of an earlier release, instead of the stored JAR. */
   public CompletableFuture<PlannedJob> updateJob(
       String nameOrId, UnaryOperator<JobSpec> update, @Nullable PreviousCode previousCode) {
-    RegionGroup job = jobs.findJob(nameOrId);
+    JobSupervisor job = jobs.findJob(nameOrId);
     JobSpec spec = planning.resolveParallelism(update.apply(job.getSpec()));
     var request = new JobUpdate(context, planning, job, spec, previousCode);
     return releaseUpgrade.prepareUpdate(job, spec).thenCompose(_ -> request.runUpdate());
   }
 
   /** Stops a job. It keeps its state, with the records and output that it could not drain. */
-  public CompletableFuture<JobRecord> stopJob(String nameOrId) {
-    RegionGroup job = jobs.findJob(nameOrId);
-    JobSupervisor main = job.getMainRegion();
+  public CompletableFuture<RegionRecord> stopJob(String nameOrId) {
+    JobSupervisor job = jobs.findJob(nameOrId);
+    RegionSupervisor main = job.getMainRegion();
     // A request confirms the stop of a job that has kept ending workers.
-    return main.getRecord().state() == JobRecord.State.STOPPED
+    return main.getRecord().state() == RegionRecord.State.STOPPED
             && main.readHistory().findStopError() == null
         ? CompletableFuture.completedFuture(main.getRecord())
         : job.requestHalt(new HaltRequest.Stop(), JointRequest.Cut.PREFERRED)
@@ -145,7 +146,7 @@ public final class Leader {
    * Adds {@code repair}, whose id is ignored, to a running or stopped job. The result is still
    * pending if the job cannot commit a checkpoint now.
    */
-  public CompletableFuture<JobRecord.RepairEntry> repairJob(String nameOrId, Repair repair) {
+  public CompletableFuture<RegionRecord.RepairEntry> repairJob(String nameOrId, Repair repair) {
     return JobRepairs.repairJob(
         jobs.findJob(nameOrId),
         repair.withDefaultTime(context.services.scheduler().getEpochMillis()));
@@ -196,14 +197,14 @@ public final class Leader {
                     .anyMatch(
                         region -> region.isStalled() || region.readReports().findStall() != null));
     largeWriteProber.advanceRound();
-    jobs.listJobs().forEach(RegionGroup::reconcileRegions);
+    jobs.listJobs().forEach(JobSupervisor::reconcileRegions);
     jobs.listJobs().forEach(releaseUpgrade::advanceJob);
   }
 
   void handleHeartbeat(NodeAddress sender, ControlMessage.Heartbeat heartbeat) {
     WorkerDraining.announceTerm(context, sender);
     for (ControlMessage.AttemptStatus status : heartbeat.attempts()) {
-      JobSupervisor job = jobs.findRegion(status.jobId());
+      RegionSupervisor job = jobs.findRegion(status.jobId());
       if (job != null) {
         job.handleStatus(sender, status);
       }
@@ -223,8 +224,8 @@ public final class Leader {
     adopted.forEach(job -> jobs.addJob(job.record(), job.durableCheckpointId()));
     adopted.stream()
         .map(RecordAdoption.Adopted::record)
-        .filter(JobRecord::isActive)
-        .map(JobRecord::getJobId)
+        .filter(RegionRecord::isActive)
+        .map(RegionRecord::getRegionId)
         .forEach(savepoints::releaseEarlierPins);
     ready = true;
     // The roots' pending proposals commit without waiting for their next heartbeats.

@@ -1,7 +1,7 @@
 package io.weir.coordinator.leader;
 
-import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.LogEntry;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.concurrent.Mailbox;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
@@ -121,13 +121,13 @@ final class LeaderContext implements Executor {
   }
 
   /** Writes a job's record to the store and then to the log, without waiting for the clean-up. */
-  CompletableFuture<?> saveRecords(List<JobRecord> regions) {
+  CompletableFuture<?> saveRecords(List<RegionRecord> regions) {
     return saveRecords(
-        regions, () -> services.store().putRecord(regions.toArray(JobRecord[]::new)));
+        regions, () -> services.store().putRecord(regions.toArray(RegionRecord[]::new)));
   }
 
   /** {@code write} returns the result of {@code JobStore.putRecord}. */
-  CompletableFuture<?> saveRecords(List<JobRecord> regions, BlockingCall<List<String>> write) {
+  CompletableFuture<?> saveRecords(List<RegionRecord> regions, BlockingCall<List<String>> write) {
     return callStore(write)
         .thenCompose(
             earlierVersions -> {

@@ -4,7 +4,7 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
 import io.weir.codec.Codecs;
-import io.weir.coordinator.session.StoreProbe;
+import io.weir.protocol.control.StoreProbe;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;

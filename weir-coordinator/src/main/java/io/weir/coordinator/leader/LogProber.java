@@ -1,7 +1,7 @@
 package io.weir.coordinator.leader;
 
 import io.weir.api.transport.CheckpointLog;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
@@ -36,11 +36,11 @@ final class LogProber {
   }
 
   private List<JobSpec> listRecoveringRegions() {
-    return services.state().listJobs().stream()
-        .filter(ReplicatedState.Job::fenced)
-        .map(ReplicatedState.Job::record)
-        .filter(record -> record.state() == JobRecord.State.RUNNING)
-        .map(JobRecord::deployment)
+    return services.state().listRegions().stream()
+        .filter(ReplicatedState.Region::fenced)
+        .map(ReplicatedState.Region::record)
+        .filter(record -> record.state() == RegionRecord.State.RUNNING)
+        .map(RegionRecord::deployment)
         .filter(CheckpointLogs::isUsed)
         .map(Deployment::job)
         .toList();

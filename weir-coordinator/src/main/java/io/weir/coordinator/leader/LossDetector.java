@@ -6,7 +6,7 @@ import static io.weir.coordinator.leader.WorkerTable.SILENCE_MILLIS;
 
 import io.weir.api.io.Backoff;
 import io.weir.coordinator.leader.WorkerTable.Worker;
-import io.weir.coordinator.session.ControlMessage;
+import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.net.NodeAddress;
 import java.util.HashMap;

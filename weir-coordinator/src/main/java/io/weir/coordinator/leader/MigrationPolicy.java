@@ -2,8 +2,8 @@ package io.weir.coordinator.leader;
 
 import static java.util.Objects.requireNonNull;
 
-import io.weir.coordinator.session.ControlMessage;
-import io.weir.coordinator.session.Exclusion;
+import io.weir.protocol.control.ControlMessage;
+import io.weir.protocol.control.Exclusion;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.net.NodeAddress;

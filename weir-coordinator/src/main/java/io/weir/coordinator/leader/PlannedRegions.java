@@ -1,6 +1,7 @@
 package io.weir.coordinator.leader;
 
 import io.weir.api.connector.ServerIdProvider;
+import io.weir.coordinator.state.RefusalException;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param regions the main one first
  */
-record PlannedRegions(List<JobChange> regions, List<String> readParameterNames) {
+record PlannedRegions(List<RegionChange> regions, List<String> readParameterNames) {
   /**
    * Plans the main region, which names the others, and then those. The result completes in the
    * mailbox.
@@ -58,13 +59,13 @@ record PlannedRegions(List<JobChange> regions, List<String> readParameterNames) 
   }
 
   /** Small regions choose their workers first, so that the others can avoid those. */
-  List<JobChange> listInPlacementOrder() {
+  List<RegionChange> listInPlacementOrder() {
     return regions.stream()
         .sorted(Comparator.comparing(region -> !RegionPlacer.isSmall(region.spec(), region.plan())))
         .toList();
   }
 
-  @Nullable JobChange findRegion(String name) {
+  @Nullable RegionChange findRegion(String name) {
     return regions.stream()
         .filter(region -> region.spec().region().name().equals(name))
         .findFirst()
@@ -87,7 +88,7 @@ record PlannedRegions(List<JobChange> regions, List<String> readParameterNames) 
               (address, id) ->
                   parameters.putIfAbsent(ServerIdProvider.PARAMETER_PREFIX + address, id));
     }
-    var regions = new ArrayList<JobChange>();
+    var regions = new ArrayList<RegionChange>();
     plans.forEach(
         (name, result) -> {
           PlannedJob planned = result.join();
@@ -98,7 +99,7 @@ record PlannedRegions(List<JobChange> regions, List<String> readParameterNames) 
                   .map(JobPlan.Vertex::id)
                   .toList();
           regions.add(
-              new JobChange(
+              new RegionChange(
                   spec.withParameters(parameters)
                       .withRegion(planned.jobId(), new RegionRole(name, sharedIds)),
                   previous.keepInitialIdentities(planned.plan()),

@@ -1,9 +1,9 @@
 package io.weir.coordinator.leader;
 
 import io.weir.coordinator.membership.ClusterIdentity;
-import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.LogEntry;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.coordinator.state.StoredJobs;
 import io.weir.protocol.job.CheckpointIds;
@@ -33,7 +33,7 @@ final class RecordAdoption {
    *     commit that the log has lost is newer, unless it is in a checkpoint log that was not read,
    *     and no recovery starts before it.
    */
-  record Adopted(JobRecord record, long durableCheckpointId) {}
+  record Adopted(RegionRecord record, long durableCheckpointId) {}
 
   private RecordAdoption() {}
 
@@ -43,13 +43,15 @@ final class RecordAdoption {
    * store's listing.
    */
   static void adoptRecords(LeaderContext context, BiConsumer<StoredJobs, List<Adopted>> listener) {
-    List<JobRecord> known =
-        context.services.state().listJobs().stream().map(ReplicatedState.Job::record).toList();
+    List<RegionRecord> known =
+        context.services.state().listRegions().stream()
+            .map(ReplicatedState.Region::record)
+            .toList();
     context.continueAfter(
         context.callStore(() -> context.services.store().readRecords(known)),
         stored -> {
           List<CompletableFuture<List<Adopted>>> adoptions =
-              JobRecord.groupByJob(stored.records()).stream()
+              RegionRecord.groupByJob(stored.records()).stream()
                   .map(regions -> adoptJob(context, regions, stored.errorsById()))
                   .toList();
           context.continueAfter(
@@ -61,11 +63,11 @@ final class RecordAdoption {
   }
 
   private static CompletableFuture<Long> findDurableCheckpoint(
-      LeaderContext context, JobRecord record, boolean atTransfer) {
-    if (record.state() != JobRecord.State.RUNNING) {
+      LeaderContext context, RegionRecord record, boolean atTransfer) {
+    if (record.state() != RegionRecord.State.RUNNING) {
       return CompletableFuture.completedFuture(0L);
     }
-    ReplicatedState.Job known = context.services.state().getJob(record.getJobId());
+    ReplicatedState.Region known = context.services.state().getRegion(record.getRegionId());
     long committedId = known == null ? 0 : known.committedCheckpointId();
     CompletableFuture<Long> storedId =
         context
@@ -99,14 +101,16 @@ final class RecordAdoption {
    * Returns {@link #UNKNOWN_ID} if the store fails for this job alone, whose next transition then
    * reports the cause.
    */
-  private static long listDurableCheckpoint(JobStore store, JobRecord record, long committedId)
+  private static long listDurableCheckpoint(JobStore store, RegionRecord record, long committedId)
       throws IOException {
     for (int tryCount = 0; tryCount < MAX_LISTING_TRY_COUNT; tryCount++) {
       try {
         return store.findDurableCheckpoint(record.deployment(), committedId);
       } catch (IOException exception) {
         LOGGER.warn(
-            "cannot list the checkpoints of job={}: {}", record.getJobId(), exception.toString());
+            "cannot list the checkpoints of job={}: {}",
+            record.getRegionId(),
+            exception.toString());
         var _ = store.getObjectStore().listObjects(ClusterIdentity.OBJECT_NAME, "");
       }
     }
@@ -115,17 +119,18 @@ final class RecordAdoption {
 
   /** The result is empty if the job's error has been added to {@code errorsById}. */
   private static CompletableFuture<List<Adopted>> adoptJob(
-      LeaderContext context, List<JobRecord> stored, Map<String, String> errorsById) {
+      LeaderContext context, List<RegionRecord> stored, Map<String, String> errorsById) {
     // The log is ahead of a store from a backup, and would ignore a lower version.
     String submissionId = stored.getFirst().deployment().job().getSubmissionId();
-    List<JobRecord> logged =
-        context.services.state().listJobs().stream()
-            .map(ReplicatedState.Job::record)
+    List<RegionRecord> logged =
+        context.services.state().listRegions().stream()
+            .map(ReplicatedState.Region::record)
             .filter(record -> record.deployment().job().getSubmissionId().equals(submissionId))
             .toList();
-    long version = Math.max(JobRecord.findMaxVersion(stored), JobRecord.findMaxVersion(logged)) + 1;
-    boolean active = stored.stream().anyMatch(JobRecord::isActive);
-    List<JobRecord> regions =
+    long version =
+        Math.max(RegionRecord.findMaxVersion(stored), RegionRecord.findMaxVersion(logged)) + 1;
+    boolean active = stored.stream().anyMatch(RegionRecord::isActive);
+    List<RegionRecord> regions =
         stored.stream()
             .map(
                 record ->
@@ -151,7 +156,7 @@ final class RecordAdoption {
                     && IntStream.range(0, regions.size())
                         .anyMatch(
                             index ->
-                                regions.get(index).state() == JobRecord.State.RUNNING
+                                regions.get(index).state() == RegionRecord.State.RUNNING
                                     && durableIds.get(index).join() == 0));
     return uncommitted.thenApplyAsync(
         ignored -> {
@@ -172,18 +177,18 @@ final class RecordAdoption {
   }
 
   /** Returns true if the log would keep a different record of the region instead of this one. */
-  private static boolean isSupersededInLog(LeaderContext context, JobRecord record) {
-    ReplicatedState.Job known = context.services.state().getJob(record.getJobId());
+  private static boolean isSupersededInLog(LeaderContext context, RegionRecord record) {
+    ReplicatedState.Region known = context.services.state().getRegion(record.getRegionId());
     return known != null
         && known.record().version() >= record.version()
         && !known.record().equals(record);
   }
 
   /** Returns true if the log has the {@code stored} records, and no commit since a transfer. */
-  private static boolean isAtTransferInLog(LeaderContext context, List<JobRecord> stored) {
+  private static boolean isAtTransferInLog(LeaderContext context, List<RegionRecord> stored) {
     var histories = new ArrayList<RegionHistory>();
-    for (JobRecord record : stored) {
-      ReplicatedState.Job known = context.services.state().getJob(record.getJobId());
+    for (RegionRecord record : stored) {
+      ReplicatedState.Region known = context.services.state().getRegion(record.getRegionId());
       // The store can be one version ahead, since it is written first.
       if (known == null || known.record().version() < record.version() - 1) {
         return false;
@@ -199,10 +204,10 @@ final class RecordAdoption {
    * A record of format version 1 does not say whether its base has channel state and unpublished
    * output. Only the base of a rollback can.
    */
-  private static Deployment markRollbackBase(JobRecord record) {
+  private static Deployment markRollbackBase(RegionRecord record) {
     Deployment deployment = record.deployment();
     Deployment.Base base = deployment.base();
-    return record.state() == JobRecord.State.RUNNING
+    return record.state() == RegionRecord.State.RUNNING
             && base != null
             && !base.savepoint()
             && !deployment.plan().isDescribed()
@@ -213,15 +218,16 @@ final class RecordAdoption {
 
   /** See {@link RecordFence#saveRecords}. */
   private static CompletableFuture<Optional<String>> saveRegions(
-      LeaderContext context, List<JobRecord> regions) {
-    if (regions.stream().anyMatch(JobRecord::isActive)) {
+      LeaderContext context, List<RegionRecord> regions) {
+    if (regions.stream().anyMatch(RegionRecord::isActive)) {
       return new RecordFence(context, regions).saveRecords();
     }
     boolean known =
         regions.stream()
             .allMatch(
                 record -> {
-                  ReplicatedState.Job job = context.services.state().getJob(record.getJobId());
+                  ReplicatedState.Region job =
+                      context.services.state().getRegion(record.getRegionId());
                   return job != null && job.record().version() == record.version();
                 });
     return known

@@ -2,8 +2,8 @@ package io.weir.coordinator.leader;
 
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
-import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.RegionRecord;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * The write of a job's next version at the start of a leadership period, which fences earlier
  * leaders. If the store refuses it for this job alone, the period continues without the job.
  */
-record RecordFence(LeaderContext context, List<JobRecord> regions) {
+record RecordFence(LeaderContext context, List<RegionRecord> regions) {
   private static final String PROBE_NAME = "coordinator/probes/adoption";
   private static final int MAX_TRY_COUNT = 16;
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -50,7 +50,7 @@ record RecordFence(LeaderContext context, List<JobRecord> regions) {
     JobStore store = context.services.store();
     for (int tryCount = 1; ; tryCount++) {
       try {
-        return store.putRecord(regions.toArray(JobRecord[]::new));
+        return store.putRecord(regions.toArray(RegionRecord[]::new));
       } catch (JobStore.VersionConflictException conflict) {
         throw conflict;
       } catch (IOException exception) {
@@ -76,13 +76,14 @@ record RecordFence(LeaderContext context, List<JobRecord> regions) {
   private void retryWrite() {
     var _ =
         context
-            .runInStore(() -> context.services.store().putRecord(regions.toArray(JobRecord[]::new)))
+            .runInStore(
+                () -> context.services.store().putRecord(regions.toArray(RegionRecord[]::new)))
             .whenCompleteAsync(
                 (_, failure) -> {
                   if (failure == null || failure instanceof JobStore.VersionConflictException) {
                     context.endPeriod(
                         "the record of job="
-                            + regions.getFirst().getJobId()
+                            + regions.getFirst().getRegionId()
                             + " is writable again");
                   } else {
                     scheduleRetry();

@@ -1,6 +1,7 @@
 package io.weir.coordinator.leader;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RefusalException;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedLog;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
@@ -15,7 +16,7 @@ final class RecordSizes {
   private RecordSizes() {}
 
   /** Refuses specs and plans above the limit, unless they are no larger than the present ones. */
-  static void checkGrowth(Collection<JobRecord> present, Collection<JobRecord> next) {
+  static void checkGrowth(Collection<RegionRecord> present, Collection<RegionRecord> next) {
     long sizeBytes = measureDefinitions(next);
     if (sizeBytes > MAX_DEFINITION_BYTES && sizeBytes > measureDefinitions(present)) {
       throw new RefusalException(
@@ -25,9 +26,9 @@ final class RecordSizes {
     }
   }
 
-  private static long measureDefinitions(Collection<JobRecord> regions) {
+  private static long measureDefinitions(Collection<RegionRecord> regions) {
     return regions.stream()
-        .map(JobRecord::deployment)
+        .map(RegionRecord::deployment)
         .mapToLong(
             deployment ->
                 StoredFormat.encodeValue(JobSpec.class, deployment.job()).length

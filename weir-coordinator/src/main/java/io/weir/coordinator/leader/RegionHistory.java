@@ -2,7 +2,7 @@ package io.weir.coordinator.leader;
 
 import static java.util.Objects.requireNonNull;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param durableCheckpointId see {@link RecordAdoption.Adopted}
  */
 record RegionHistory(
-    JobRecord record,
-    JobRecord.@Nullable Failure failure,
+    RegionRecord record,
+    RegionRecord.@Nullable Failure failure,
     long committedCheckpointId,
     long durableCheckpointId) {
   private static final int MAX_ERROR_COUNT = 8;
@@ -35,13 +35,13 @@ record RegionHistory(
   @Nullable JobPlan getStatePlan() {
     Deployment deployment = record.deployment();
     Deployment.Base base = deployment.base();
-    if (record.state() == JobRecord.State.RUNNING && !isFailing()) {
+    if (record.state() == RegionRecord.State.RUNNING && !isFailing()) {
       return deployment.plan();
     }
     return base == null ? null : base.plan();
   }
 
-  /** See {@link RegionGroup#isAtTransfer}. */
+  /** See {@link JobSupervisor#isAtTransfer}. */
   static boolean isAtTransfer(List<RegionHistory> regions) {
     return regions.size() > 1
         && regions.stream().allMatch(RegionHistory::isAtCut)
@@ -77,7 +77,7 @@ record RegionHistory(
    * other error has the attempt of a stopped record, which never runs.
    */
   @Nullable JobError findStopError() {
-    return record.state() == JobRecord.State.STOPPED
+    return record.state() == RegionRecord.State.STOPPED
             && !record.errors().isEmpty()
             && record.errors().getLast().attempt() == record.deployment().attempt()
         ? record.errors().getLast().error()
@@ -90,7 +90,7 @@ record RegionHistory(
    * took.
    */
   @Nullable String findRepeatedLoss(long epochMillis) {
-    List<JobRecord.Failure> losses =
+    List<RegionRecord.Failure> losses =
         listErrors().stream()
             .filter(loss -> !loss.error().causedByJob() && !CrashHistory.describesEnd(loss.error()))
             .filter(loss -> loss.error().refusedRepairId() == 0)
@@ -98,7 +98,7 @@ record RegionHistory(
     if (losses.size() < REPEATED_LOSS_COUNT) {
       return null;
     }
-    JobRecord.Failure last = losses.getLast();
+    RegionRecord.Failure last = losses.getLast();
     long spanMillis =
         last.epochMillis() - losses.get(losses.size() - REPEATED_LOSS_COUNT).epochMillis();
     return spanMillis < REPEATED_LOSS_MILLIS && epochMillis - last.epochMillis() < spanMillis
@@ -108,8 +108,8 @@ record RegionHistory(
   }
 
   /** Returns the record with the failure and the repairs' states since it was stored. */
-  JobRecord createCurrentRecord() {
-    return new JobRecord(
+  RegionRecord createCurrentRecord() {
+    return new RegionRecord(
         record.version(),
         record.state(),
         record.deployment(),
@@ -134,7 +134,7 @@ record RegionHistory(
    * Returns true if a running record, as from a backup, precedes the attempt of the last commit.
    */
   boolean isRecordOutdated() {
-    return record.state() == JobRecord.State.RUNNING
+    return record.state() == RegionRecord.State.RUNNING
         && CheckpointIds.getAttempt(committedCheckpointId) > record.deployment().attempt();
   }
 
@@ -143,8 +143,8 @@ record RegionHistory(
   }
 
   /** Returns the next record, with the errors and repairs so far and the {@code added} ones. */
-  JobRecord createNextRecord(
-      JobRecord.State state, Deployment deployment, List<Repair> added, long epochMillis) {
+  RegionRecord createNextRecord(
+      RegionRecord.State state, Deployment deployment, List<Repair> added, long epochMillis) {
     Deployment.Base base = deployment.base();
     RepairLog repairs =
         new RepairLog(record).applyCheckpoint(base == null ? 0 : base.checkpointId());
@@ -155,7 +155,7 @@ record RegionHistory(
     if (deployment.mode() != Deployment.Mode.TRIAL) {
       added.forEach(repair -> repairs.addRepair(repair, epochMillis));
     }
-    return new JobRecord(
+    return new RegionRecord(
         record.version(),
         state,
         deployment.withRepairs(pending),
@@ -163,8 +163,8 @@ record RegionHistory(
         repairs.listEntries());
   }
 
-  List<JobRecord.Failure> listErrors() {
-    List<JobRecord.Failure> errors =
+  List<RegionRecord.Failure> listErrors() {
+    List<RegionRecord.Failure> errors =
         Stream.concat(record.errors().stream(), Stream.ofNullable(failure)).toList();
     return errors.subList(Math.max(0, errors.size() - MAX_ERROR_COUNT), errors.size());
   }

@@ -1,6 +1,6 @@
 package io.weir.coordinator.leader;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
@@ -156,7 +156,7 @@ final class RegionPlacer {
    * @param rebalance false to leave the tasks of {@code previous} on its available workers
    */
   @Nullable Placement placeRegion(
-      JobChange target,
+      RegionChange target,
       List<Deployment> siblings,
       @Nullable Deployment previous,
       boolean rebalance) {
@@ -194,7 +194,7 @@ final class RegionPlacer {
    * code is then compiled, unless its heap has no room for both.
    */
   private List<NodeAddress> selectFewWorkers(
-      JobChange target,
+      RegionChange target,
       List<NodeAddress> workers,
       Set<NodeAddress> members,
       Set<NodeAddress> reserved) {
@@ -266,7 +266,7 @@ final class RegionPlacer {
   }
 
   /** A copy of a source counts by its partitions, and a sink of the job counts 1. */
-  private Map<NodeAddress, Integer> scoreWarmWorkers(JobChange target) {
+  private Map<NodeAddress, Integer> scoreWarmWorkers(RegionChange target) {
     var scores = new HashMap<NodeAddress, Integer>();
     for (Deployment region :
         streamDeployments()
@@ -298,10 +298,10 @@ final class RegionPlacer {
   }
 
   private Stream<Deployment> streamDeployments() {
-    return context.services.state().listJobs().stream()
-        .map(ReplicatedState.Job::record)
-        .filter(JobRecord::isActive)
-        .map(JobRecord::deployment);
+    return context.services.state().listRegions().stream()
+        .map(ReplicatedState.Region::record)
+        .filter(RegionRecord::isActive)
+        .map(RegionRecord::deployment);
   }
 
   private static Set<NodeAddress> listReserved(List<Deployment> siblings) {

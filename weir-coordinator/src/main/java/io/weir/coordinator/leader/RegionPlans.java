@@ -2,6 +2,7 @@ package io.weir.coordinator.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.coordinator.state.RefusalException;
 import io.weir.protocol.job.InitialIdentities;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.OperatorDescription;
@@ -93,7 +94,7 @@ final class RegionPlans {
   }
 
   /** Returns true if {@code target} takes state from another region, or leaves some to another. */
-  boolean needsTransfer(JobChange target, List<JobChange> allTargets) {
+  boolean needsTransfer(RegionChange target, List<RegionChange> allTargets) {
     String name = target.spec().region().name();
     JobPlan own = findPlan(name);
     Set<String> targetIds = target.plan().listOperatorIds();
@@ -118,8 +119,8 @@ final class RegionPlans {
    * Refuses to give an operator of a region without a checkpoint the position of another region's
    * source, from which it would miss the earlier records.
    */
-  void checkUnstartedRegions(List<JobChange> targets) {
-    for (JobChange target : targets) {
+  void checkUnstartedRegions(List<RegionChange> targets) {
+    for (RegionChange target : targets) {
       if (findPlan(target.spec().region().name()) != null || needsTransfer(target, targets)) {
         unstartedPlans.forEach(
             (name, unstarted) -> {
@@ -138,8 +139,8 @@ final class RegionPlans {
   }
 
   /** Refuses to return a source to a region that has dropped its positions, if another has not. */
-  void checkRemovedSources(List<JobChange> targets) {
-    for (JobChange target : targets) {
+  void checkRemovedSources(List<RegionChange> targets) {
+    for (RegionChange target : targets) {
       List<String> ids = listRemovedSourceIds(target);
       if (!ids.isEmpty()) {
         throw new RefusalException(
@@ -150,7 +151,7 @@ final class RegionPlans {
   }
 
   /** Returns the ids in {@code target} of the sources whose removal its region has committed. */
-  List<String> listRemovedSourceIds(JobChange target) {
+  List<String> listRemovedSourceIds(RegionChange target) {
     JobPlan own = plans.getOrDefault(target.spec().region().name(), EMPTY_PLAN);
     return target.plan().listOperatorIds().stream()
         .filter(id -> own.findOperator(id) instanceof OperatorDescription.RemovedSource)
@@ -158,7 +159,7 @@ final class RegionPlans {
   }
 
   /** Returns the vertices that hold the state of the operators of {@code target}. */
-  List<Selection> selectVertices(JobChange target) {
+  List<Selection> selectVertices(RegionChange target) {
     var selections = new ArrayList<Selection>();
     var donors = new ArrayList<>(listDonors(target.spec().region().name()));
     if (Retention.hasMergedPaths(target.plan())
@@ -198,7 +199,7 @@ final class RegionPlans {
    * Returns the plan of a checkpoint that consists of the {@link #selectVertices} of {@code
    * target}.
    */
-  JobPlan describeSelection(JobChange target) {
+  JobPlan describeSelection(RegionChange target) {
     JobPlan merged = requireNonNull(mergePlans(target.spec().region().name()));
     JobPlan selected =
         connectVertices(selectVertices(target).stream().map(Selection::vertex).toList());

@@ -1,6 +1,7 @@
 package io.weir.coordinator.leader;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RefusalException;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
@@ -34,7 +35,7 @@ final class ReleaseUpgrade {
 
   private final LeaderContext context;
   private final JobPlanning planning;
-  private final Map<RegionGroup, Progress> progressByJob = new HashMap<>();
+  private final Map<JobSupervisor, Progress> progressByJob = new HashMap<>();
 
   ReleaseUpgrade(LeaderContext context, JobPlanning planning) {
     this.context = context;
@@ -42,8 +43,8 @@ final class ReleaseUpgrade {
   }
 
   /** Starts the next step, unless one is in progress. */
-  void advanceJob(RegionGroup job) {
-    JobRecord record = job.getMainRegion().getRecord();
+  void advanceJob(JobSupervisor job) {
+    RegionRecord record = job.getMainRegion().getRecord();
     JobPlan plan = record.deployment().plan();
     if (!record.isActive() || (plan.isDescribed() && !plan.isOfEarlierRelease())) {
       progressByJob.remove(job);
@@ -62,7 +63,7 @@ final class ReleaseUpgrade {
           && job.getMainRegion().readHistory().findStopError() == null) {
         trackStep(job, progress, checkGraph(job, progress));
       }
-    } else if (record.getTargetState() != JobRecord.State.RUNNING) {
+    } else if (record.getTargetState() != RegionRecord.State.RUNNING) {
       return;
     } else if (job.findRefusal() != null) {
       if (job.listRegions().stream()
@@ -82,7 +83,7 @@ final class ReleaseUpgrade {
    * Returns what an update to {@code spec} must wait for. The result fails if the update only
    * resumes a refused job, which then runs until it has emptied its channels and published.
    */
-  CompletableFuture<?> prepareUpdate(RegionGroup job, JobSpec spec) {
+  CompletableFuture<?> prepareUpdate(JobSupervisor job, JobSpec spec) {
     advanceJob(job);
     Progress progress = progressByJob.get(job);
     return (progress == null ? COMPLETED : progress.step)
@@ -98,7 +99,7 @@ final class ReleaseUpgrade {
             });
   }
 
-  private CompletableFuture<?> checkGraph(RegionGroup job, Progress progress) {
+  private CompletableFuture<?> checkGraph(JobSupervisor job, Progress progress) {
     return planning
         .findRefusal(job.getMainRegion().getRecord().deployment())
         .thenAccept(
@@ -113,23 +114,24 @@ final class ReleaseUpgrade {
             });
   }
 
-  private static boolean needsDrain(RegionGroup job) {
-    return job.getMainRegion().getRecord().state() == JobRecord.State.STOPPED
+  private static boolean needsDrain(JobSupervisor job) {
+    return job.getMainRegion().getRecord().state() == RegionRecord.State.STOPPED
         && job.listRegions().stream()
-            .map(JobSupervisor::findLastCheckpoint)
+            .map(RegionSupervisor::findLastCheckpoint)
             .anyMatch(base -> base != null && (base.unaligned() || base.unpublished()));
   }
 
-  private static CompletableFuture<?> resumeUnplanned(RegionGroup job) {
+  private static CompletableFuture<?> resumeUnplanned(JobSupervisor job) {
     return job.requestHalt(
         job.listRegions(),
-        region -> new HaltRequest.Update(JobChange.keepDeployment(region.getRecord().deployment())),
+        region ->
+            new HaltRequest.Update(RegionChange.keepDeployment(region.getRecord().deployment())),
         JointRequest.Cut.UNUSED,
         JointRequest.RecordFactory.UNCHANGED_REGIONS);
   }
 
   /** Format version 1 lacks the routing to the first shard, which needs empty channels. */
-  private void upgradeRouting(RegionGroup job, Progress progress) {
+  private void upgradeRouting(JobSupervisor job, Progress progress) {
     Deployment deployment = job.getMainRegion().getRecord().deployment();
     var _ =
         planning
@@ -155,7 +157,7 @@ final class ReleaseUpgrade {
                 });
   }
 
-  private void trackStep(RegionGroup job, Progress progress, CompletableFuture<?> step) {
+  private void trackStep(JobSupervisor job, Progress progress, CompletableFuture<?> step) {
     progress.step =
         step.exceptionally(
             failure -> {
@@ -169,7 +171,7 @@ final class ReleaseUpgrade {
     progress.retryMillis = context.workers.getMillis() + RETRY_INTERVAL_MILLIS;
   }
 
-  private static void logFailure(RegionGroup job, Throwable failure) {
+  private static void logFailure(JobSupervisor job, Throwable failure) {
     LOGGER.warn("the upgrade of job={} is retried: {}", job.getName(), failure.getMessage());
   }
 

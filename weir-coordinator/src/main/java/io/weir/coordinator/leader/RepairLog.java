@@ -1,6 +1,7 @@
 package io.weir.coordinator.leader;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RefusalException;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.Repair;
@@ -19,17 +20,17 @@ final class RepairLog {
   /** With the longest ids, these fit in the third of a record that {@link RecordSizes} leaves. */
   private static final int MAX_PENDING_COUNT = 10_000;
 
-  private final JobRecord record;
+  private final RegionRecord record;
   private final List<Repair> pending;
-  private final List<JobRecord.RepairEntry> entries;
+  private final List<RegionRecord.RepairEntry> entries;
 
-  RepairLog(JobRecord record) {
+  RepairLog(RegionRecord record) {
     this.record = record;
     pending = new ArrayList<>(record.deployment().repairs());
     entries = new ArrayList<>(record.repairs());
     // The repair of a trial has no entry.
     Set<Repair> logged =
-        entries.stream().map(JobRecord.RepairEntry::repair).collect(Collectors.toSet());
+        entries.stream().map(RegionRecord.RepairEntry::repair).collect(Collectors.toSet());
     pending.removeIf(repair -> !logged.contains(repair) && !repair.isBaseAdvance());
   }
 
@@ -38,7 +39,7 @@ final class RepairLog {
     if (CheckpointIds.getAttempt(checkpointId) == record.deployment().attempt()) {
       pending.removeIf(Repair::isBaseAdvance);
       List.copyOf(pending)
-          .forEach(repair -> endRepair(repair.id(), JobRecord.RepairState.APPLIED, ""));
+          .forEach(repair -> endRepair(repair.id(), RegionRecord.RepairState.APPLIED, ""));
     }
     return this;
   }
@@ -56,7 +57,7 @@ final class RepairLog {
                 repair -> repair.advancesOtherCopies() && sharedIds.contains(repair.getVertexId()))
             .map(Repair::createBaseAdvance)
             .toList();
-    endRepair(error.refusedRepairId(), JobRecord.RepairState.REFUSED, error.message());
+    endRepair(error.refusedRepairId(), RegionRecord.RepairState.REFUSED, error.message());
     pending.addAll(baseAdvances);
   }
 
@@ -70,11 +71,12 @@ final class RepairLog {
     }
     LOGGER.warn("job={} gets repair={}: {}", jobName, repair.id(), repair.formatCommand(jobName));
     pending.add(repair);
-    entries.add(new JobRecord.RepairEntry(repair, epochMillis, JobRecord.RepairState.PENDING, ""));
+    entries.add(
+        new RegionRecord.RepairEntry(repair, epochMillis, RegionRecord.RepairState.PENDING, ""));
     // The constructor would drop a pending repair without an entry.
     var iterator = entries.iterator();
     while (entries.size() > MAX_ENTRY_COUNT && iterator.hasNext()) {
-      if (iterator.next().state() != JobRecord.RepairState.PENDING) {
+      if (iterator.next().state() != RegionRecord.RepairState.PENDING) {
         iterator.remove();
       }
     }
@@ -84,16 +86,16 @@ final class RepairLog {
     return List.copyOf(pending);
   }
 
-  List<JobRecord.RepairEntry> listEntries() {
+  List<RegionRecord.RepairEntry> listEntries() {
     return List.copyOf(entries);
   }
 
-  private void endRepair(int id, JobRecord.RepairState state, String reason) {
+  private void endRepair(int id, RegionRecord.RepairState state, String reason) {
     pending.removeIf(repair -> repair.id() == id);
     entries.replaceAll(
         entry ->
             entry.repair().id() == id
-                ? new JobRecord.RepairEntry(entry.repair(), entry.epochMillis(), state, reason)
+                ? new RegionRecord.RepairEntry(entry.repair(), entry.epochMillis(), state, reason)
                 : entry);
   }
 }

@@ -96,7 +96,7 @@ final class ReportedCheckpoints {
   }
 
   private boolean isActive(String regionId) {
-    ReplicatedState.Job job = context.services.state().getJob(regionId);
+    ReplicatedState.Region job = context.services.state().getRegion(regionId);
     return job != null && job.record().isActive();
   }
 

@@ -108,7 +108,7 @@ final class RequestProgress {
   }
 
   /** Returns true if the request takes the job's last checkpoint now. */
-  boolean isReady(JobObservation job) {
+  boolean isReady(RegionObservation job) {
     if (request instanceof HaltRequest.Update && !job.hasWorkers()) {
       return false;
     }
@@ -129,16 +129,16 @@ final class RequestProgress {
    * Returns true if the request has stopped waiting for empty channels. An update does so only for
    * a job that hangs, as in a function that never returns, and only if it can restore the channels.
    */
-  boolean acceptsChannelState(JobObservation job) {
+  boolean acceptsChannelState(RegionObservation job) {
     return phase == Phase.ALIGNING
         && hasElapsed(requestMillis, ALIGNMENT_TIMEOUT_MILLIS)
-        && (!(request instanceof HaltRequest.Update(JobChange change))
+        && (!(request instanceof HaltRequest.Update(RegionChange change))
             || (stalled
                 && change.adaptToBase(job.checkpoint(), job.record().deployment().plan()) != null));
   }
 
   /** Returns true if the request has stopped waiting for the sinks. */
-  boolean hasPublicationFailed(JobObservation job) {
+  boolean hasPublicationFailed(RegionObservation job) {
     if (phase != Phase.PUBLISHING) {
       return phase == Phase.AWAITING_SINKS && hasElapsed(phaseMillis, PUBLICATION_TIMEOUT_MILLIS);
     }
@@ -164,7 +164,7 @@ final class RequestProgress {
   }
 
   private boolean needsPublication(JobPlan plan) {
-    return request instanceof HaltRequest.Update(JobChange change)
+    return request instanceof HaltRequest.Update(RegionChange change)
         ? !change.listSinksToPublish(plan).isEmpty()
         : request instanceof HaltRequest.Stop || request instanceof HaltRequest.Cancel;
   }

@@ -2,9 +2,9 @@ package io.weir.coordinator.leader;
 
 import static java.util.Objects.requireNonNull;
 
-import io.weir.coordinator.session.ControlMessage;
-import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.LogEntry;
+import io.weir.coordinator.state.RegionRecord;
+import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.SourceDirective;
 import io.weir.protocol.net.NodeAddress;
@@ -14,16 +14,17 @@ import org.jspecify.annotations.Nullable;
 /** Commits the proposals of one attempt's root, and sends it the leader's directives. */
 final class RootSession {
   private final LeaderContext context;
-  private final RegionGroup group;
+  private final JobSupervisor group;
   private final HaltController halts;
-  private final JobRecord record;
+  private final RegionRecord record;
   final CommitVerifier verifier;
   private long proposedCheckpointId;
   private @Nullable CommitProposal latestProposal;
   private @Nullable CommitProposal committedProposal;
   private List<SourceDirective> sentDirectives = List.of();
 
-  RootSession(LeaderContext context, RegionGroup group, HaltController halts, JobRecord record) {
+  RootSession(
+      LeaderContext context, JobSupervisor group, HaltController halts, RegionRecord record) {
     this.context = context;
     this.group = group;
     this.halts = halts;
@@ -48,7 +49,7 @@ final class RootSession {
                 .anyMatch(
                     report ->
                         report.upToDate()
-                            && report.jobId().equals(record.getJobId())
+                            && report.jobId().equals(record.getRegionId())
                             && report.attempt() == record.deployment().attempt()));
   }
 
@@ -100,7 +101,7 @@ final class RootSession {
         context
             .services
             .log()
-            .appendEntry(new LogEntry.Commit(record.getJobId(), proposal.checkpointId())),
+            .appendEntry(new LogEntry.Commit(record.getRegionId(), proposal.checkpointId())),
         _ -> {
           progress.recordCommit(context.workers.getMillis());
           context.reported.handleCommit(record.deployment(), getCommittedId());
@@ -116,12 +117,12 @@ final class RootSession {
   }
 
   void sendDirective() {
-    if (record.state() == JobRecord.State.RUNNING) {
+    if (record.state() == RegionRecord.State.RUNNING) {
       sentDirectives = group.createDirectives(record.deployment().job().region());
       context.sendMessage(
           getRootAddress(),
           new ControlMessage.Directive(
-                  record.getJobId(),
+                  record.getRegionId(),
                   record.deployment().attempt(),
                   Math.min(getCommittedId(), halts.getMaxNotifiedCheckpointId()),
                   halts.getRequestId(record.version()),
@@ -132,7 +133,7 @@ final class RootSession {
   }
 
   private void answerProposal(CommitProposal proposal, Runnable listener) {
-    if (requireNonNull(group.findRegion(record.getJobId())).getRecord().version()
+    if (requireNonNull(group.findRegion(record.getRegionId())).getRecord().version()
         > record.version()) {
       return; // The log has confirmed the entry after the attempt's end.
     }
@@ -148,7 +149,7 @@ final class RootSession {
   }
 
   private long getCommittedId() {
-    return requireNonNull(context.services.state().getJob(record.getJobId()))
+    return requireNonNull(context.services.state().getRegion(record.getRegionId()))
         .committedCheckpointId();
   }
 }

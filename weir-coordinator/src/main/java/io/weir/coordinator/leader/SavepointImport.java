@@ -1,6 +1,7 @@
 package io.weir.coordinator.leader;
 
 import io.weir.api.store.ObjectStore;
+import io.weir.coordinator.state.RefusalException;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
@@ -54,7 +55,7 @@ final class SavepointImport {
     bases.forEach(
         (name, base) -> {
           if (planned.findRegion(name) == null) {
-            var _ = adaptToBase(new JobChange(spec, RegionPlans.EMPTY_PLAN, base.plan()), base);
+            var _ = adaptToBase(new RegionChange(spec, RegionPlans.EMPTY_PLAN, base.plan()), base);
           }
         });
     return new PlannedRegions(
@@ -75,7 +76,7 @@ final class SavepointImport {
     var copies = new ArrayList<CompletableFuture<?>>();
     bases.forEach(
         (name, base) -> {
-          JobChange region = planned.findRegion(name);
+          RegionChange region = planned.findRegion(name);
           if (region != null) {
             JobSpec spec = region.spec();
             SavepointLink link =
@@ -158,11 +159,12 @@ final class SavepointImport {
         collectBasePlans(),
         planned.regions().stream()
             .filter(region -> bases.containsKey(region.spec().region().name()))
-            .collect(Collectors.toMap(region -> region.spec().region().name(), JobChange::plan)));
+            .collect(
+                Collectors.toMap(region -> region.spec().region().name(), RegionChange::plan)));
   }
 
-  private static JobChange adaptToBase(JobChange change, Deployment.@Nullable Base base) {
-    JobChange adapted = base == null ? change : change.adaptToBase(base, base.plan());
+  private static RegionChange adaptToBase(RegionChange change, Deployment.@Nullable Base base) {
+    RegionChange adapted = base == null ? change : change.adaptToBase(base, base.plan());
     if (adapted == null) {
       throw new RefusalException(
           "the savepoint has records in its channels, so the job must keep its sources, keyed operators, sinks, state types, parallelism and transports: change them with job update once it runs");

@@ -2,6 +2,7 @@ package io.weir.coordinator.leader;
 
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
+import io.weir.coordinator.state.RefusalException;
 import io.weir.protocol.job.SavepointClaim;
 import java.io.IOException;
 import java.util.List;

@@ -3,8 +3,9 @@ package io.weir.coordinator.leader;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.store.ObjectStore;
-import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.RefusalException;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Savepoint;
@@ -33,7 +34,7 @@ final class Savepoints {
   private record Location(ObjectStore store, String jobId) {}
 
   /** A region at the time of its pin. The job accepts other requests from then on. */
-  private record PinnedRegion(JobRecord record, Deployment.Base base) {}
+  private record PinnedRegion(RegionRecord record, Deployment.Base base) {}
 
   private final LeaderContext context;
   private final JobPlanning planning;
@@ -63,7 +64,7 @@ final class Savepoints {
   }
 
   /** Writes a savepoint of {@code job} to the empty store {@code target}. */
-  CompletableFuture<Savepoint> createSavepoint(RegionGroup job, ObjectStore target, long pinId) {
+  CompletableFuture<Savepoint> createSavepoint(JobSupervisor job, ObjectStore target, long pinId) {
     var regionIds = new ArrayList<String>();
     return CompletableFuture.allOf(
             cleanup, context.runInStore(new SavepointTarget(target)::checkEmpty))
@@ -74,7 +75,7 @@ final class Savepoints {
                 throw new RefusalException(
                     "the store lacks the job record of the last checkpoint, as after the restore of a backup: follow the advice of `weir job status` first");
               }
-              job.listRegions().forEach(region -> regionIds.add(region.getRecord().getJobId()));
+              job.listRegions().forEach(region -> regionIds.add(region.getRecord().getRegionId()));
               return job.requestHalt(new HaltRequest.Pin(pinId), JointRequest.Cut.PREFERRED);
             },
             context)
@@ -188,7 +189,7 @@ final class Savepoints {
             declared.stream()
                 .map(region -> exportCheckpoint(region.record(), region.base(), target, List.of()))
                 .toArray(CompletableFuture<?>[]::new));
-    JobRecord record = regions.getFirst().record();
+    RegionRecord record = regions.getFirst().record();
     Deployment.Base base = regions.getFirst().base();
     CompletableFuture<?> recorded = context.runInStore(() -> exportMarkers(regions, target));
     // A savepoint does not depend on a worker.
@@ -218,7 +219,7 @@ final class Savepoints {
   }
 
   private CompletableFuture<Savepoint> exportCheckpoint(
-      JobRecord record,
+      RegionRecord record,
       Deployment.Base base,
       ObjectStore target,
       List<String> declaredRegionNames) {
@@ -228,7 +229,7 @@ final class Savepoints {
             spec.name(),
             spec.sequence(),
             context.services.scheduler().getEpochMillis(),
-            record.state() == JobRecord.State.STOPPED,
+            record.state() == RegionRecord.State.STOPPED,
             base.checkpointId(),
             base.plan(),
             base.placement().listTaskObjects(),

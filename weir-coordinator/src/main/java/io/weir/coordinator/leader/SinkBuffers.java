@@ -1,5 +1,6 @@
 package io.weir.coordinator.leader;
 
+import io.weir.coordinator.state.RefusalException;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Placement;
@@ -25,7 +26,7 @@ record SinkBuffers(
     List<String> mergedSinkIds,
     Map<String, String> conflictBySinkId) {
   static List<SinkBuffers> listAffectedBuffers(
-      RegionPlans plans, Map<String, StateTransfer.Donor> donors, List<JobChange> targets) {
+      RegionPlans plans, Map<String, StateTransfer.Donor> donors, List<RegionChange> targets) {
     var affected = new ArrayList<SinkBuffers>();
     donors.forEach(
         (name, donor) -> {
@@ -33,7 +34,7 @@ record SinkBuffers(
               donor.base().withPlan(donor.base().plan().adoptDescriptions(plans.findPlan(name)));
           var described =
               new StateTransfer.Donor(donor.store(), donor.jobId(), base, donor.attemptBase());
-          for (JobChange target : targets) {
+          for (RegionChange target : targets) {
             boolean transfers = plans.needsTransfer(target, targets);
             if (transfers || name.equals(target.spec().region().name())) {
               affected.add(comparePlans(described, target, transfers));
@@ -88,9 +89,9 @@ record SinkBuffers(
   }
 
   private static SinkBuffers comparePlans(
-      StateTransfer.Donor donor, JobChange target, boolean transfers) {
+      StateTransfer.Donor donor, RegionChange target, boolean transfers) {
     Deployment.Base base = donor.base();
-    // JobChange keeps or checks the routing and the fields of any other base.
+    // RegionChange keeps or checks the routing and the fields of any other base.
     boolean drained = !base.unaligned() && !base.unpublished();
     List<String> mergedSinkIds =
         drained && !transfers

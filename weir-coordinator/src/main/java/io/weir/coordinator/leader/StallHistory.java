@@ -1,6 +1,6 @@
 package io.weir.coordinator.leader;
 
-import io.weir.coordinator.session.StallMeter;
+import io.weir.protocol.control.StallMeter;
 
 /** The recent stall scores of one worker. A score decays within 500 ms, so one says little. */
 final class StallHistory {

@@ -3,6 +3,7 @@ package io.weir.coordinator.leader;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.store.ObjectStore;
+import io.weir.coordinator.state.RefusalException;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Placement;
@@ -67,7 +68,7 @@ final class StateTransfer {
    * @param sameCode true if the targets are known to have the code that wrote the state
    */
   CompletableFuture<Map<String, Deployment.Base>> transferState(
-      List<JobChange> targets, boolean sameCode) {
+      List<RegionChange> targets, boolean sameCode) {
     plans.checkRemovedSources(
         targets.stream().filter(target -> !canRegainSources(target)).toList());
     var switches = new ArrayList<BroadcastSwitch>();
@@ -108,7 +109,7 @@ final class StateTransfer {
   }
 
   private List<Map.Entry<WaitingRecordCheck, Donor>> listRecordChecks(
-      JobChange target, boolean sameCode) {
+      RegionChange target, boolean sameCode) {
     var checks = new ArrayList<Map.Entry<WaitingRecordCheck, Donor>>();
     JobPlan previous = plans.mergePlans(target.spec().region().name());
     for (RegionPlans.Selection selection : plans.selectVertices(target)) {
@@ -136,10 +137,11 @@ final class StateTransfer {
     }
   }
 
-  private CompletableFuture<Map<String, Deployment.Base>> assembleBases(List<JobChange> targets) {
+  private CompletableFuture<Map<String, Deployment.Base>> assembleBases(
+      List<RegionChange> targets) {
     var bases = new HashMap<String, Deployment.Base>();
 
-    List<JobChange> changed =
+    List<RegionChange> changed =
         targets.stream().filter(target -> plans.needsTransfer(target, targets)).toList();
     if (changed.isEmpty() || donors.isEmpty()) {
       return CompletableFuture.completedFuture(bases);
@@ -153,7 +155,7 @@ final class StateTransfer {
     return context
         .callStore(
             () -> {
-              for (JobChange target : changed) {
+              for (RegionChange target : changed) {
                 bases.put(target.spec().region().name(), assembleBase(target));
               }
               return bases;
@@ -166,7 +168,7 @@ final class StateTransfer {
    * Returns true if {@code target} takes only sources that its last attempt has removed at a cut,
    * and takes them from regions that are still at that cut. Those have the positions that it had.
    */
-  private boolean canRegainSources(JobChange target) {
+  private boolean canRegainSources(RegionChange target) {
     String name = target.spec().region().name();
     Donor own = donors.get(name);
     Deployment.Base cut = own == null || own.base().unaligned() ? null : own.attemptBase();
@@ -212,7 +214,7 @@ final class StateTransfer {
     }
   }
 
-  private Deployment.Base assembleBase(JobChange target) throws IOException {
+  private Deployment.Base assembleBase(RegionChange target) throws IOException {
     var assembler =
         new CheckpointAssembler(
             context.services.store().getObjectStore(), target.spec().id(), checkpointId);
@@ -261,7 +263,7 @@ final class StateTransfer {
    * The retained records of a donor have the offset bases of its own copy of a source, which are
    * higher than those of the selected copy if only that donor has applied a repair.
    */
-  private void inheritOffsetBases(JobChange target, CheckpointAssembler assembler)
+  private void inheritOffsetBases(RegionChange target, CheckpointAssembler assembler)
       throws IOException {
     List<RegionPlans.Selection> selections = plans.selectVertices(target);
     for (String name :
@@ -282,7 +284,7 @@ final class StateTransfer {
    * The stamps of different regions are not comparable. With empty channels, a reorder buffer holds
    * records only while others wait in a join.
    */
-  private void checkStamps(JobChange target, CheckpointAssembler assembler) {
+  private void checkStamps(RegionChange target, CheckpointAssembler assembler) {
     var regionNames = new TreeSet<String>();
     Set<String> stampedIds = Retention.listStampedIds(target.plan());
     var waitingJoinIds = new TreeSet<String>();

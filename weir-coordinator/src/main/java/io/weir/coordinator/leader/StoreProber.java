@@ -1,6 +1,6 @@
 package io.weir.coordinator.leader;
 
-import io.weir.coordinator.session.ControlMessage;
+import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.net.NodeAddress;
 import java.util.HashSet;
 import java.util.List;

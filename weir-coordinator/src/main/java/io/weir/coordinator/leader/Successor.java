@@ -1,6 +1,6 @@
 package io.weir.coordinator.leader;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Repair;
 import java.util.List;
@@ -13,25 +13,25 @@ import java.util.List;
  * @param listener runs once the next record is in effect
  */
 record Successor(
-    JobRecord.State state,
-    JobChange change,
+    RegionRecord.State state,
+    RegionChange change,
     Deployment.Mode mode,
     List<Repair> repairs,
     boolean outcome,
     Runnable listener) {
   /** Returns an attempt that processes records. */
-  static Successor runJob(JobChange change, Runnable listener) {
+  static Successor runJob(RegionChange change, Runnable listener) {
     return new Successor(
-        JobRecord.State.RUNNING, change, Deployment.Mode.PROCESS, List.of(), false, listener);
+        RegionRecord.State.RUNNING, change, Deployment.Mode.PROCESS, List.of(), false, listener);
   }
 
   /** Returns a successor with the target state, spec and plan of {@code record}. */
-  static Successor keepJob(JobRecord record, Runnable listener) {
-    return runJob(JobChange.keepDeployment(record.deployment()), listener)
+  static Successor keepJob(RegionRecord record, Runnable listener) {
+    return runJob(RegionChange.keepDeployment(record.deployment()), listener)
         .withState(record.getTargetState());
   }
 
-  Successor withState(JobRecord.State replacement) {
+  Successor withState(RegionRecord.State replacement) {
     return new Successor(replacement, change, mode, repairs, outcome, listener);
   }
 

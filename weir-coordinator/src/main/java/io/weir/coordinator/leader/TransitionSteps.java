@@ -1,7 +1,7 @@
 package io.weir.coordinator.leader;
 
-import io.weir.coordinator.session.ControlMessage;
 import io.weir.coordinator.state.LogEntry;
+import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Placement;
@@ -123,7 +123,7 @@ final class TransitionSteps {
   }
 
   private @Nullable Deployment placeNextAttempt(
-      JobChange target,
+      RegionChange target,
       Deployment.@Nullable Base base,
       boolean rebalance,
       int attempt,

@@ -17,12 +17,12 @@ final class UnequalEnds {
   /** Is empty until all regions have finished. */
   private final List<String> descriptions;
 
-  UnequalEnds(RegionGroup job) {
-    List<JobSupervisor> regions = job.listRegions();
+  UnequalEnds(JobSupervisor job) {
+    List<RegionSupervisor> regions = job.listRegions();
     currentSpec = job.getSpec();
     descriptions =
-        regions.stream().allMatch(JobSupervisor::hasFinished)
-            ? new SharedSources(regions.stream().map(JobSupervisor::describeCopy).toList())
+        regions.stream().allMatch(RegionSupervisor::hasFinished)
+            ? new SharedSources(regions.stream().map(RegionSupervisor::describeCopy).toList())
                 .listUnequalEnds()
             : List.of();
   }

@@ -1,7 +1,8 @@
 package io.weir.coordinator.leader;
 
-import io.weir.coordinator.session.ControlMessage;
-import io.weir.coordinator.session.Exclusion;
+import io.weir.coordinator.state.RefusalException;
+import io.weir.protocol.control.ControlMessage;
+import io.weir.protocol.control.Exclusion;
 import io.weir.protocol.net.NodeAddress;
 import java.util.List;
 import java.util.Set;

@@ -1,8 +1,8 @@
 package io.weir.coordinator.leader;
 
-import io.weir.coordinator.session.ControlMessage;
-import io.weir.coordinator.session.Exclusion;
 import io.weir.protocol.concurrent.Scheduler;
+import io.weir.protocol.control.ControlMessage;
+import io.weir.protocol.control.Exclusion;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.net.NodeAddress;

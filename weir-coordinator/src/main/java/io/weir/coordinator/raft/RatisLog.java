@@ -92,7 +92,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     if (lastEntry.getTerm() > 0 && !log.witness.isCovered(lastEntry)) {
       log.close();
       new SnapshotInstaller(directory).discardLog("the log is outdated at lastEntry=" + lastEntry);
-      state.clearJobs();
+      state.clearRegions();
       log = new RatisLog(scheduler, network, replicas, directory, store, state);
     }
     log.startMonitoring(network);

@@ -94,7 +94,7 @@ public final class JobStore {
    *
    * @return the objects of the earlier versions, for {@link #deleteVersions}
    */
-  public List<String> putRecord(JobRecord... regions) throws IOException {
+  public List<String> putRecord(RegionRecord... regions) throws IOException {
     return records.putRecord(List.of(regions));
   }
 
@@ -121,7 +121,7 @@ public final class JobStore {
    * Aborts the reserved submissions that have no record, and returns the latest version of every
    * job's record. It reads only those that {@code known} lacks.
    */
-  public StoredJobs readRecords(List<JobRecord> known) throws IOException {
+  public StoredJobs readRecords(List<RegionRecord> known) throws IOException {
     return records.readRecords(known);
   }
 

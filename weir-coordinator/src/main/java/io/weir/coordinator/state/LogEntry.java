@@ -2,15 +2,19 @@ package io.weir.coordinator.state;
 
 import java.util.List;
 
-/** An entry of the replicated log. */
+/**
+ * An entry of the replicated log. Each {@code jobId} is the id of a region. It keeps that name, by
+ * which the stored entries of earlier releases are read.
+ */
 public sealed interface LogEntry {
   /**
-   * Replaces an older version of a job's record. A new attempt thereby commits its base checkpoint.
+   * Replaces an older version of a region's record. A new attempt thereby commits its base
+   * checkpoint.
    */
-  record Put(JobRecord record) implements LogEntry {}
+  record Put(RegionRecord record) implements LogEntry {}
 
   /** A {@link Put} for each region of one job. Removes its other regions of older versions. */
-  record PutRegions(List<JobRecord> records) implements LogEntry {}
+  record PutRegions(List<RegionRecord> records) implements LogEntry {}
 
   /** Ends the commits of an attempt. */
   record Fence(String jobId, int attempt) implements LogEntry {}

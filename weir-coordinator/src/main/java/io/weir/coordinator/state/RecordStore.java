@@ -28,9 +28,9 @@ final class RecordStore {
 
   /**
    * The stored form of a job. It has no regions if its submission was aborted. Format version 1 has
-   * a single {@link JobRecord} instead.
+   * a single {@link RegionRecord} instead.
    */
-  record StoredJob(List<JobRecord> regions) {}
+  record StoredJob(List<RegionRecord> regions) {}
 
   /** A cluster of release 0.1.0 has written the record, and may still run the job. */
   private static final class ForeignRecordException extends IOException {
@@ -57,7 +57,7 @@ final class RecordStore {
     store.deleteObjects(List.of(RESERVATION_PREFIX + jobId));
   }
 
-  List<String> putRecord(List<JobRecord> regions) throws IOException {
+  List<String> putRecord(List<RegionRecord> regions) throws IOException {
     String name = getRecordName(regions);
     byte[] bytes = encodeRegions(regions);
     if (!store.putIfAbsent(name, bytes) && !Arrays.equals(store.readObject(name), bytes)) {
@@ -70,9 +70,9 @@ final class RecordStore {
     return names.subList(0, names.size() - 1);
   }
 
-  StoredJobs readRecords(List<JobRecord> known) throws IOException {
-    Map<String, List<JobRecord>> knownByName =
-        JobRecord.groupByJob(known).stream()
+  StoredJobs readRecords(List<RegionRecord> known) throws IOException {
+    Map<String, List<RegionRecord>> knownByName =
+        RegionRecord.groupByJob(known).stream()
             .collect(Collectors.toMap(RecordStore::getRecordName, regions -> regions));
     Set<String> knownIds =
         knownByName.keySet().stream().map(RecordStore::parseJobId).collect(Collectors.toSet());
@@ -91,7 +91,7 @@ final class RecordStore {
     var jobs = new StoredJobs(new ArrayList<>(), new ArrayList<>(), reservedIds, new TreeMap<>());
     for (String name : latestNames.values()) {
       try {
-        List<JobRecord> regions =
+        List<RegionRecord> regions =
             knownByName.containsKey(name) ? knownByName.get(name) : readRegions(name);
         jobs.records().addAll(regions);
         if (regions.isEmpty()) {
@@ -136,7 +136,7 @@ final class RecordStore {
         .toList();
   }
 
-  private List<JobRecord> readRegions(String name) throws IOException {
+  private List<RegionRecord> readRegions(String name) throws IOException {
     byte[] bytes = store.readObject(name);
     if (bytes.length > ReplicatedLog.MAX_RECORD_BYTES) {
       throw new IllegalStateException(
@@ -147,11 +147,11 @@ final class RecordStore {
       throw new ForeignRecordException(name);
     }
     return StoredFormat.isVersion1(bytes)
-        ? List.of(StoredFormat.decodeValue(JobRecord.class, bytes))
+        ? List.of(StoredFormat.decodeValue(RegionRecord.class, bytes))
         : StoredFormat.decodeValue(StoredJob.class, bytes).regions();
   }
 
-  private static byte[] encodeRegions(List<JobRecord> regions) {
+  private static byte[] encodeRegions(List<RegionRecord> regions) {
     return StoredFormat.encodeValue(StoredJob.class, new StoredJob(regions));
   }
 
@@ -159,9 +159,10 @@ final class RecordStore {
     return recordName.substring(RECORD_PREFIX.length(), recordName.lastIndexOf('/'));
   }
 
-  private static String getRecordName(List<JobRecord> regions) {
+  private static String getRecordName(List<RegionRecord> regions) {
     return getRecordName(
-        regions.getFirst().deployment().job().getSubmissionId(), JobRecord.findMaxVersion(regions));
+        regions.getFirst().deployment().job().getSubmissionId(),
+        RegionRecord.findMaxVersion(regions));
   }
 
   private static String getRecordName(String jobId, long version) {

@@ -11,96 +11,99 @@ import org.jspecify.annotations.Nullable;
 
 /** What the replicas agree on. One thread applies entries, and any may read. */
 public final class ReplicatedState {
-  /** One job. {@code fenced} refers to the attempt of {@code record}. */
-  public record Job(JobRecord record, boolean fenced, long committedCheckpointId) {}
+  /** One region. {@code fenced} refers to the attempt of {@code record}. */
+  public record Region(RegionRecord record, boolean fenced, long committedCheckpointId) {}
 
-  record Snapshot(List<Job> jobs) {}
+  /** The component keeps its name, by which the stored snapshots of earlier releases are read. */
+  record Snapshot(List<Region> jobs) {}
 
-  private final Map<String, Job> jobs = new ConcurrentHashMap<>();
+  private final Map<String, Region> regions = new ConcurrentHashMap<>();
 
-  public @Nullable Job getJob(String jobId) {
-    return jobs.get(jobId);
+  public @Nullable Region getRegion(String regionId) {
+    return regions.get(regionId);
   }
 
-  /** Returns the jobs in the order of submission. */
-  public List<Job> listJobs() {
-    return jobs.values().stream()
-        .sorted(Comparator.comparingLong(job -> job.record().deployment().job().sequence()))
+  /** Returns the regions in the order of submission. */
+  public List<Region> listRegions() {
+    return regions.values().stream()
+        .sorted(Comparator.comparingLong(region -> region.record().deployment().job().sequence()))
         .toList();
   }
 
   public void applyEntry(LogEntry entry) {
     switch (entry) {
-      case LogEntry.Put(JobRecord record) ->
-          jobs.compute(record.getJobId(), (_, job) -> applyRecord(job, record));
-      case LogEntry.PutRegions(List<JobRecord> records) -> applyRegions(records);
+      case LogEntry.Put(RegionRecord record) ->
+          regions.compute(record.getRegionId(), (_, region) -> applyRecord(region, record));
+      case LogEntry.PutRegions(List<RegionRecord> records) -> applyRegions(records);
       case LogEntry.Fence fence ->
-          jobs.computeIfPresent(
+          regions.computeIfPresent(
               fence.jobId(),
-              (_, job) ->
-                  job.record().deployment().attempt() == fence.attempt()
-                      ? new Job(job.record(), true, job.committedCheckpointId())
-                      : job);
+              (_, region) ->
+                  region.record().deployment().attempt() == fence.attempt()
+                      ? new Region(region.record(), true, region.committedCheckpointId())
+                      : region);
       case LogEntry.Commit commit ->
-          jobs.computeIfPresent(
+          regions.computeIfPresent(
               commit.jobId(),
-              (_, job) -> {
+              (_, region) -> {
                 boolean accepted =
-                    !job.fenced()
-                        && job.record().state() == JobRecord.State.RUNNING
+                    !region.fenced()
+                        && region.record().state() == RegionRecord.State.RUNNING
                         && CheckpointIds.getAttempt(commit.checkpointId())
-                            == job.record().deployment().attempt();
+                            == region.record().deployment().attempt();
                 return accepted
-                    ? new Job(
-                        job.record(),
+                    ? new Region(
+                        region.record(),
                         false,
-                        Math.max(job.committedCheckpointId(), commit.checkpointId()))
-                    : job;
+                        Math.max(region.committedCheckpointId(), commit.checkpointId()))
+                    : region;
               });
     }
   }
 
-  public void clearJobs() {
-    jobs.clear();
+  public void clearRegions() {
+    regions.clear();
   }
 
   public byte[] toBytes() {
-    return StoredFormat.encodeValue(Snapshot.class, new Snapshot(listJobs()));
+    return StoredFormat.encodeValue(Snapshot.class, new Snapshot(listRegions()));
   }
 
   public void restoreFrom(byte[] bytes) {
     StoredFormat.decodeValue(Snapshot.class, bytes)
         .jobs()
-        .forEach(job -> jobs.put(job.record().getJobId(), job));
+        .forEach(region -> regions.put(region.record().getRegionId(), region));
   }
 
-  private void applyRegions(List<JobRecord> records) {
+  private void applyRegions(List<RegionRecord> records) {
     records.forEach(record -> applyEntry(new LogEntry.Put(record)));
     // A record from a backup lacks the regions that later updates have added.
     String submissionId = records.getFirst().deployment().job().getSubmissionId();
-    List<String> regionIds = records.stream().map(JobRecord::getJobId).toList();
-    long version = JobRecord.findMaxVersion(records);
-    jobs.values()
+    List<String> regionIds = records.stream().map(RegionRecord::getRegionId).toList();
+    long version = RegionRecord.findMaxVersion(records);
+    regions
+        .values()
         .removeIf(
-            job ->
-                job.record().version() < version
-                    && job.record().deployment().job().getSubmissionId().equals(submissionId)
-                    && !regionIds.contains(job.record().getJobId()));
+            region ->
+                region.record().version() < version
+                    && region.record().deployment().job().getSubmissionId().equals(submissionId)
+                    && !regionIds.contains(region.record().getRegionId()));
   }
 
-  private static Job applyRecord(@Nullable Job job, JobRecord record) {
-    if (job != null && job.record().version() >= record.version()) {
-      return job;
+  private static Region applyRecord(@Nullable Region region, RegionRecord record) {
+    if (region != null && region.record().version() >= record.version()) {
+      return region;
     }
     Deployment.Base base = record.deployment().base();
     boolean fenced =
-        job != null
-            && job.fenced()
-            && job.record().deployment().attempt() == record.deployment().attempt();
-    return new Job(
+        region != null
+            && region.fenced()
+            && region.record().deployment().attempt() == record.deployment().attempt();
+    return new Region(
         record,
         fenced,
         Math.max(
-            job == null ? 0 : job.committedCheckpointId(), base == null ? 0 : base.checkpointId()));
+            region == null ? 0 : region.committedCheckpointId(),
+            base == null ? 0 : base.checkpointId()));
   }
 }

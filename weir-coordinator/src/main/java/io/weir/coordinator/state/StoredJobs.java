@@ -12,7 +12,7 @@ import java.util.Map;
  * @param errorsById why the records of the other jobs are unusable
  */
 public record StoredJobs(
-    List<JobRecord> records,
+    List<RegionRecord> records,
     List<String> abortedIds,
     List<String> reservedIds,
     Map<String, String> errorsById) {}

@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.coordinator.Fixtures;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RefusalException;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedLog;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.StoredFormat;
@@ -15,7 +16,8 @@ import org.junit.jupiter.api.Test;
 final class RepairLogTest {
   @Test
   void evictsOnlyEndedRepairs() {
-    var applied = new JobRecord.RepairEntry(createRepair(0), 0, JobRecord.RepairState.APPLIED, "");
+    var applied =
+        new RegionRecord.RepairEntry(createRepair(0), 0, RegionRecord.RepairState.APPLIED, "");
     RepairLog log = createLog(List.of(), List.of(applied));
 
     for (int id = 1; id <= 128; id++) {
@@ -38,8 +40,8 @@ final class RepairLogTest {
             pending.stream()
                 .map(
                     earlier ->
-                        new JobRecord.RepairEntry(
-                            earlier, 1L << 41, JobRecord.RepairState.PENDING, ""))
+                        new RegionRecord.RepairEntry(
+                            earlier, 1L << 41, RegionRecord.RepairState.PENDING, ""))
                 .toList());
     log.addRepair(repair.withId(10_000), 0);
 
@@ -47,8 +49,8 @@ final class RepairLogTest {
         .isInstanceOf(RefusalException.class)
         .hasMessageContaining("pendingRepairCount=10000");
 
-    JobRecord record = createRecord(log.listPending(), log.listEntries());
-    assertThat(StoredFormat.encodeValue(JobRecord.class, record).length)
+    RegionRecord record = createRecord(log.listPending(), log.listEntries());
+    assertThat(StoredFormat.encodeValue(RegionRecord.class, record).length)
         .isLessThan(ReplicatedLog.MAX_RECORD_BYTES / 4);
     assertThat(new RepairLog(record).listPending()).hasSize(10_000);
   }
@@ -57,14 +59,15 @@ final class RepairLogTest {
     return new Repair(id, Repair.Action.SET_POSITION, "source", id, 1L, null);
   }
 
-  private static RepairLog createLog(List<Repair> pending, List<JobRecord.RepairEntry> entries) {
+  private static RepairLog createLog(List<Repair> pending, List<RegionRecord.RepairEntry> entries) {
     return new RepairLog(createRecord(pending, entries));
   }
 
-  private static JobRecord createRecord(List<Repair> pending, List<JobRecord.RepairEntry> entries) {
-    return new JobRecord(
+  private static RegionRecord createRecord(
+      List<Repair> pending, List<RegionRecord.RepairEntry> entries) {
+    return new RegionRecord(
         1,
-        JobRecord.State.STOPPED,
+        RegionRecord.State.STOPPED,
         Fixtures.createDeployment(1, 1).withRepairs(pending),
         List.of(),
         entries);

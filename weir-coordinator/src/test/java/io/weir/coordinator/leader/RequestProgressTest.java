@@ -2,7 +2,7 @@ package io.weir.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
@@ -20,10 +20,10 @@ final class RequestProgressTest {
                   "output", JobPlan.VertexKind.SINK, 1, 1, List.of("output"), List.of())),
           List.of(),
           25);
-  private static final JobRecord RECORD =
-      new JobRecord(
+  private static final RegionRecord RECORD =
+      new RegionRecord(
           1,
-          JobRecord.State.RUNNING,
+          RegionRecord.State.RUNNING,
           new Deployment(
               new JobSpec("job-1", 1, "job", "", Map.of(), List.of(), 1),
               1,
@@ -60,12 +60,12 @@ final class RequestProgressTest {
     return clockMillis;
   }
 
-  private static JobObservation createObservation(String stallCause, long bufferedBytes) {
+  private static RegionObservation createObservation(String stallCause, long bufferedBytes) {
     var task =
         new AttemptReport.TaskReport(
             0, 0, 0, 0, 0, 0, 0, 0, 0, bufferedBytes, List.of(), List.of(), stallCause);
     var report = new AttemptReport("job-1", 1, true, 0, 0, List.of(task), List.of(), false);
-    return new JobObservation(
+    return new RegionObservation(
         RECORD, null, null, false, true, true, new TaskReports(PLAN, List.of(report)));
   }
 }

@@ -2,8 +2,8 @@ package io.weir.coordinator.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.leader.Coordinator;
-import io.weir.coordinator.leader.JobView;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.ReplicatedLog;

@@ -46,7 +46,7 @@ class FailedCleanupTest {
       while (coordinator.callLeader(CompletableFuture::completedFuture).get().isEmpty()) {
         Thread.sleep(10);
       }
-      assertThat(state.getJob(Fixtures.JOB_ID).record().version()).isEqualTo(2);
+      assertThat(state.getRegion(Fixtures.JOB_ID).record().version()).isEqualTo(2);
       assertThat(store.listObjects("coordinator/jobs/", "")).hasSize(2);
     } finally {
       deletionEnd.complete(true);

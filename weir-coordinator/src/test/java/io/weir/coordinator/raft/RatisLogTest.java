@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.store.ObjectInfo;
 import io.weir.coordinator.Fixtures;
-import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.LogEntry;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.protocol.job.JobError;
@@ -97,20 +97,21 @@ class RatisLogTest {
 
   @Test
   void replicatesAndReloadsARecordAboveTheDefaultLimitOfRatis() throws Exception {
-    JobRecord record = Fixtures.createRecord(2, 1);
+    RegionRecord record = Fixtures.createRecord(2, 1);
     var error = new JobError("x".repeat(5 << 20), "", "", "", true);
     appendEntry(
         new LogEntry.Put(
-            new JobRecord(
+            new RegionRecord(
                 2,
                 record.state(),
                 record.deployment(),
-                List.of(new JobRecord.Failure(1, 0, error)))));
+                List.of(new RegionRecord.Failure(1, 0, error)))));
     commitCheckpoint(2);
     stopReplica("a");
     startReplica("a", "a");
     commitCheckpoint(3);
-    assertThat(replicas.get("a").state().getJob(Fixtures.JOB_ID).record().version()).isEqualTo(2);
+    assertThat(replicas.get("a").state().getRegion(Fixtures.JOB_ID).record().version())
+        .isEqualTo(2);
   }
 
   @Test
@@ -183,7 +184,7 @@ class RatisLogTest {
     stopReplica(followerId);
     startReplica(followerId, "empty");
     commitCheckpoint(3);
-    assertThat(replicas.get(followerId).state().getJob(Fixtures.JOB_ID).record())
+    assertThat(replicas.get(followerId).state().getRegion(Fixtures.JOB_ID).record())
         .isEqualTo(Fixtures.createRecord(1, 1));
   }
 
@@ -268,7 +269,7 @@ class RatisLogTest {
     stopReplica(id);
     startReplica(id, id);
     commitCheckpoint(101);
-    assertThat(replicas.get(id).state().getJob(Fixtures.JOB_ID).record())
+    assertThat(replicas.get(id).state().getRegion(Fixtures.JOB_ID).record())
         .isEqualTo(Fixtures.createRecord(2, 1));
   }
 
@@ -357,7 +358,7 @@ class RatisLogTest {
   }
 
   private long getCommittedId(String id) {
-    ReplicatedState.Job job = replicas.get(id).state().getJob(Fixtures.JOB_ID);
+    ReplicatedState.Region job = replicas.get(id).state().getRegion(Fixtures.JOB_ID);
     return job == null ? 0 : job.committedCheckpointId();
   }
 

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.coordinator.Fixtures;
-import io.weir.coordinator.state.JobRecord;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.LogEntry;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.protocol.job.Deployment;
@@ -84,10 +84,10 @@ final class StoredFormatTest {
               new NodeAddress("worker-1", 11, "host-1", Map.of("tcp", "127.0.0.1:7410")),
               Fixtures.createAddress(2)),
           List.of(List.of(0), List.of(0, 1), List.of(1)));
-  private static final JobRecord RECORD =
-      new JobRecord(
+  private static final RegionRecord RECORD =
+      new RegionRecord(
           4,
-          JobRecord.State.RUNNING,
+          RegionRecord.State.RUNNING,
           new Deployment(
               new JobSpec(
                   Fixtures.JOB_ID,
@@ -102,7 +102,7 @@ final class StoredFormatTest {
               PLACEMENT,
               new Deployment.Base(10_000_000_009L, PLAN, PLACEMENT, true)),
           List.of(
-              new JobRecord.Failure(
+              new RegionRecord.Failure(
                   2,
                   1_800_000_000_000L,
                   new JobError(
@@ -119,8 +119,8 @@ final class StoredFormatTest {
           new LogEntry.Put(RECORD),
           new LogEntry.Commit(Fixtures.JOB_ID, COMMITTED_ID),
           new LogEntry.Fence(Fixtures.JOB_ID, 3));
-  private static final ReplicatedState.Job FINAL_STATE =
-      new ReplicatedState.Job(RECORD, true, COMMITTED_ID);
+  private static final ReplicatedState.Region FINAL_STATE =
+      new ReplicatedState.Region(RECORD, true, COMMITTED_ID);
 
   @TempDir Path directory;
 
@@ -139,13 +139,13 @@ final class StoredFormatTest {
   void readsSnapshot() throws IOException {
     var state = new ReplicatedState();
     state.restoreFrom(Files.readAllBytes(FIXTURES.resolve("snapshot")));
-    assertThat(state.listJobs()).containsExactly(FINAL_STATE);
+    assertThat(state.listRegions()).containsExactly(FINAL_STATE);
   }
 
   @Test
   void replaysRaftLog() throws Exception {
     PathUtils.copyDirectory(FIXTURES.resolve("raft"), directory.resolve("raft"));
-    assertThat(runReplica(directory.resolve("raft"), List.of()).listJobs())
+    assertThat(runReplica(directory.resolve("raft"), List.of()).listRegions())
         .containsExactly(FINAL_STATE);
   }
 
@@ -163,12 +163,12 @@ final class StoredFormatTest {
 
   @Test
   void refusesOtherVersionsAndDamagedBytes() {
-    byte[] bytes = StoredFormat.encodeValue(JobRecord.class, RECORD);
+    byte[] bytes = StoredFormat.encodeValue(RegionRecord.class, RECORD);
     bytes[bytes.length / 2] ^= 1;
-    assertThatThrownBy(() -> StoredFormat.decodeValue(JobRecord.class, bytes))
+    assertThatThrownBy(() -> StoredFormat.decodeValue(RegionRecord.class, bytes))
         .hasMessageContaining("invalid checksum");
     bytes[0] = 99;
-    assertThatThrownBy(() -> StoredFormat.decodeValue(JobRecord.class, bytes))
+    assertThatThrownBy(() -> StoredFormat.decodeValue(RegionRecord.class, bytes))
         .hasMessageContaining("formatVersion=99");
   }
 

@@ -1,8 +1,8 @@
 package io.weir.http.status;
 
-import io.weir.coordinator.leader.JobView;
-import io.weir.coordinator.session.Exclusion;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.job.JobView;
+import io.weir.coordinator.state.RegionRecord;
+import io.weir.protocol.control.Exclusion;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.net.NodeAddress;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ public final class ClusterMonitor {
     List<JobView> regions = views.stream().flatMap(view -> view.listRegions().stream()).toList();
     jobs.keySet()
         .retainAll(
-            regions.stream().map(view -> view.record().getJobId()).collect(Collectors.toSet()));
+            regions.stream().map(view -> view.record().getRegionId()).collect(Collectors.toSet()));
     regions.forEach(this::addView);
   }
 
@@ -53,7 +53,7 @@ public final class ClusterMonitor {
     List<JobView> running =
         views.stream()
             .flatMap(view -> view.listRegions().stream())
-            .filter(view -> view.record().state() == JobRecord.State.RUNNING)
+            .filter(view -> view.record().state() == RegionRecord.State.RUNNING)
             .toList();
     running.forEach(
         view ->
@@ -102,7 +102,7 @@ public final class ClusterMonitor {
   }
 
   private JobMonitor addView(JobView view) {
-    JobMonitor monitor = jobs.computeIfAbsent(view.record().getJobId(), _ -> new JobMonitor());
+    JobMonitor monitor = jobs.computeIfAbsent(view.record().getRegionId(), _ -> new JobMonitor());
     monitor.addView(view, epochMillisClock.getAsLong());
     return monitor;
   }

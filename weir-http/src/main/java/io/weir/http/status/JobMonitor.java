@@ -1,7 +1,7 @@
 package io.weir.http.status;
 
-import io.weir.coordinator.leader.JobView;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.job.JobView;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
@@ -20,7 +20,7 @@ final class JobMonitor {
 
   void addView(JobView view, long nowMillis) {
     Deployment deployment = view.record().deployment();
-    if (view.record().state() != JobRecord.State.RUNNING) {
+    if (view.record().state() != RegionRecord.State.RUNNING) {
       samplers = List.of();
       attempt = 0;
       return;

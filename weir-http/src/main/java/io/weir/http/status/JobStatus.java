@@ -2,7 +2,7 @@ package io.weir.http.status;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.JobPlan;
 import java.util.Collection;
 import java.util.List;
@@ -218,8 +218,8 @@ public record JobStatus(
 
   /** A requested repair. {@code reason} is that of a refusal, or empty. */
   public record Repair(
-      int id, long epochMillis, String command, JobRecord.RepairState state, String reason) {
-    public static Repair describeEntry(JobRecord.RepairEntry entry, String jobName) {
+      int id, long epochMillis, String command, RegionRecord.RepairState state, String reason) {
+    public static Repair describeEntry(RegionRecord.RepairEntry entry, String jobName) {
       return new Repair(
           entry.repair().id(),
           entry.epochMillis(),
@@ -229,9 +229,9 @@ public record JobStatus(
     }
 
     Repair mergeWith(Repair other) {
-      JobRecord.RepairResult merged =
-          new JobRecord.RepairResult(state, reason)
-              .mergeWith(new JobRecord.RepairResult(other.state, other.reason));
+      RegionRecord.RepairResult merged =
+          new RegionRecord.RepairResult(state, reason)
+              .mergeWith(new RegionRecord.RepairResult(other.state, other.reason));
       return new Repair(id, epochMillis, command, merged.state(), merged.reason());
     }
   }

@@ -1,7 +1,7 @@
 package io.weir.http.status;
 
-import io.weir.coordinator.leader.JobView;
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.job.JobView;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
@@ -31,7 +31,7 @@ final class JobSummary {
   JobStatus createStatus() {
     Deployment deployment = view.record().deployment();
     var mask = new SecretMask(deployment.job().parameters());
-    boolean deployed = view.record().state() == JobRecord.State.RUNNING;
+    boolean deployed = view.record().state() == RegionRecord.State.RUNNING;
     List<JobStatus.Vertex> vertices =
         IntStream.range(0, plan.vertices().size()).mapToObj(this::summarizeVertex).toList();
     List<JobStatus.Vertex> sources =
@@ -173,7 +173,7 @@ final class JobSummary {
     return tasks.isEmpty() ? List.of() : tasks.get(vertexIndex);
   }
 
-  private static JobStatus.Failure describeFailure(JobRecord.Failure failure, SecretMask mask) {
+  private static JobStatus.Failure describeFailure(RegionRecord.Failure failure, SecretMask mask) {
     JobError error = mask.maskError(failure.error());
     return new JobStatus.Failure(
         failure.attempt(),

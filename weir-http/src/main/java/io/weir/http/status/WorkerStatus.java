@@ -1,6 +1,6 @@
 package io.weir.http.status;
 
-import io.weir.coordinator.session.Exclusion;
+import io.weir.protocol.control.Exclusion;
 
 /**
  * One worker and its tasks in all running jobs.

@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param statePlan the plan whose state {@code plan} can restore, or null for no state
  */
-record JobChange(JobSpec spec, JobPlan plan, @Nullable JobPlan statePlan) {
-  static JobChange keepDeployment(Deployment deployment) {
+record RegionChange(JobSpec spec, JobPlan plan, @Nullable JobPlan statePlan) {
+  static RegionChange keepDeployment(Deployment deployment) {
     // The base would adopt the descriptions of its successor, which say nothing about it.
     Deployment.Base base = deployment.base();
-    return new JobChange(
+    return new RegionChange(
         deployment.job(),
         deployment.plan(),
         base != null && base.lacksSettingsFor(deployment.plan()) ? base.plan() : deployment.plan());
@@ -27,8 +27,8 @@ record JobChange(JobSpec spec, JobPlan plan, @Nullable JobPlan statePlan) {
    *
    * @param compatiblePlan a plan that is known to restore {@code base}
    */
-  @Nullable JobChange adaptToBase(Deployment.@Nullable Base base, JobPlan compatiblePlan) {
-    JobChange routed = keepSinkRouting(base);
+  @Nullable RegionChange adaptToBase(Deployment.@Nullable Base base, JobPlan compatiblePlan) {
+    RegionChange routed = keepSinkRouting(base);
     if (base == null || (!base.unaligned() && canRestore(base))) {
       return routed;
     }
@@ -37,7 +37,7 @@ record JobChange(JobSpec spec, JobPlan plan, @Nullable JobPlan statePlan) {
     return adapted.keepsChannelsOf(required)
             && keepsOperatorsOf(required, base)
             && (!base.unaligned() || describeRoutingChange(base).isEmpty())
-        ? new JobChange(spec, adapted, statePlan)
+        ? new RegionChange(spec, adapted, statePlan)
         : null;
   }
 
@@ -103,9 +103,9 @@ record JobChange(JobSpec spec, JobPlan plan, @Nullable JobPlan statePlan) {
         .toList();
   }
 
-  private JobChange keepSinkRouting(Deployment.@Nullable Base base) {
+  private RegionChange keepSinkRouting(Deployment.@Nullable Base base) {
     return base != null && (base.unaligned() || base.unpublished())
-        ? new JobChange(spec, SinkRouting.keepRouting(plan, base.plan(), statePlan), statePlan)
+        ? new RegionChange(spec, SinkRouting.keepRouting(plan, base.plan(), statePlan), statePlan)
         : this;
   }
 

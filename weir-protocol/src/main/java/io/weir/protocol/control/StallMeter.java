@@ -1,4 +1,4 @@
-package io.weir.coordinator.session;
+package io.weir.protocol.control;
 
 import io.weir.protocol.concurrent.Scheduler;
 import java.util.concurrent.TimeUnit;
@@ -25,15 +25,15 @@ public final class StallMeter {
   private final Scheduler scheduler;
   private final AtomicInteger score = new AtomicInteger();
 
-  StallMeter(Scheduler scheduler) {
+  public StallMeter(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  int getScore() {
+  public int getScore() {
     return score.get();
   }
 
-  void scheduleSample() {
+  public void scheduleSample() {
     long periodNanos =
         TimeUnit.MILLISECONDS.toNanos(getScore() == 0 ? IDLE_PERIOD_MILLIS : ACTIVE_PERIOD_MILLIS);
     long dueNanos = scheduler.getNanoTime() + periodNanos;

@@ -1,4 +1,4 @@
-package io.weir.coordinator.leader;
+package io.weir.coordinator.state;
 
 /** Reports a request that is invalid in the cluster's present state. Nothing has changed. */
 public final class RefusalException extends RuntimeException {

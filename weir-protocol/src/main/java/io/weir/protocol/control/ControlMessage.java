@@ -1,4 +1,4 @@
-package io.weir.coordinator.session;
+package io.weir.protocol.control;
 
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;

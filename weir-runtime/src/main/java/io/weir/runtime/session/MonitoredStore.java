@@ -1,8 +1,9 @@
-package io.weir.coordinator.session;
+package io.weir.runtime.session;
 
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
+import io.weir.protocol.control.StoreProbe;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

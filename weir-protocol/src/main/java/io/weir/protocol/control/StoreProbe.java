@@ -1,4 +1,4 @@
-package io.weir.coordinator.session;
+package io.weir.protocol.control;
 
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
@@ -13,7 +13,7 @@ public final class StoreProbe {
   private static final String PREFIX = "coordinator/probes/";
 
   /** Exceeds a jumbo frame, since a path that drops full packets still carries an empty object. */
-  static final int SIZE_BYTES = 16 * 1024;
+  public static final int SIZE_BYTES = 16 * 1024;
 
   /** Zeros, without a buffer of that size. */
   private record ZeroContent(long sizeBytes) implements ObjectContent {
@@ -45,7 +45,7 @@ public final class StoreProbe {
   }
 
   /** Writes an object of {@code sizeBytes}, and deletes it. Returns false if the write fails. */
-  static boolean tryLargeProbe(ObjectStore store, String nodeId, long sizeBytes) {
+  public static boolean tryLargeProbe(ObjectStore store, String nodeId, long sizeBytes) {
     String name = formatName(nodeId) + "-large";
     boolean stored = false;
     try {

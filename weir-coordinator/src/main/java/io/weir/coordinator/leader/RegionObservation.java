@@ -1,6 +1,6 @@
 package io.weir.coordinator.leader;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
 import java.util.Objects;
@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param started true if all workers report the attempt as running
  * @param hasWorkers true if some worker can take tasks
  */
-record JobObservation(
-    JobRecord record,
+record RegionObservation(
+    RegionRecord record,
     Deployment.@Nullable Base checkpoint,
     @Nullable JobError error,
     boolean blocked,
@@ -24,7 +24,7 @@ record JobObservation(
     boolean hasWorkers,
     TaskReports reports) {
   boolean isStopped() {
-    return record.state() == JobRecord.State.STOPPED;
+    return record.state() == RegionRecord.State.STOPPED;
   }
 
   /** Returns true if {@link CrashPolicy} forbids running the job's code. */

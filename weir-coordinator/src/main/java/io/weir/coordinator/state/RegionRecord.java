@@ -10,24 +10,24 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * The desired state and the latest attempt of a job, or of one of its regions. Every version
- * reaches the store before anyone acts on it.
+ * The desired state and the latest attempt of one region of a job. Every version reaches the store
+ * before anyone acts on it.
  *
  * @param errors the most recent failures, newest last
  * @param repairs the most recent ones, newest last
  */
-public record JobRecord(
+public record RegionRecord(
     long version,
     State state,
     Deployment deployment,
     List<Failure> errors,
     List<RepairEntry> repairs) {
-  /** Creates the record of a job without repairs. */
-  public JobRecord(long version, State state, Deployment deployment, List<Failure> errors) {
+  /** Creates the record of a region without repairs. */
+  public RegionRecord(long version, State state, Deployment deployment, List<Failure> errors) {
     this(version, state, deployment, errors, List.of());
   }
 
-  /** What should become of the job. */
+  /** What should become of the region. */
   public enum State {
     RUNNING,
     STOPPED,
@@ -74,16 +74,16 @@ public record JobRecord(
   }
 
   /** Returns the version of the stored record that consists of {@code regions}, or 0 for none. */
-  public static long findMaxVersion(Collection<JobRecord> regions) {
-    return regions.stream().mapToLong(JobRecord::version).max().orElse(0);
+  public static long findMaxVersion(Collection<RegionRecord> regions) {
+    return regions.stream().mapToLong(RegionRecord::version).max().orElse(0);
   }
 
   /** Returns the records of each job's regions, in the order of the jobs' sequences. */
-  public static Collection<List<JobRecord>> groupByJob(List<JobRecord> records) {
+  public static Collection<List<RegionRecord>> groupByJob(List<RegionRecord> records) {
     return records.stream()
         .sorted(
-            Comparator.comparingLong((JobRecord record) -> record.deployment.job().sequence())
-                .thenComparing(JobRecord::getJobId))
+            Comparator.comparingLong((RegionRecord record) -> record.deployment.job().sequence())
+                .thenComparing(RegionRecord::getRegionId))
         .collect(
             Collectors.groupingBy(
                 record -> record.deployment.job().getSubmissionId(),
@@ -92,19 +92,19 @@ public record JobRecord(
         .values();
   }
 
-  public JobRecord withVersion(long replacement) {
-    return new JobRecord(replacement, state, deployment, errors, repairs);
+  public RegionRecord withVersion(long replacement) {
+    return new RegionRecord(replacement, state, deployment, errors, repairs);
   }
 
-  public JobRecord withDeployment(Deployment replacement) {
-    return new JobRecord(version, state, replacement, errors, repairs);
+  public RegionRecord withDeployment(Deployment replacement) {
+    return new RegionRecord(version, state, replacement, errors, repairs);
   }
 
   public boolean isRemovedRegion() {
     return deployment.job().region().isDeclared() && deployment.plan().vertices().isEmpty();
   }
 
-  public String getJobId() {
+  public String getRegionId() {
     return deployment.job().id();
   }
 

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-final class JobChangeTest {
+final class RegionChangeTest {
   private static final JobSpec SPEC = new JobSpec("job-1", 1, "job", "", Map.of(), List.of(), 1);
 
   @Test
@@ -30,7 +30,7 @@ final class JobChangeTest {
     List<OperatorDescription> operators = List.of(new OperatorDescription.Sink("output", "", true));
     JobPlan earlier = createPlan(Routing.SHARDED).withOperators(operators);
     var change =
-        new JobChange(SPEC, createPlan(Routing.FIRST_SHARD).withOperators(operators), earlier);
+        new RegionChange(SPEC, createPlan(Routing.FIRST_SHARD).withOperators(operators), earlier);
     var base = new Deployment.Base(1, earlier, new Placement(List.of(), List.of()), false);
 
     assertThat(change.findDroppedOutput(base)).isNull();
@@ -40,7 +40,7 @@ final class JobChangeTest {
 
   private static List<String> listSinksToPublish(Routing earlierRouting, Routing routing) {
     JobPlan earlier = createPlan(earlierRouting);
-    return new JobChange(SPEC, createPlan(routing), earlier).listSinksToPublish(earlier);
+    return new RegionChange(SPEC, createPlan(routing), earlier).listSinksToPublish(earlier);
   }
 
   private static JobPlan createPlan(Routing routing) {

@@ -1,6 +1,6 @@
-package io.weir.coordinator.leader;
+package io.weir.coordinator.job;
 
-import io.weir.coordinator.state.JobRecord;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.AttemptReport;
 import java.util.Comparator;
 import java.util.List;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     those of the main one
  */
 public record JobView(
-    JobRecord record,
+    RegionRecord record,
     boolean running,
     long committedCheckpointId,
     @Nullable Long commitAgeMillis,
@@ -27,7 +27,7 @@ public record JobView(
     List<JobView> regions) {
   /** Creates the view of one region. */
   public JobView(
-      JobRecord record,
+      RegionRecord record,
       boolean running,
       long committedCheckpointId,
       @Nullable Long commitAgeMillis,
@@ -45,7 +45,8 @@ public record JobView(
     return record.deployment().job().region().name();
   }
 
-  static JobView combineRegions(List<JobView> regions) {
+  /** Returns the view of the job that consists of {@code regions}, the main one first. */
+  public static JobView combineRegions(List<JobView> regions) {
     JobView main = regions.getFirst();
     return regions.size() == 1
         ? main

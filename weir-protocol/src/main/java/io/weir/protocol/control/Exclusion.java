@@ -1,4 +1,4 @@
-package io.weir.coordinator.session;
+package io.weir.protocol.control;
 
 /**
  * Why a worker gets no tasks. The worker keeps and reports it, so that every later leader knows.

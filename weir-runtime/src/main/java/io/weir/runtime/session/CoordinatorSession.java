@@ -1,4 +1,4 @@
-package io.weir.coordinator.session;
+package io.weir.runtime.session;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,15 +6,16 @@ import io.weir.api.io.Backoff;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.concurrent.Mailbox;
 import io.weir.protocol.concurrent.Scheduler;
+import io.weir.protocol.control.ControlMessage;
+import io.weir.protocol.control.Exclusion;
+import io.weir.protocol.control.StallMeter;
+import io.weir.protocol.control.StoreProbe;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.CoordinatorClient;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobHost;
-import io.weir.protocol.job.JobPlan;
-import io.weir.protocol.job.JobSpec;
-import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RelayTable;
 import io.weir.protocol.net.Link;
 import io.weir.protocol.net.Network;
@@ -23,18 +24,14 @@ import io.weir.protocol.net.PeerListener;
 import io.weir.protocol.net.SilentPeers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -219,7 +216,8 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
     if (coordinators.stream().anyMatch(coordinator -> coordinator.id().equals(sender.id()))) {
       leaderId = sender.id();
     }
-    switch (ControlMessage.decodeMessage(message)) {
+    ControlMessage decoded = ControlMessage.decodeMessage(message);
+    switch (decoded) {
       case ControlMessage.Deploy(Deployment deployment) ->
           deployAttempt(jobHost, deployment, message);
       case ControlMessage.AnnounceTerm(long term, long epochMillis) -> {
@@ -256,53 +254,14 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
       }
       case ControlMessage.Suspend suspend ->
           jobHost.suspendCheckpoints(suspend.jobId(), suspend.attempt());
-      case ControlMessage.PlanRequest request ->
-          sendPlan(
-              sender,
-              request.requestId(),
-              jobHost.planJob(request.job(), request.threadCount(), request.previousPlan()));
-      case ControlMessage.DescribeRequest(long requestId, JobSpec job, JobPlan plan) ->
-          sendPlan(
-              sender,
-              requestId,
-              jobHost
-                  .describePlan(job, plan)
-                  .thenApply(described -> new PlannedJob(job.id(), described, List.of())));
-      case ControlMessage.RefusalRequest(long requestId, JobSpec job, JobPlan plan) ->
-          sendResponse(
-              sender,
-              requestId,
-              jobHost
-                  .findRefusal(job, plan)
-                  .thenApply(
-                      refusal ->
-                          new ControlMessage.PlanResponse(
-                              requestId, new PlannedJob(job.id(), plan, List.of()), "", refusal)));
-      case ControlMessage.WarmUpRequest(long requestId, Deployment deployment) ->
-          sendPlan(
-              sender,
-              requestId,
-              jobHost
-                  .warmUpJob(deployment)
-                  .thenApply(
-                      _ -> new PlannedJob(deployment.job().id(), deployment.plan(), List.of())));
-      case ControlMessage.RestoreCheckRequest(long requestId, Deployment deployment) ->
-          sendPlan(
-              sender,
-              requestId,
-              jobHost
-                  .checkRestore(deployment)
-                  .thenApply(plan -> new PlannedJob(deployment.job().id(), plan, List.of())));
-      case ControlMessage.ConnectionCheckRequest(long requestId, JobSpec job) ->
-          sendPlan(
-              sender,
-              requestId,
-              jobHost
-                  .checkConnections(job)
-                  .thenApply(
-                      _ ->
-                          new PlannedJob(
-                              job.id(), new JobPlan(List.of(), List.of(), 0), List.of())));
+      case ControlMessage.PlanRequest _,
+          ControlMessage.DescribeRequest _,
+          ControlMessage.RefusalRequest _,
+          ControlMessage.WarmUpRequest _,
+          ControlMessage.RestoreCheckRequest _,
+          ControlMessage.ConnectionCheckRequest _ ->
+          new PlanResponder(jobHost, response -> sendReply(sender, response))
+              .answerRequest(decoded);
       case ControlMessage.ProbeStore _ -> probeStore(sender);
       case ControlMessage.ProbeLargeWrite(long sizeBytes) -> probeLargeWrite(sender, sizeBytes);
       case ControlMessage.CrashRecorded _ -> {}
@@ -323,28 +282,6 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
     return directive.attempt() == lastAttempts.getOrDefault(directive.jobId(), 0)
         && lastRequestIds.merge(directive.jobId(), directive.requestId(), Math::max)
             == directive.requestId();
-  }
-
-  private void sendPlan(NodeAddress leader, long requestId, CompletableFuture<PlannedJob> result) {
-    sendResponse(
-        leader,
-        requestId,
-        result.thenApply(plan -> new ControlMessage.PlanResponse(requestId, plan, "", "")));
-  }
-
-  private void sendResponse(
-      NodeAddress leader, long requestId, CompletableFuture<ControlMessage.PlanResponse> result) {
-    var _ =
-        result
-            .exceptionally(
-                failure ->
-                    new ControlMessage.PlanResponse(
-                        requestId,
-                        null,
-                        describeFailure(
-                            failure instanceof CompletionException ? failure.getCause() : failure),
-                        ""))
-            .thenAccept(response -> sendReply(leader, response));
   }
 
   private void probeStore(NodeAddress leader) {
@@ -425,23 +362,6 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
     }
   }
 
-  private static String describeFailure(@Nullable Throwable failure) {
-    if (failure == null) {
-      return "";
-    }
-    boolean expected =
-        (failure instanceof IllegalArgumentException || failure instanceof IOException)
-            && failure.getMessage() != null;
-    return expected
-        ? requireNonNull(failure.getMessage())
-        : failure
-            + (failure.getCause() == null ? "" : ": " + failure.getCause())
-            + Arrays.stream(failure.getStackTrace())
-                .limit(5)
-                .map(frame -> "\n\tat " + frame)
-                .collect(Collectors.joining());
-  }
-
   private void sendPeriodicHeartbeat() {
     if (exclusion == Exclusion.SLOW && scheduler.getNanoTime() - slowEndNanos > 0) {
       exclusion = Exclusion.NONE;
@@ -457,8 +377,8 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
   }
 
   /**
-   * Returns true if a new leader must hear from this worker at once. The others send only their
-   * reports, which divides the coordinators' load by {@link #HEARTBEATS_PER_REPORT}.
+   * Returns true if a new leader needs a heartbeat of this worker at once. The others send only
+   * their reports, which divides the coordinators' load by {@link #HEARTBEATS_PER_REPORT}.
    */
   private boolean hasUrgentState() {
     return !suspicions.isEmpty()

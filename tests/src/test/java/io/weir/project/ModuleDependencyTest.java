@@ -14,7 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Each module may use only those listed beside it, all of which are in earlier rows. */
+/**
+ * Each module, and each package of the coordinator, may use only those listed beside it, all of
+ * which are in earlier rows.
+ */
 class ModuleDependencyTest {
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -40,17 +43,29 @@ class ModuleDependencyTest {
     "cli, api codec store protocol network state runtime coordinator http",
   })
   void usesOnlyLowerModules(String module, String dependencies) {
-    String[] allowedPackages =
-        Arrays.stream((module + " " + dependencies).strip().split(" ", -1))
-            .map(name -> "io.weir." + name + "..")
-            .toArray(String[]::new);
-    noClasses()
-        .that()
-        .resideInAPackage(allowedPackages[0])
-        .should()
-        .dependOnClassesThat(
-            resideInAPackage("io.weir..").and(not(resideInAnyPackage(allowedPackages))))
-        .check(CLASSES);
+    checkDependencies("io.weir.", module, dependencies);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "state, ''",
+    "raft, state",
+    "membership, state raft",
+    "period, state",
+    "health, state period",
+    "handover, state health",
+    "placement, state health",
+    "planning, state period health placement",
+    "commit, state period health",
+    "adoption, state membership period commit",
+    "region, state period health placement planning commit",
+    "job, state period health planning commit region",
+    "update, state period health planning region job",
+    "savepoint, state period planning commit region job update",
+    "leader, state period health handover placement planning commit adoption region job update savepoint",
+  })
+  void usesOnlyLowerCoordinatorPackages(String packageName, String dependencies) {
+    checkDependencies("io.weir.coordinator.", packageName, dependencies);
   }
 
   /**
@@ -63,5 +78,19 @@ class ModuleDependencyTest {
         .should()
         .beFreeOfCycles()
         .check(CLASSES.that(not(resideInAnyPackage("io.weir.api..", "io.weir.cli"))));
+  }
+
+  private static void checkDependencies(String prefix, String name, String dependencies) {
+    String[] allowedPackages =
+        Arrays.stream((name + " " + dependencies).strip().split(" ", -1))
+            .map(allowed -> prefix + allowed + "..")
+            .toArray(String[]::new);
+    noClasses()
+        .that()
+        .resideInAPackage(allowedPackages[0])
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage(prefix + ".").and(not(resideInAnyPackage(allowedPackages))))
+        .check(CLASSES);
   }
 }

@@ -46,7 +46,7 @@ public record JobView(
   }
 
   /** Returns the view of the job that consists of {@code regions}, the main one first. */
-  public static JobView combineRegions(List<JobView> regions) {
+  static JobView combineRegions(List<JobView> regions) {
     JobView main = regions.getFirst();
     return regions.size() == 1
         ? main

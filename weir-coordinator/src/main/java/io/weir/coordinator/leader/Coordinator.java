@@ -1,5 +1,11 @@
 package io.weir.coordinator.leader;
 
+import io.weir.coordinator.handover.LeaderHandover;
+import io.weir.coordinator.handover.LogProber;
+import io.weir.coordinator.health.CrashHistory;
+import io.weir.coordinator.health.WorkerLinks;
+import io.weir.coordinator.health.WorkerTable;
+import io.weir.coordinator.period.LeadershipPeriod;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.ReplicatedLog;
 import io.weir.coordinator.state.ReplicatedState;
@@ -33,8 +39,9 @@ public final class Coordinator {
   private final Services services;
   private final Mailbox mailbox;
   private final WorkerTable workers;
+  private final WorkerLinks links;
   private final LeaderHandover handover;
-  private @Nullable LeaderContext context;
+  private @Nullable LeadershipPeriod period;
   private @Nullable Leader leader;
   private int tickCount;
 
@@ -42,7 +49,18 @@ public final class Coordinator {
     this.services = services;
     mailbox = new Mailbox(services.scheduler()::executeAction);
     workers = new WorkerTable(services.scheduler());
-    handover = new LeaderHandover(services, workers, mailbox);
+    links = new WorkerLinks(services.network());
+    var logProber =
+        new LogProber(services.scheduler(), services.state(), services.store(), mailbox);
+    handover =
+        new LeaderHandover(
+            services.scheduler(),
+            services.network(),
+            services.log(),
+            services.store(),
+            logProber,
+            workers,
+            mailbox);
     services
         .network()
         .setReceiver(
@@ -90,16 +108,14 @@ public final class Coordinator {
         .thenComposeAsync(
             confirmed -> {
               if (!confirmed
-                  || context == null
-                  || context.term != term
+                  || period == null
+                  || period.getTerm() != term
                   || leader == null
                   || !leader.isReady()
-                  || context.end.isDone()) {
+                  || period.hasEnded()) {
                 return CompletableFuture.completedFuture(Optional.empty());
               }
-              CompletableFuture<T> result = operation.apply(leader);
-              return CompletableFuture.anyOf(result, context.end)
-                  .thenApply(_ -> Optional.of(result.join()));
+              return period.failAtEnd(operation.apply(leader)).thenApply(Optional::of);
             },
             mailbox);
   }
@@ -117,12 +133,9 @@ public final class Coordinator {
     } else if (message instanceof ControlMessage.LargeWriteResult result) {
       withLeader(current -> current.handleLargeWriteResult(sender, result));
     } else if (message instanceof ControlMessage.CrashReport report) {
-      CrashHistory.Crash crash = workers.crashes.addCrash(sender, report);
+      CrashHistory.Crash crash = workers.getCrashes().addCrash(sender, report);
       withLeader(current -> current.handleCrash(crash));
-      services
-          .network()
-          .getLink(sender, Network.AUTO_TRANSPORT)
-          .sendMessage(new ControlMessage.CrashRecorded().encodeMessage());
+      links.sendMessage(sender, new ControlMessage.CrashRecorded().encodeMessage());
     }
   }
 
@@ -130,13 +143,13 @@ public final class Coordinator {
     long term = services.log().getLeaderTerm();
     handover.handleTick(term != 0);
     boolean reconciling = tickCount++ % TICKS_PER_RECONCILIATION == 0;
-    if (context != null && context.term != term) {
-      context.endPeriod("this replica no longer leads");
+    if (period != null && period.getTerm() != term) {
+      period.endPeriod("this replica no longer leads");
     }
     if (term != 0
-        && (context == null || (context.end.isDone() && (context.term != term || reconciling)))) {
-      context = new LeaderContext(services, workers, mailbox, term);
-      leader = new Leader(context);
+        && (period == null || (period.hasEnded() && (period.getTerm() != term || reconciling)))) {
+      period = new LeadershipPeriod(services.scheduler(), services.log(), mailbox, term);
+      leader = new Leader(period, services.state(), services.store(), workers, links);
     }
     if (reconciling) {
       withLeader(Leader::reconcileJobs);
@@ -145,7 +158,7 @@ public final class Coordinator {
   }
 
   private void withLeader(Consumer<Leader> action) {
-    if (context != null && leader != null && !context.end.isDone()) {
+    if (period != null && leader != null && !period.hasEnded()) {
       action.accept(leader);
     }
   }

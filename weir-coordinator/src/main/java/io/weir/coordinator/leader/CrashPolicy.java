@@ -1,7 +1,11 @@
 package io.weir.coordinator.leader;
 
-import io.weir.coordinator.leader.CrashHistory.Crash;
+import io.weir.coordinator.health.CrashHistory.Crash;
+import io.weir.coordinator.health.WorkerTable;
+import io.weir.coordinator.job.JobSupervisor;
+import io.weir.coordinator.job.JobTable;
 import io.weir.coordinator.state.RegionRecord;
+import io.weir.coordinator.update.UpdateFactory;
 import io.weir.protocol.job.AttemptId;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobSpec;
@@ -22,8 +26,9 @@ import org.slf4j.LoggerFactory;
 final class CrashPolicy {
   private static final Logger LOGGER = LoggerFactory.getLogger(CrashPolicy.class);
 
-  private final LeaderContext context;
-  private final JobPlanning planning;
+  private final WorkerTable workers;
+  private final UpdateFactory updates;
+
   private final JobTable jobs;
 
   /** The jobs that were stopped after a crash that another job may have caused. */
@@ -35,15 +40,16 @@ final class CrashPolicy {
   /** By job, the first attempt after its last stop. */
   private final Map<JobSupervisor, Integer> stopAttempts = new HashMap<>();
 
-  CrashPolicy(LeaderContext context, JobPlanning planning, JobTable jobs) {
-    this.context = context;
-    this.planning = planning;
+  CrashPolicy(WorkerTable workers, UpdateFactory updates, JobTable jobs) {
+    this.workers = workers;
+    this.updates = updates;
+
     this.jobs = jobs;
   }
 
   void handleCrash(Crash crash) {
     LOGGER.warn("{} in {}", crash.describeCrash(), crash.attempts());
-    List<Crash> history = context.workers.crashes.listCrashes();
+    List<Crash> history = workers.getCrashes().listCrashes();
     JobSupervisor job = findSuspect(crash, history);
     if (job == null || !isRunning(job) || precedesStop(crash, job)) {
       return;
@@ -131,7 +137,7 @@ final class CrashPolicy {
         && !attempts.isEmpty()
         && !attempts.containsAll(listAttempts(crash, job))
         && (!earlier.report().workerId().equals(crash.report().workerId())
-            || context.workers.listAvailable().isEmpty());
+            || workers.listAvailable().isEmpty());
   }
 
   /** Resumes the jobs that ran beside {@code job}, and whose stop has not ended the crashes. */
@@ -145,7 +151,8 @@ final class CrashPolicy {
               && resumedJobs.add(former)) {
             LOGGER.warn("job={} resumes, since workers have ended without it", former.getName());
             var _ =
-                new JobUpdate(context, planning, former, removeRepartitioning(former.getSpec()))
+                updates
+                    .createUpdate(former, removeRepartitioning(former.getSpec()), null)
                     .runUpdate();
           }
         });

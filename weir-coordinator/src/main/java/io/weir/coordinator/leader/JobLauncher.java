@@ -3,13 +3,24 @@ package io.weir.coordinator.leader;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.store.ObjectStore;
+import io.weir.coordinator.job.JobTable;
+import io.weir.coordinator.period.LeadershipPeriod;
+import io.weir.coordinator.period.RecordWriter;
+import io.weir.coordinator.planning.JobPlanning;
+import io.weir.coordinator.planning.PlannedRegions;
+import io.weir.coordinator.planning.RegionChange;
+import io.weir.coordinator.planning.RegionPlans;
+import io.weir.coordinator.region.RecordBuilder;
+import io.weir.coordinator.savepoint.SavepointImport;
+import io.weir.coordinator.savepoint.Savepoints;
+import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.RecordSizes;
 import io.weir.coordinator.state.RefusalException;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
-import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RegionRole;
 import io.weir.protocol.job.RuntimeParameters;
@@ -33,14 +44,27 @@ import org.jspecify.annotations.Nullable;
 final class JobLauncher {
   private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
-  private final LeaderContext context;
+  private final LeadershipPeriod period;
+  private final JobStore store;
+  private final RecordWriter writer;
+  private final RecordBuilder builder;
   private final JobPlanning planning;
   private final Savepoints savepoints;
   private final JobTable jobs;
   private final Set<String> reservedNames = new HashSet<>();
 
-  JobLauncher(LeaderContext context, JobPlanning planning, Savepoints savepoints, JobTable jobs) {
-    this.context = context;
+  JobLauncher(
+      LeadershipPeriod period,
+      JobStore store,
+      RecordWriter writer,
+      RecordBuilder builder,
+      JobPlanning planning,
+      Savepoints savepoints,
+      JobTable jobs) {
+    this.period = period;
+    this.store = store;
+    this.writer = writer;
+    this.builder = builder;
     this.planning = planning;
     this.savepoints = savepoints;
     this.jobs = jobs;
@@ -77,10 +101,7 @@ final class JobLauncher {
     jobs.raiseSequence(JobTable.parseSequence(jobId));
     // A deposed leader's listing may have missed the versions that its successor wrote.
     var _ =
-        context
-            .confirmPeriod()
-            .thenCompose(
-                _ -> context.runInStore(() -> context.services.store().deleteState(jobId)));
+        period.confirmPeriod().thenCompose(_ -> period.runInStore(() -> store.deleteState(jobId)));
   }
 
   /** Adds what a savepoint of an earlier release lacks, from the code that wrote it. */
@@ -147,7 +168,7 @@ final class JobLauncher {
     Savepoint savepoint = requireNonNull(regions.get(RegionRole.MAIN.name()));
     // Sinks fence by sequence, and the other cluster's clock may be ahead.
     jobs.raiseSequence(savepoint.jobSequence());
-    var restore = new SavepointImport(context, savepoints, source, regions);
+    var restore = new SavepointImport(period, store, savepoints, source, regions);
     Savepoint.Channels channels =
         regions.values().stream()
             .map(Savepoint::channels)
@@ -211,14 +232,14 @@ final class JobLauncher {
               return createRecords(
                   new PlannedRegions(regions, planned.readParameterNames()), bases);
             },
-            context)
+            period)
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null) {
                 discardSubmission(planned.describeJob().jobId());
               }
             },
-            context);
+            period);
   }
 
   private static JobSpec applyChannelDefaults(
@@ -243,7 +264,7 @@ final class JobLauncher {
       throw new RefusalException(
           "a job named " + name + " exists: cancel it, or choose another name");
     }
-    return submission.get().whenCompleteAsync((_, _) -> reservedNames.remove(name), context);
+    return submission.get().whenCompleteAsync((_, _) -> reservedNames.remove(name), period);
   }
 
   private CompletableFuture<PlannedRegions> planJob(JobSpec request, RegionPlans previous) {
@@ -269,9 +290,9 @@ final class JobLauncher {
    */
   private CompletableFuture<PlannedRegions> reserveId(PlannedRegions planned) {
     String jobId = planned.regions().getFirst().spec().id();
-    return context
-        .runInStore(() -> context.services.store().putReservation(jobId))
-        .thenCompose(_ -> context.confirmPeriod())
+    return period
+        .runInStore(() -> store.putReservation(jobId))
+        .thenCompose(_ -> period.confirmPeriod())
         .thenApply(_ -> planned);
   }
 
@@ -285,12 +306,11 @@ final class JobLauncher {
     for (RegionChange region : planned.listInPlacementOrder()) {
       Deployment.Base base = bases.get(region.spec().region().name());
       records.add(
-          createFirstRecord(
-              context,
+          builder.createFirstRecord(
               region,
-              records,
               base,
-              base == null ? 1 : CheckpointIds.getAttempt(base.checkpointId()) + 1));
+              base == null ? 1 : CheckpointIds.getAttempt(base.checkpointId()) + 1,
+              records));
     }
     RecordSizes.checkGrowth(List.of(), records);
     records.sort(Comparator.comparing(RegionRecord::getRegionId));
@@ -299,34 +319,14 @@ final class JobLauncher {
 
   private CompletableFuture<PlannedJob> addJob(PlannedRegions planned, List<RegionRecord> records) {
     var result = new CompletableFuture<PlannedJob>();
-    context.continueAfter(
-        context.saveRecords(records),
+    period.continueAfter(
+        writer.saveRecords(records),
         _ -> {
-          records.forEach(record -> jobs.addJob(record, 0));
+          records.forEach(record -> jobs.addRegion(record, 0));
           String jobId = planned.describeJob().jobId();
-          var _ = context.runInStore(() -> context.services.store().deleteReservation(jobId));
+          var _ = period.runInStore(() -> store.deleteReservation(jobId));
           result.complete(planned.describeJob());
         });
     return result;
-  }
-
-  static RegionRecord createFirstRecord(
-      LeaderContext context,
-      RegionChange region,
-      List<RegionRecord> siblings,
-      Deployment.@Nullable Base base,
-      int attempt) {
-    Placement placement =
-        context.placer.placeRegion(
-            region, siblings.stream().map(RegionRecord::deployment).toList(), null, false);
-    if (placement == null) {
-      throw new RefusalException("no worker is available");
-    }
-
-    return new RegionRecord(
-        1,
-        RegionRecord.State.RUNNING,
-        new Deployment(region.spec(), attempt, region.plan(), placement, base),
-        List.of());
   }
 }

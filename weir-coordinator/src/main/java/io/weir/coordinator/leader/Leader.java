@@ -1,9 +1,37 @@
 package io.weir.coordinator.leader;
 
 import io.weir.api.store.ObjectStore;
+import io.weir.coordinator.adoption.RecordAdoption;
+import io.weir.coordinator.commit.CommitLog;
+import io.weir.coordinator.commit.ReportedCheckpoints;
+import io.weir.coordinator.health.CrashHistory;
+import io.weir.coordinator.health.LargeWriteProber;
+import io.weir.coordinator.health.StoreProber;
+import io.weir.coordinator.health.WorkerDraining;
+import io.weir.coordinator.health.WorkerLinks;
+import io.weir.coordinator.health.WorkerTable;
+import io.weir.coordinator.job.CutPolicy;
+import io.weir.coordinator.job.JobRepairs;
+import io.weir.coordinator.job.JobSupervisor;
+import io.weir.coordinator.job.JobTable;
 import io.weir.coordinator.job.JobView;
+import io.weir.coordinator.job.StateCleaner;
+import io.weir.coordinator.period.LeadershipPeriod;
+import io.weir.coordinator.period.RecordWriter;
+import io.weir.coordinator.placement.RegionPlacer;
+import io.weir.coordinator.planning.JobPlanning;
+import io.weir.coordinator.region.ComponentFactory;
+import io.weir.coordinator.region.HaltRequest;
+import io.weir.coordinator.region.RecordBuilder;
+import io.weir.coordinator.region.RegionSupervisor;
+import io.weir.coordinator.savepoint.Savepoints;
+import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.RegionRecord;
+import io.weir.coordinator.state.ReplicatedState;
 import io.weir.coordinator.state.StoredJobs;
+import io.weir.coordinator.update.JobUpdate;
+import io.weir.coordinator.update.ReleaseUpgrade;
+import io.weir.coordinator.update.UpdateFactory;
 import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.control.Exclusion;
 import io.weir.protocol.job.JobSpec;
@@ -25,7 +53,11 @@ import org.jspecify.annotations.Nullable;
  * coordinator's mailbox.
  */
 public final class Leader {
-  private final LeaderContext context;
+  private final LeadershipPeriod period;
+  private final JobStore store;
+  private final WorkerTable workers;
+  private final WorkerDraining draining;
+  private final UpdateFactory updates;
   private final Savepoints savepoints;
   private final JobPlanning planning;
   private final StoreProber prober;
@@ -36,17 +68,40 @@ public final class Leader {
   private final CrashPolicy crashPolicy;
   private boolean ready;
 
-  Leader(LeaderContext context) {
-    this.context = context;
-    planning = new JobPlanning(context);
-    savepoints = new Savepoints(context, planning);
-    prober = new StoreProber(context);
-    largeWriteProber = new LargeWriteProber(context);
-    jobs = new JobTable(context, planning);
-    launcher = new JobLauncher(context, planning, savepoints, jobs);
-    releaseUpgrade = new ReleaseUpgrade(context, planning);
-    crashPolicy = new CrashPolicy(context, planning, jobs);
-    RecordAdoption.adoptRecords(context, this::startLeading);
+  Leader(
+      LeadershipPeriod period,
+      ReplicatedState state,
+      JobStore store,
+      WorkerTable workers,
+      WorkerLinks links) {
+    this.period = period;
+    this.store = store;
+    this.workers = workers;
+    draining = new WorkerDraining(period, workers, links);
+    prober = new StoreProber(workers, links);
+    largeWriteProber = new LargeWriteProber(workers, links);
+    planning = new JobPlanning(period, workers, links);
+
+    var placer = new RegionPlacer(workers, state);
+    var reported = new ReportedCheckpoints(period, state, store);
+    var commitLog = new CommitLog(period, state, reported);
+    var builder = new RecordBuilder(period, placer);
+    var components =
+        new ComponentFactory(period, store, commitLog, workers, links, draining, placer, planning);
+    JobSupervisor.RegionFactory regionFactory =
+        (job, record, durableCheckpointId) ->
+            new RegionSupervisor(
+                period, commitLog, builder, components, job, record, durableCheckpointId);
+
+    var writer = new RecordWriter(period, store);
+    var cleaner = new StateCleaner(period, store);
+    jobs = new JobTable(period, () -> new JobSupervisor(period, writer, cleaner, regionFactory));
+    updates = new UpdateFactory(period, store, builder, planning);
+    savepoints = new Savepoints(period, store, planning);
+    launcher = new JobLauncher(period, store, writer, builder, planning, savepoints, jobs);
+    releaseUpgrade = new ReleaseUpgrade(workers, updates, planning);
+    crashPolicy = new CrashPolicy(workers, updates, jobs);
+    new RecordAdoption(period, state, store, writer, reported).adoptRecords(this::startLeading);
   }
 
   public List<JobView> listJobs() {
@@ -54,12 +109,12 @@ public final class Leader {
   }
 
   public List<NodeAddress> listWorkers() {
-    return context.listAvailableWorkers();
+    return workers.listAvailableAddresses();
   }
 
-  /** Returns the workers that this replica has heard in the last hour, except drained ones. */
+  /** Returns the workers that have sent a heartbeat in the last hour, except drained ones. */
   public List<NodeAddress> listKnownWorkers() {
-    return context.workers.listKnown();
+    return workers.listKnown();
   }
 
   /** Returns the job with this id, or else the latest with this name. */
@@ -69,10 +124,11 @@ public final class Leader {
 
   /** Returns the responsive workers that get no tasks. */
   public Map<NodeAddress, Exclusion> listExclusions() {
-    return context.workers.listResponsive().stream()
-        .filter(worker -> worker.heartbeat.exclusion() != Exclusion.NONE)
+    return workers.listResponsive().stream()
+        .filter(worker -> worker.getHeartbeat().exclusion() != Exclusion.NONE)
         .collect(
-            Collectors.toMap(worker -> worker.address, worker -> worker.heartbeat.exclusion()));
+            Collectors.toMap(
+                worker -> worker.address, worker -> worker.getHeartbeat().exclusion()));
   }
 
   /**
@@ -126,7 +182,7 @@ public final class Leader {
       String nameOrId, UnaryOperator<JobSpec> update, @Nullable PreviousCode previousCode) {
     JobSupervisor job = jobs.findJob(nameOrId);
     JobSpec spec = planning.resolveParallelism(update.apply(job.getSpec()));
-    var request = new JobUpdate(context, planning, job, spec, previousCode);
+    JobUpdate request = updates.createUpdate(job, spec, previousCode);
     return releaseUpgrade.prepareUpdate(job, spec).thenCompose(_ -> request.runUpdate());
   }
 
@@ -138,7 +194,7 @@ public final class Leader {
     return main.getRecord().state() == RegionRecord.State.STOPPED
             && main.readHistory().findStopError() == null
         ? CompletableFuture.completedFuture(main.getRecord())
-        : job.requestHalt(new HaltRequest.Stop(), JointRequest.Cut.PREFERRED)
+        : job.requestHalt(new HaltRequest.Stop(), CutPolicy.PREFERRED)
             .thenApply(_ -> main.getRecord());
   }
 
@@ -148,8 +204,7 @@ public final class Leader {
    */
   public CompletableFuture<RegionRecord.RepairEntry> repairJob(String nameOrId, Repair repair) {
     return JobRepairs.repairJob(
-        jobs.findJob(nameOrId),
-        repair.withDefaultTime(context.services.scheduler().getEpochMillis()));
+        jobs.findJob(nameOrId), repair.withDefaultTime(period.getEpochMillis()));
   }
 
   /**
@@ -166,7 +221,7 @@ public final class Leader {
    * taken effect; the caller repeats the call.
    */
   public boolean setDrained(Set<String> workerIds, boolean drained) {
-    return WorkerDraining.setDrained(context, workerIds, drained);
+    return draining.setDrained(workerIds, drained);
   }
 
   boolean isReady() {
@@ -202,11 +257,11 @@ public final class Leader {
   }
 
   void handleHeartbeat(NodeAddress sender, ControlMessage.Heartbeat heartbeat) {
-    WorkerDraining.announceTerm(context, sender);
+    draining.announceTerm(sender);
     for (ControlMessage.AttemptStatus status : heartbeat.attempts()) {
-      RegionSupervisor job = jobs.findRegion(status.jobId());
-      if (job != null) {
-        job.handleStatus(sender, status);
+      RegionSupervisor region = jobs.findRegion(status.jobId());
+      if (region != null) {
+        region.handleStatus(sender, status);
       }
     }
   }
@@ -218,10 +273,10 @@ public final class Leader {
   private void startLeading(StoredJobs stored, List<RecordAdoption.Adopted> adopted) {
     stored.abortedIds().forEach(launcher::discardSubmission);
     for (String jobId : stored.reservedIds()) {
-      var _ = context.runInStore(() -> context.services.store().deleteReservation(jobId));
+      var _ = period.runInStore(() -> store.deleteReservation(jobId));
     }
     stored.errorsById().forEach(jobs::addUnusableJob);
-    adopted.forEach(job -> jobs.addJob(job.record(), job.durableCheckpointId()));
+    adopted.forEach(region -> jobs.addRegion(region.record(), region.durableCheckpointId()));
     adopted.stream()
         .map(RecordAdoption.Adopted::record)
         .filter(RegionRecord::isActive)
@@ -229,9 +284,8 @@ public final class Leader {
         .forEach(savepoints::releaseEarlierPins);
     ready = true;
     // The roots' pending proposals commit without waiting for their next heartbeats.
-    context
-        .workers
+    workers
         .listResponsive()
-        .forEach(worker -> handleHeartbeat(worker.address, worker.heartbeat));
+        .forEach(worker -> handleHeartbeat(worker.address, worker.getHeartbeat()));
   }
 }

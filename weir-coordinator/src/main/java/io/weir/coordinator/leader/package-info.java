@@ -1,5 +1,2 @@
-/**
- * The leader's decisions: it places tasks, commits checkpoints, replaces failed attempts and runs
- * the operations on jobs.
- */
+/** Assembles the other packages for each leadership period, and offers the operations on jobs. */
 package io.weir.coordinator.leader;

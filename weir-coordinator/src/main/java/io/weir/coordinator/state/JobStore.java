@@ -230,20 +230,20 @@ public final class JobStore {
     return store;
   }
 
-  public void putPin(String jobId, Deployment.Base checkpoint, long pinId) throws IOException {
-    store.putObject(getPinName(jobId, checkpoint, pinId), ObjectContent.wrapBytes(new byte[0]));
+  public void putPin(String regionId, Deployment.Base checkpoint, long pinId) throws IOException {
+    store.putObject(getPinName(regionId, checkpoint, pinId), ObjectContent.wrapBytes(new byte[0]));
   }
 
-  public void deletePin(String jobId, long pinId) throws IOException {
+  public void deletePin(String regionId, long pinId) throws IOException {
     store.deleteObjects(
-        store.listObjects(StoreLayout.getPinPrefix(jobId), "").stream()
+        store.listObjects(StoreLayout.getPinPrefix(regionId), "").stream()
             .map(ObjectInfo::name)
             .filter(name -> name.matches(".*-" + pinId + "-[0-9]+"))
             .toList());
   }
 
-  public void deletePins(String jobId) throws IOException {
-    deletePrefix(StoreLayout.getPinPrefix(jobId));
+  public void deletePins(String regionId) throws IOException {
+    deletePrefix(StoreLayout.getPinPrefix(regionId));
   }
 
   /**
@@ -276,9 +276,9 @@ public final class JobStore {
         true);
   }
 
-  private boolean hasObjects(String jobId, Deployment.Base base) throws IOException {
+  private boolean hasObjects(String regionId, Deployment.Base base) throws IOException {
     String prefix =
-        StoreLayout.getCheckpointPrefix(jobId) + StoreLayout.formatId(base.checkpointId());
+        StoreLayout.getCheckpointPrefix(regionId) + StoreLayout.formatId(base.checkpointId());
     return base.placement().countObjects() == 0 || !store.listObjects(prefix, "").isEmpty();
   }
 
@@ -312,8 +312,8 @@ public final class JobStore {
     store.deleteObjects(store.listObjects(prefix, "").stream().map(ObjectInfo::name).toList());
   }
 
-  private static String getPinName(String jobId, Deployment.Base checkpoint, long pinId) {
+  private static String getPinName(String regionId, Deployment.Base checkpoint, long pinId) {
     return StoreLayout.getPinObject(
-        jobId, checkpoint.checkpointId(), checkpoint.placement().countObjects(), pinId);
+        regionId, checkpoint.checkpointId(), checkpoint.placement().countObjects(), pinId);
   }
 }

@@ -1,0 +1,207 @@
+package io.weir.coordinator.commit;
+
+import io.weir.api.store.ObjectContent;
+import io.weir.api.transport.CheckpointLog;
+import io.weir.coordinator.period.LeadershipPeriod;
+import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.LogTail;
+import io.weir.protocol.job.CheckpointLogs;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobError;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.Repair;
+import io.weir.protocol.job.SecretMask;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.IntConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's use of an attempt's checkpoint log. It copies a checkpoint to the store before a
+ * transition or a pin, so all other code reads only the store.
+ */
+public final class LogRecovery {
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+
+  private interface ObjectReader {
+    Map<String, byte[]> readFrom(CheckpointLog log) throws IOException;
+  }
+
+  private interface LogAction {
+    void applyTo(CheckpointLog log) throws IOException;
+  }
+
+  private final LeadershipPeriod period;
+  private final JobStore store;
+
+  private final Deployment deployment;
+
+  public LogRecovery(LeadershipPeriod period, JobStore store, Deployment deployment) {
+    this.period = period;
+    this.store = store;
+    this.deployment = deployment;
+  }
+
+  /**
+   * Like {@link JobStore#findBase}, including the log.
+   *
+   * @param committedId the last commit in the replicated log
+   */
+  public CompletableFuture<Optional<Deployment.Base>> findBase(
+      long committedId, long maxCheckpointId, IntConsumer attemptListener) {
+    return storeObjects(
+            log -> {
+              Map<String, byte[]> objects =
+                  LogTail.readNewest(store.getObjectStore(), log, deployment, maxCheckpointId);
+              store.checkReferences(deployment, objects);
+              return objects;
+            })
+        .thenCompose(
+            _ ->
+                period.callStore(
+                    () ->
+                        Optional.ofNullable(
+                            store.findBase(
+                                deployment, committedId, maxCheckpointId, attemptListener))));
+  }
+
+  /** Completes once the store has the durable {@code checkpoint}. */
+  CompletableFuture<?> storeCheckpoint(Deployment.Base checkpoint) {
+    return CheckpointLogs.isUsed(deployment)
+        ? storeObjects(
+            log -> LogTail.readCheckpoint(store.getObjectStore(), log, deployment, checkpoint))
+        : CompletableFuture.completedFuture(null);
+  }
+
+  /** Loads the classes that a recovery needs, and warns early if the leader cannot read the log. */
+  void warmUpClient() {
+    startAction(
+        "read",
+        log -> {
+          CheckpointLog.Range range = log.fetchRange().orElse(null);
+          if (range != null) {
+            log.readObjects(range, (_, _) -> {});
+          }
+        });
+  }
+
+  public void deleteLog() {
+    startAction("delete", CheckpointLog::deleteLog);
+  }
+
+  static boolean isMissingObject(Throwable failure) {
+    return unwrapFailure(failure) instanceof JobStore.MissingCheckpointException;
+  }
+
+  static boolean isLoss(Throwable failure) {
+    Throwable cause = unwrapFailure(failure);
+    return cause instanceof LogTail.LostException
+        || cause instanceof JobStore.MissingCheckpointException;
+  }
+
+  /** Returns the repairs with which the region can continue from an earlier checkpoint. */
+  List<Repair> listSinkResets() {
+    return deployment.plan().vertices().stream()
+        .filter(vertex -> vertex.kind() == JobPlan.VertexKind.SINK)
+        .map(vertex -> new Repair(0, Repair.Action.RESET_SINK, vertex.id(), null, null, null))
+        .toList();
+  }
+
+  JobError describeFailure(Throwable failure) {
+    Throwable cause = unwrapFailure(failure);
+    String jobId = deployment.job().getSubmissionId();
+    String message =
+        switch (cause) {
+          case LogTail.LostException _ ->
+              "the checkpoint log is lost: "
+                  + cause.getMessage()
+                  + ". Restore it"
+                  + describeReset(deployment.job().name());
+          // A backup can revive an earlier job of the same name.
+          case JobStore.MissingCheckpointException missing ->
+              cause.getMessage()
+                  + ", as after the restore of a backup or a write to a copy of the store. "
+                  + (missing.hasPlan
+                      ? "Add the later objects under jobs/"
+                      : "The job's record is outdated too, so stop all nodes and restore the whole later store")
+                  + (missing.hasEarlierState
+                      ? describeReset(jobId)
+                      : ", or run `weir job cancel %s --allow-dropped-output`. Then submit its savepoint with --reset-sink for each sink, or repair the job that it replaced if `weir job list` shows that"
+                          .formatted(jobId));
+          default ->
+              CheckpointLogs.isUsed(deployment)
+                  ? "cannot copy the tail of the checkpoint log to the store: " + cause.getMessage()
+                  : "cannot list the checkpoints in the store: " + cause;
+        };
+    return new JobError(maskSecrets(message), "", "", "", isLoss(failure));
+  }
+
+  private String describeReset(String nameOrId) {
+    return listSinkResets().stream()
+        .findFirst()
+        .map(
+            reset ->
+                (", or run `%s`, which continues from the store's last checkpoint and repeats the later"
+                        + " output of all sinks of region %s")
+                    .formatted(reset.formatCommand(nameOrId), deployment.job().region().name()))
+        .orElse("");
+  }
+
+  private CompletableFuture<?> storeObjects(ObjectReader reader) {
+    return period
+        .callStore(() -> readObjects(reader))
+        .thenCompose(
+            objects ->
+                CompletableFuture.allOf(
+                    objects.entrySet().stream()
+                        .map(object -> putObject(object.getKey(), object.getValue()))
+                        .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private Map<String, byte[]> readObjects(ObjectReader reader) throws IOException {
+    try (CheckpointLog log = store.openLog(deployment.job())) {
+      return reader.readFrom(log);
+    }
+  }
+
+  private CompletableFuture<?> putObject(String name, byte[] content) {
+    return period.runInStore(
+        () -> store.getObjectStore().putObject(name, ObjectContent.wrapBytes(content)));
+  }
+
+  /** Only logs a failure. */
+  private void startAction(String verb, LogAction action) {
+    if (!CheckpointLogs.isSelected(deployment.job())) {
+      return;
+    }
+    var _ =
+        period.runInStore(
+            () -> {
+              try (CheckpointLog log = store.openLog(deployment.job())) {
+                action.applyTo(log);
+              } catch (IOException | RuntimeException exception) {
+                LOGGER.warn(
+                    "cannot {} the checkpoint log of job={}: {}",
+                    verb,
+                    deployment.job().id(),
+                    maskSecrets(exception.toString()));
+              }
+            });
+  }
+
+  private String maskSecrets(String text) {
+    return new SecretMask(deployment.job().parameters()).maskText(text);
+  }
+
+  private static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
+  }
+}

@@ -1,0 +1,230 @@
+package io.weir.coordinator.handover;
+
+import io.weir.api.io.ByteReader;
+import io.weir.api.io.ByteWriter;
+import io.weir.api.io.Codec;
+import io.weir.codec.Codecs;
+import io.weir.coordinator.health.WorkerTable;
+import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.ReplicatedLog;
+import io.weir.protocol.concurrent.Scheduler;
+import io.weir.protocol.control.StoreProbe;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.net.Network;
+import io.weir.protocol.net.NodeAddress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes the leadership from a replica that cannot work to one that can. The leader reports what it
+ * reaches, and a follower that reaches clearly more offers to lead. An outage that all replicas
+ * share therefore causes no election. All calls run in the coordinator's mailbox.
+ */
+public final class LeaderHandover {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderHandover.class);
+  private static final long REPORT_INTERVAL_MILLIS = 1000;
+  private static final long STORE_TIMEOUT_MILLIS = 3000;
+  private static final int MAX_PROBE_LISTENER_COUNT = 16;
+  private static final long OFFER_LIFETIME_MILLIS = 2500;
+
+  /** How long a follower must repeat its offer. Longer than workers take to reach a new process. */
+  private static final long MIN_OFFER_MILLIS = 3000;
+
+  /** Limits the elections if each replica fails to reach the workers only once it leads. */
+  private static final long HANDOVER_INTERVAL_MILLIS = 30_000;
+
+  sealed interface Message {}
+
+  /**
+   * From the leader to each follower.
+   *
+   * @param blockedRegions those whose recovery waits for a log that it does not reach
+   */
+  record Report(boolean reachesStore, int workerCount, List<JobSpec> blockedRegions)
+      implements Message {}
+
+  /**
+   * From a follower that has just written to the store.
+   *
+   * @param voterCount the replicas that can vote for it, including itself. It counts others only
+   *     while the leader lacks the store.
+   */
+  record Offer(int voterCount) implements Message {}
+
+  /** From a follower that would lead to each other replica. */
+  record VoteQuery() implements Message {}
+
+  /** The answer of a replica that has just written to the store, which a vote needs. */
+  record VoteReply() implements Message {}
+
+  private static final Codec<Message> CODEC = Codecs.forType(Message.class);
+
+  private record OfferPeriod(long startMillis, long lastMillis) {}
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final ReplicatedLog log;
+  private final JobStore store;
+  private final LogProber logProber;
+  private final WorkerTable workers;
+  private final Executor mailbox;
+
+  private final Map<String, OfferPeriod> offersByReplica = new HashMap<>();
+  private final Map<String, Long> replyMillisByReplica = new HashMap<>();
+  private List<JobSpec> blockedRegions = List.of();
+
+  /** The listeners of the probe in progress, of which there is one unless it is empty. */
+  private final List<Runnable> probeListeners = new ArrayList<>();
+
+  private long storeReachedMillis;
+  private long nextReportMillis = Long.MIN_VALUE;
+  private long nextHandoverMillis = Long.MIN_VALUE;
+
+  public LeaderHandover(
+      Scheduler scheduler,
+      Network network,
+      ReplicatedLog log,
+      JobStore store,
+      LogProber logProber,
+      WorkerTable workers,
+      Executor mailbox) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.log = log;
+    this.store = store;
+    this.logProber = logProber;
+    this.workers = workers;
+    this.mailbox = mailbox;
+
+    storeReachedMillis = workers.getMillis();
+    network.setReceiver(
+        Network.HANDOVER_PROTOCOL,
+        (sender, bytes) ->
+            mailbox.execute(
+                () ->
+                    handleMessage(
+                        sender.id(),
+                        CODEC.readValue(new ByteReader().wrapRange(bytes, 1, bytes.length - 1)))));
+  }
+
+  public void handleTick(boolean leading) {
+    long nowMillis = workers.getMillis();
+    if (!leading) {
+      storeReachedMillis = nowMillis;
+      offersByReplica.clear();
+    } else if (nowMillis >= nextReportMillis && !log.listPeers().isEmpty()) {
+      nextReportMillis = nowMillis + REPORT_INTERVAL_MILLIS;
+      probeStore(() -> storeReachedMillis = workers.getMillis());
+      blockedRegions = logProber.probeAllLogs();
+      var report = new Report(reachesStore(), workers.countReachable(), blockedRegions);
+      log.listPeers().forEach(peer -> sendMessage(peer, report));
+    }
+  }
+
+  private boolean reachesStore() {
+    return workers.getMillis() - storeReachedMillis < STORE_TIMEOUT_MILLIS;
+  }
+
+  private void handleMessage(String senderId, Message message) {
+    log.listPeers().stream()
+        .filter(peer -> peer.id().equals(senderId))
+        .forEach(
+            peer -> {
+              switch (message) {
+                case Report report -> handleReport(peer, report);
+                case Offer offer -> handleOffer(senderId, offer);
+                case VoteQuery _ -> probeStore(() -> sendMessage(peer, new VoteReply()));
+                case VoteReply _ -> replyMillisByReplica.put(senderId, workers.getMillis());
+              }
+            });
+  }
+
+  private void handleReport(NodeAddress leader, Report report) {
+    int workerCount = workers.countReachable();
+    if (2 * workerCount < report.workerCount()) {
+      return;
+    }
+    if (!report.reachesStore()) {
+      log.listPeers().forEach(peer -> sendMessage(peer, new VoteQuery()));
+    }
+    if (!report.reachesStore() || workerCount > 2 * report.workerCount()) {
+      sendOffer(leader);
+    } else {
+      report
+          .blockedRegions()
+          .forEach(region -> logProber.probeLog(region, () -> sendOffer(leader)));
+    }
+  }
+
+  private void sendOffer(NodeAddress leader) {
+    replyMillisByReplica
+        .values()
+        .removeIf(millis -> workers.getMillis() - millis > OFFER_LIFETIME_MILLIS);
+    probeStore(() -> sendMessage(leader, new Offer(1 + replyMillisByReplica.size())));
+  }
+
+  private void handleOffer(String replicaId, Offer offer) {
+    long nowMillis = workers.getMillis();
+    offersByReplica
+        .values()
+        .removeIf(offers -> nowMillis - offers.lastMillis() > OFFER_LIFETIME_MILLIS);
+    long startMillis =
+        offersByReplica
+            .getOrDefault(replicaId, new OfferPeriod(nowMillis, nowMillis))
+            .startMillis();
+    offersByReplica.put(replicaId, new OfferPeriod(startMillis, nowMillis));
+    // A replica cannot vote without the store.
+    boolean electable = reachesStore() || 2 * offer.voterCount() > log.listPeers().size() + 1;
+    if (electable
+        && nowMillis - startMillis >= MIN_OFFER_MILLIS
+        && nowMillis >= nextHandoverMillis) {
+      nextHandoverMillis = nowMillis + HANDOVER_INTERVAL_MILLIS;
+      LOGGER.warn(
+          "replica={} takes over, since this leader has reachesStore={}, workerCount={} and blockedRegionIds={}",
+          replicaId,
+          reachesStore(),
+          workers.countReachable(),
+          blockedRegions.stream().map(JobSpec::id).toList());
+      log.transferLeadership(replicaId);
+    }
+  }
+
+  /** Runs {@code listener} after a successful write, which concurrent calls share. */
+  private void probeStore(Runnable listener) {
+    if (!probeListeners.isEmpty()) {
+      if (probeListeners.size() < MAX_PROBE_LISTENER_COUNT) {
+        probeListeners.add(listener);
+      }
+      return;
+    }
+    probeListeners.add(listener);
+    scheduler.executeBlocking(
+        () -> {
+          try {
+            String name =
+                StoreProbe.writeProbe(store.getObjectStore(), network.getLocalAddress().id());
+            // Only a listing verifies the identity of a store on a server.
+            var _ = store.getObjectStore().listObjects(name, "");
+            mailbox.execute(() -> List.copyOf(probeListeners).forEach(Runnable::run));
+          } catch (IOException | UncheckedIOException _) {
+            // The missing call of the listener is the result.
+          } finally {
+            mailbox.execute(probeListeners::clear);
+          }
+        });
+  }
+
+  private void sendMessage(NodeAddress peer, Message message) {
+    var output = new ByteWriter();
+    output.writeByte(Network.HANDOVER_PROTOCOL);
+    CODEC.writeValue(message, output);
+    network.getLink(peer, Network.AUTO_TRANSPORT).sendMessage(output.toByteArray());
+  }
+}

@@ -1,0 +1,442 @@
+package io.weir.coordinator.health;
+
+import io.weir.protocol.concurrent.Scheduler;
+import io.weir.protocol.control.ControlMessage;
+import io.weir.protocol.control.Exclusion;
+import io.weir.protocol.job.AttemptReport;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.net.NodeAddress;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What the workers have reported to a replica, and which of them can take tasks. */
+public final class WorkerTable {
+  /** Well above a pause that must not cause a rollback. */
+  static final long SILENCE_MILLIS = 3000;
+
+  /** Every worker sends a heartbeat each second, so a longer gap is a pause or a network fault. */
+  static final long MAX_REGULAR_GAP_MILLIS = 1200;
+
+  private static final long QUARANTINE_MILLIS = 30_000;
+
+  static final int MAX_MISSED_PROBE_COUNT = 6;
+
+  /** Longer than the intervals at which a silent or refused link is reported. */
+  private static final long UNREACHABLE_REPORT_MILLIS = 2000;
+
+  /**
+   * A heartbeat that arrives this long after a refused connection is not an ended process's last.
+   */
+  private static final long MAX_HEARTBEAT_DELAY_MILLIS = 1000;
+
+  /**
+   * How long refused connections to a worker that has outlived one count only as network faults.
+   */
+  private static final long FALSE_REFUSAL_MILLIS = 120_000;
+
+  /** A worker that was not drained stays known for this long after its last heartbeat. */
+  private static final long MISSING_WORKER_MILLIS = TimeUnit.HOURS.toMillis(1);
+
+  /** One worker process. */
+  public static final class Worker {
+    public final NodeAddress address;
+
+    /** When the current sequence of heartbeats without a silence began. */
+    long responsiveSinceMillis;
+
+    long lastSeenMillis;
+
+    /** When the current sequence of heartbeats without an irregular gap began. */
+    long regularSinceMillis;
+
+    long exclusionChangeMillis;
+    long announcedTerm;
+    long nextAnnouncementMillis;
+    int missedProbeCount;
+    long quarantineEndMillis = Long.MIN_VALUE;
+    long falseRefusalEndMillis = Long.MIN_VALUE;
+
+    /** A size that another worker can write to the store and this one cannot, or 0. */
+    long unwritableBytes;
+
+    /** The period in which this replica's messages have not reached it. */
+    long unreachableSinceMillis;
+
+    long unreachableUntilMillis = Long.MIN_VALUE;
+
+    /** Until then, it counts as drained although no heartbeat has confirmed that. */
+    long drainRequestEndMillis = Long.MIN_VALUE;
+
+    /** Until then, it gets tasks only if no other worker can. */
+    long starvationEndMillis = Long.MIN_VALUE;
+
+    final StallHistory stalls = new StallHistory();
+    ControlMessage.Heartbeat heartbeat;
+    List<AttemptReport> reports = List.of();
+
+    Worker(NodeAddress address, long nowMillis, ControlMessage.Heartbeat heartbeat) {
+      this.address = address;
+      this.responsiveSinceMillis = nowMillis;
+      this.lastSeenMillis = nowMillis;
+      this.regularSinceMillis = nowMillis;
+      this.exclusionChangeMillis = nowMillis;
+      this.heartbeat = heartbeat;
+    }
+
+    public ControlMessage.Heartbeat getHeartbeat() {
+      return heartbeat;
+    }
+
+    public long getExclusionChangeMillis() {
+      return exclusionChangeMillis;
+    }
+
+    public ControlMessage.@Nullable AttemptStatus getStatus(Deployment deployment) {
+      return heartbeat.attempts().stream()
+          .filter(
+              status ->
+                  status.jobId().equals(deployment.job().id())
+                      && status.attempt() == deployment.attempt())
+          .findFirst()
+          .orElse(null);
+    }
+  }
+
+  private final CrashHistory crashes = new CrashHistory(this);
+
+  private final Scheduler scheduler;
+  private final Map<NodeAddress, Worker> workers = new LinkedHashMap<>();
+
+  /** The process of each id that has sent the last heartbeat, also if it has ended. */
+  private final Map<String, Worker> latestById = new HashMap<>();
+
+  private final Set<NodeAddress> ended = new HashSet<>();
+  private final Map<NodeAddress, Long> firstRefusalMillis = new HashMap<>();
+  private final long startMillis;
+
+  public WorkerTable(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    this.startMillis = getMillis();
+  }
+
+  /** Returns true if the heartbeat shows that some process has ended. */
+  public boolean recordHeartbeat(NodeAddress sender, ControlMessage.Heartbeat heartbeat) {
+    Worker worker =
+        workers.computeIfAbsent(sender, _ -> new Worker(sender, getMillis(), heartbeat));
+    if (!isResponsive(worker)) {
+      worker.responsiveSinceMillis = getMillis();
+    }
+    if (worker.heartbeat.exclusion() != heartbeat.exclusion()) {
+      worker.exclusionChangeMillis = getMillis();
+    }
+    if (getMillis() - worker.lastSeenMillis > MAX_REGULAR_GAP_MILLIS) {
+      worker.regularSinceMillis = getMillis();
+    }
+    worker.lastSeenMillis = getMillis();
+    latestById.put(sender.id(), worker);
+    worker.heartbeat = heartbeat;
+    worker.stalls.recordScore(heartbeat.stallScore(), getMillis());
+    if (worker.starvationEndMillis >= getMillis() && isStarved(sender)) {
+      worker.starvationEndMillis = getMillis() + QUARANTINE_MILLIS;
+    }
+    worker.reports = heartbeat.reports().isEmpty() ? worker.reports : heartbeat.reports();
+    ended.remove(sender);
+    if (getMillis() - firstRefusalMillis.getOrDefault(sender, getMillis())
+        > MAX_HEARTBEAT_DELAY_MILLIS) {
+      firstRefusalMillis.remove(sender);
+      worker.falseRefusalEndMillis = getMillis() + FALSE_REFUSAL_MILLIS;
+    }
+    boolean anyEnded = false;
+    for (ControlMessage.Suspicion suspicion : heartbeat.suspicions()) {
+      anyEnded |= suspicion.processEnded() && markEnded(suspicion.peer());
+      extendQuarantine(worker, workers.get(suspicion.peer()));
+    }
+    return anyEnded;
+  }
+
+  /** Takes the report of a refused connection, and returns true if a process has newly ended. */
+  public boolean markEnded(NodeAddress address) {
+    Worker worker = workers.get(address);
+    if (worker != null && worker.falseRefusalEndMillis > getMillis()) {
+      worker.falseRefusalEndMillis = getMillis() + FALSE_REFUSAL_MILLIS;
+      return false;
+    }
+    workers.remove(address);
+    firstRefusalMillis.putIfAbsent(address, getMillis());
+    return ended.add(address);
+  }
+
+  /** Takes this replica's report of a silent or refused link. */
+  public void recordUnreachable(NodeAddress address, long silenceMillis) {
+    Worker worker = workers.get(address);
+    if (worker != null) {
+      long sinceMillis = getMillis() - silenceMillis;
+      worker.unreachableSinceMillis =
+          worker.unreachableUntilMillis > getMillis()
+              ? Math.min(worker.unreachableSinceMillis, sinceMillis)
+              : sinceMillis;
+      worker.unreachableUntilMillis = getMillis() + UNREACHABLE_REPORT_MILLIS;
+    }
+  }
+
+  /** Returns how long this replica has received a worker's heartbeats without reaching it, or 0. */
+  long getUnreachableMillis(NodeAddress address) {
+    Worker worker = workers.get(address);
+    return worker == null || worker.unreachableUntilMillis <= getMillis()
+        ? 0
+        : Math.max(
+            0,
+            worker.unreachableUntilMillis
+                - UNREACHABLE_REPORT_MILLIS
+                - Math.max(worker.unreachableSinceMillis, worker.responsiveSinceMillis));
+  }
+
+  /** Counts the workers with which this replica can exchange messages. */
+  public int countReachable() {
+    return (int)
+        workers.values().stream().filter(this::isResponsive).filter(this::isReachable).count();
+  }
+
+  /** Returns the workers that can take tasks, by host label and id. */
+  public List<Worker> listAvailable() {
+    List<Worker> reachable =
+        listResponsive().stream()
+            .filter(
+                worker ->
+                    isReachable(worker)
+                        && worker.quarantineEndMillis < getMillis()
+                        && worker.missedProbeCount <= MAX_MISSED_PROBE_COUNT)
+            .toList();
+    List<Worker> preferred =
+        filterByExclusion(reachable, Exclusion.NONE).stream()
+            .filter(worker -> worker.starvationEndMillis < getMillis())
+            .filter(worker -> worker.unwritableBytes == 0)
+            .toList();
+    return preferred.isEmpty()
+        ? reachable.stream()
+            .filter(worker -> worker.heartbeat.exclusion() != Exclusion.DRAINED)
+            .toList()
+        : preferred;
+  }
+
+  /**
+   * Returns the available workers that have been responsive for more than {@code durationMillis}.
+   */
+  public List<Worker> listStable(long durationMillis) {
+    return listAvailable().stream()
+        .filter(worker -> getMillis() - worker.responsiveSinceMillis > durationMillis)
+        .toList();
+  }
+
+  public List<NodeAddress> listAvailableAddresses() {
+    return listAvailable().stream().map(worker -> worker.address).toList();
+  }
+
+  public CrashHistory getCrashes() {
+    return crashes;
+  }
+
+  /** Returns true if the root of {@code deployment} reports that it has nothing to commit. */
+  public boolean isRootUpToDate(Deployment deployment) {
+    Worker root = workers.get(deployment.placement().workers().getFirst());
+    return root != null
+        && root.reports.stream()
+            .anyMatch(
+                report ->
+                    report.upToDate()
+                        && report.jobId().equals(deployment.job().id())
+                        && report.attempt() == deployment.attempt());
+  }
+
+  public long countResponsive() {
+    return workers.values().stream().filter(this::isResponsive).count();
+  }
+
+  /** Returns the responsive workers, excluded or not, by host label and id. */
+  public List<Worker> listResponsive() {
+    return workers.values().stream()
+        .filter(this::isResponsive)
+        .sorted(
+            Comparator.comparing((Worker worker) -> worker.address.hostLabel())
+                .thenComparing(worker -> worker.address.id()))
+        .toList();
+  }
+
+  public static List<Worker> filterByExclusion(List<Worker> candidates, Exclusion exclusion) {
+    return candidates.stream().filter(worker -> worker.heartbeat.exclusion() == exclusion).toList();
+  }
+
+  public int getThreadCount(NodeAddress address) {
+    Worker worker = workers.get(address);
+    return worker == null ? 1 : worker.heartbeat.threadCount();
+  }
+
+  /** Returns {@link Long#MAX_VALUE} for an unknown worker. */
+  public long getHeapBytes(NodeAddress address) {
+    Worker worker = workers.get(address);
+    return worker == null ? Long.MAX_VALUE : worker.heartbeat.heapBytes();
+  }
+
+  public boolean isStarved(NodeAddress address) {
+    Worker worker = workers.get(address);
+    return worker != null && worker.stalls.isStarved();
+  }
+
+  /**
+   * Makes the starved workers, and those with stalls on the same hosts, unavailable until they have
+   * run normally for 30 s. Returns false, and does nothing, unless {@code address} is starved and
+   * at least half of all workers have no recent stalls. If those share its machine, its starvation
+   * must be persistent: an overloaded machine stalls its processes in turn.
+   */
+  public boolean avoidStarvedWorkers(NodeAddress address) {
+    Worker suspect = workers.get(address);
+    if (suspect == null || !suspect.stalls.isStarved()) {
+      return false;
+    }
+    List<NodeAddress> healthy =
+        listAvailable().stream()
+            .filter(worker -> !worker.stalls.hasRecentStall(getMillis()))
+            .map(worker -> worker.address)
+            .toList();
+    if (healthy.isEmpty()
+        || 2L * healthy.size() < countResponsive()
+        || (healthy.stream().allMatch(address::sharesMachineWith)
+            && !suspect.stalls.isPersistentlyStarved())) {
+      return false;
+    }
+    Set<String> starvedHosts =
+        workers.keySet().stream()
+            .filter(this::isStarved)
+            .map(NodeAddress::hostLabel)
+            .collect(Collectors.toSet());
+    workers.values().stream()
+        .filter(
+            worker ->
+                worker.heartbeat.stallScore() > 0
+                    && starvedHosts.contains(worker.address.hostLabel()))
+        .forEach(worker -> worker.starvationEndMillis = getMillis() + QUARANTINE_MILLIS);
+    return true;
+  }
+
+  public @Nullable Worker getWorker(NodeAddress address) {
+    return workers.get(address);
+  }
+
+  /** Returns the process with this id that has sent the last heartbeat, or null. */
+  @Nullable Worker findLatest(String workerId) {
+    return latestById.get(workerId);
+  }
+
+  /** Returns the workers of the last hour, running or not, except the drained ones. */
+  public List<NodeAddress> listKnown() {
+    latestById
+        .values()
+        .removeIf(worker -> getMillis() - worker.lastSeenMillis > MISSING_WORKER_MILLIS);
+    return latestById.values().stream()
+        .filter(worker -> worker.heartbeat.exclusion() != Exclusion.DRAINED)
+        .map(worker -> worker.address)
+        .toList();
+  }
+
+  /** Returns the latest reports of an attempt by worker index, with null where none has arrived. */
+  public List<@Nullable AttemptReport> listReports(Deployment deployment) {
+    return listReports(deployment, _ -> true);
+  }
+
+  /** Omits the last report of a silent worker, whose age a reader could not tell. */
+  public List<@Nullable AttemptReport> listCurrentReports(Deployment deployment) {
+    return listReports(deployment, this::isResponsive);
+  }
+
+  private List<@Nullable AttemptReport> listReports(
+      Deployment deployment, Predicate<Worker> filter) {
+    var reports = new ArrayList<@Nullable AttemptReport>();
+    for (NodeAddress address : deployment.placement().workers()) {
+      Worker worker = workers.get(address);
+      reports.add(
+          worker == null || !filter.test(worker)
+              ? null
+              : worker.reports.stream()
+                  .filter(
+                      report ->
+                          report.jobId().equals(deployment.job().id())
+                              && report.attempt() == deployment.attempt())
+                  .findFirst()
+                  .orElse(null));
+    }
+    return reports;
+  }
+
+  void clearMissedProbes() {
+    workers.values().forEach(worker -> worker.missedProbeCount = 0);
+    workers.values().forEach(worker -> worker.unwritableBytes = 0);
+  }
+
+  public long getMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime());
+  }
+
+  public boolean hasEnded(NodeAddress address) {
+    return ended.contains(address);
+  }
+
+  /** Returns the time since the worker's last heartbeat, or else since this table's creation. */
+  long getSilenceMillis(NodeAddress address) {
+    Worker worker = workers.get(address);
+    return getMillis() - (worker == null ? startMillis : worker.lastSeenMillis);
+  }
+
+  void quarantineWorker(Worker worker) {
+    worker.quarantineEndMillis = getMillis() + QUARANTINE_MILLIS;
+  }
+
+  /**
+   * Workers that failed at one instant sent their last heartbeats up to a period apart. This keeps
+   * the next attempt off those whose timeout has yet to pass, until their next heartbeat.
+   */
+  void expireOverdueWorkers() {
+    for (Worker worker : workers.values()) {
+      if (getMillis() - worker.lastSeenMillis > SILENCE_MILLIS / 2) {
+        worker.lastSeenMillis = Math.min(worker.lastSeenMillis, getMillis() - SILENCE_MILLIS);
+      }
+    }
+  }
+
+  /** Keeps a worker out of the placements while it and one that can take tasks lack a link. */
+  private void extendQuarantine(Worker reporter, @Nullable Worker suspect) {
+    if (suspect != null
+        && isResponsive(suspect)
+        && (reporter.quarantineEndMillis >= getMillis())
+            != (suspect.quarantineEndMillis >= getMillis())) {
+      Worker quarantined = reporter.quarantineEndMillis >= getMillis() ? reporter : suspect;
+      quarantined.quarantineEndMillis =
+          Math.max(quarantined.quarantineEndMillis, getMillis() + SILENCE_MILLIS);
+    }
+  }
+
+  /** Returns true if the only evidence against a worker is this replica's link to it. */
+  public boolean hasOnlyLinkFault(NodeAddress address) {
+    Worker worker = workers.get(address);
+    return worker == null
+        || !isResponsive(worker)
+        || (!isReachable(worker) && worker.starvationEndMillis < getMillis());
+  }
+
+  boolean isReachable(Worker worker) {
+    return getUnreachableMillis(worker.address) < SILENCE_MILLIS;
+  }
+
+  private boolean isResponsive(@Nullable Worker worker) {
+    return worker != null && getMillis() - worker.lastSeenMillis < SILENCE_MILLIS;
+  }
+}

@@ -1,0 +1,112 @@
+package io.weir.coordinator.region;
+
+import io.weir.coordinator.commit.RootSession;
+import io.weir.coordinator.health.CommitProgress;
+import io.weir.coordinator.health.LossDetector;
+import io.weir.coordinator.health.TaskReports;
+import io.weir.coordinator.health.WorkerTable;
+import io.weir.coordinator.placement.MigrationPolicy;
+import io.weir.coordinator.placement.RegionPlacer;
+import io.weir.coordinator.planning.JobPlanning;
+import io.weir.protocol.job.Deployment;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The workers of the attempt in one version of a region's record, and the session of its root. */
+final class Attempt {
+  private final WorkerTable workers;
+  private final RegionPlacer placer;
+  private final JobPlanning planning;
+  private final Deployment deployment;
+  private final LossDetector losses;
+  private final MigrationPolicy migration;
+  private final Deployer deployer;
+  private final RootSession root;
+
+  Attempt(
+      WorkerTable workers,
+      RegionPlacer placer,
+      JobPlanning planning,
+      Deployment deployment,
+      MigrationPolicy migration,
+      Deployer deployer,
+      RootSession root) {
+    this.workers = workers;
+    this.placer = placer;
+    this.planning = planning;
+    this.deployment = deployment;
+    this.migration = migration;
+    this.deployer = deployer;
+    this.root = root;
+    losses = new LossDetector(workers, deployment, RegionPlacer.isSmall(deployment));
+  }
+
+  LossDetector getLossDetector() {
+    return losses;
+  }
+
+  MigrationPolicy getMigrationPolicy() {
+    return migration;
+  }
+
+  Deployer getDeployer() {
+    return deployer;
+  }
+
+  RootSession getRoot() {
+    return root;
+  }
+
+  long getAgeMillis() {
+    return migration.getAttemptMillis();
+  }
+
+  /** Returns false for an attempt that only publishes output or tests a repair. */
+  boolean isProcessing() {
+    return deployment.mode() == Deployment.Mode.PROCESS;
+  }
+
+  boolean hasAvailableWorker() {
+    return !workers.listAvailable().isEmpty();
+  }
+
+  /** Returns true if the attempt has nothing to commit. */
+  boolean isUpToDate() {
+    return root.hasFinished() || workers.isRootUpToDate(deployment);
+  }
+
+  TaskReports readReports() {
+    return new TaskReports(deployment.plan(), workers.listReports(deployment));
+  }
+
+  /** Omits the reports of silent workers. */
+  TaskReports readCurrentReports() {
+    return new TaskReports(deployment.plan(), workers.listCurrentReports(deployment));
+  }
+
+  /** Returns why the attempt has lost a worker, or null. */
+  LossDetector.@Nullable Loss findLoss(boolean committed, CommitProgress progress) {
+    return losses.findLoss(
+        getAgeMillis(), committed, progress, placer.listAvoided(deployment.job()));
+  }
+
+  /** Returns true if the tasks should move, and the workers have loaded the job's code. */
+  boolean prepareRebalancing() {
+    return migration.needsRebalancing() && warmUpWorkers().isDone();
+  }
+
+  /** Repeats a lost deployment, excludes a slow worker and warms up a joining one, when due. */
+  void runPeriodicChecks() {
+    if (deployer.isRepetitionDue()) {
+      deployer.sendDeployment();
+      migration.excludeSlowWorker();
+      if (migration.hasJoiningWorker()) {
+        var _ = warmUpWorkers();
+      }
+    }
+  }
+
+  private CompletableFuture<?> warmUpWorkers() {
+    return planning.warmUpWorkers(deployment.job(), deployment.plan(), deployment);
+  }
+}

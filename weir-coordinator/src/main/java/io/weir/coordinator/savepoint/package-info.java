@@ -1,0 +1,2 @@
+/** Copies checkpoints between jobs and savepoints. */
+package io.weir.coordinator.savepoint;

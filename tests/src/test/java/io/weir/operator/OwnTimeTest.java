@@ -2,6 +2,7 @@ package io.weir.operator;
 
 import static io.weir.operator.TimeJobs.HOUR;
 import static io.weir.operator.TimeJobs.MINUTE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -77,6 +78,24 @@ final class OwnTimeTest {
       pipeTimes(driver, "versions", 2);
       pipeTimes(driver, "events", 3, HOUR);
       assertOutput(driver, List.of("3=1", HOUR + "=1"), List.of("2:LATE"));
+    }
+  }
+
+  @Test
+  void appliesNoTombstoneFarAfterItsTime() {
+    for (EventTime<Event> time :
+        List.<EventTime<Event>>of(
+            EventTime.ofLogTime(), EventTime.ofRecordTimestamp(Duration.ofMinutes(5)))) {
+      try (var driver =
+          new JobTestDriver(
+              TimeJobs.createJoinJob(false, TimeJobs.SOURCE_WITH_KEYS, time), Map.of())) {
+        pipeTimes(driver, "versions", HOUR, HOUR);
+        driver.pipeTombstone("versions", 0, 55 * MINUTE - 1, "key".getBytes(UTF_8));
+        driver.advanceLogTime("versions", HOUR + 1);
+        driver.pipeTombstone("versions", 0, 55 * MINUTE + 1, "key".getBytes(UTF_8));
+        pipeTimes(driver, "events", HOUR, HOUR + 1);
+        assertOutput(driver, List.of(HOUR + "=" + HOUR, (HOUR + 1) + "=none"), List.of("2:LATE"));
+      }
     }
   }
 

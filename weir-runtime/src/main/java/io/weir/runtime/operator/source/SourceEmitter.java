@@ -224,9 +224,7 @@ abstract class SourceEmitter {
       long logTime) {
     context.record().origin = partition.origin;
     context.record().offset = partition.offsetBase + record.offset;
-    boolean takesEffect =
-        time != TimeJumpFilter.NO_TIME
-            && (value != null || (isTombstone(record) && setup.rules().deletesKeys()));
+    boolean takesEffect = time != TimeJumpFilter.NO_TIME && (value != null || isDeletion(record));
     if (value != null && time == TimeJumpFilter.NO_TIME && logTime == Times.UNKNOWN) {
       rejectRecord(
           record,
@@ -258,6 +256,10 @@ abstract class SourceEmitter {
   }
 
   private void emitWithoutValue(SourceRecord record, @Nullable String error, long logTime) {
+    if (isLateDeletion(record, logTime)) {
+      rejectTimestamp(record, record.timestamp, logTime);
+      return;
+    }
     String detail = isTombstone(record) ? deleteKey(record, logTime) : error;
     if (detail != null) {
       rejectRecord(
@@ -266,6 +268,22 @@ abstract class SourceEmitter {
           RejectedRecord.Reason.MALFORMED,
           hasEmptyData(record) ? detail + EMPTY_VALUE_ADVICE : detail);
     }
+  }
+
+  /** A deletion takes effect at the log time, and so has the same bound behind it as a version. */
+  private boolean isLateDeletion(SourceRecord record, long logTime) {
+    EventTime<Object> eventTime = setup.read().eventTime();
+    long maxDelayMillis =
+        eventTime.kind() == EventTime.Kind.LOG_TIME
+            ? setup.rules().maxJumpMillis()
+            : eventTime.latenessMillis();
+    return isDeletion(record)
+        && !eventTime.logTimeFromValues()
+        && record.timestamp < Times.subtractMillis(logTime, maxDelayMillis);
+  }
+
+  private boolean isDeletion(SourceRecord record) {
+    return isTombstone(record) && setup.rules().deletesKeys();
   }
 
   /** Returns true if a record behind its log time takes effect at that, and not at its own time. */

@@ -383,7 +383,6 @@ final class TimeJumpFilter {
 
   private void acceptEntry(Entry entry, long time) {
     if (time != NO_TIME) {
-
       refutations = refutations.addStaleRecord();
       replayStartTime = Times.END;
       advanceLogTime(time);
@@ -531,7 +530,6 @@ final class TimeJumpFilter {
    */
   private void emitRun(long startTime, long refutingTime) {
     long maxOwnTime = settings.rules().keepsLogTimeOrder() ? startTime : findMaxOwnTime(startTime);
-
     long maxValidTime =
         Math.min(maxOwnTime, Times.addMillis(refutingTime, settings.disorderMillis()));
     long validTime = Math.min(startTime, replayStartTime);

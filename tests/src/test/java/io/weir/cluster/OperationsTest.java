@@ -71,7 +71,9 @@ final class OperationsTest {
 
     String restore = submission + " --param poison=accept " + evolvedJar + " --savepoint ";
     assertRefusal(restore + directory + " --name counter", "holds no savepoint");
-    assertRefusal(restore + movedSavepoint + " --name counter", "--reset-sink");
+    assertRefusal(
+        restore + movedSavepoint + " --name counter --allow-dropped-state=count:components",
+        "--reset-sink");
     runWeir(restore + finalSavepoint + " --name counter --parallelism 3");
     runWeir(
         restore

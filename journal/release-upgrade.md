@@ -27,6 +27,7 @@ The refusal is not stored: a stored stop error means that the job's code must no
 - **A position without a log identity stays without one.** Each checkpoint stores the identity that the reader reports, so the attempt that empties the channels would have adopted the present log for a position of 0.1.0.
   The source omits those identities until `accept-log`. The rule also covers files and custom readers.
   It first applied to every missing identity, and stopped a new job after an update: a copy of a shared source that has read past a cut within one poll reports none. So it needs a plan with the input rules of 0.1.0.
+- **The stop keeps the evidence of the earlier release.** Regions that it left at unequal offsets cannot repeat its decisions on jumps, which a source notices by a missing section. A source that reads nothing writes none, and leaves that check to the corrected job.
 - **An unknown `delete.retention.ms` is 0.** A key decoder is refused without `DescribeConfigs`. Another source records each gap as a possibly expired tombstone, for an update that adds a decoder.
 
 ## Fixtures

@@ -48,6 +48,13 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final RecordDeferral deferral;
   private final int parallelism;
   private final boolean readsInput;
+
+  /**
+   * True if the snapshots must remain those of an earlier release, so that the first attempt that
+   * reads applies {@link SharedSource#checkEqualJumpRules}.
+   */
+  private final boolean defersJumpCheck;
+
   private final List<SourcePartition> partitions = new ArrayList<>();
   private final SourcePositions positions;
   private SourcePartition lastPartition;
@@ -96,7 +103,12 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
 
     this.discovery = new PartitionDiscovery(reader, context.wakeUp(), this::updatePartitionCount);
     this.positions = new SourcePositions(context, reader, shared, jumpSettings, partitions);
+    defersJumpCheck =
+        !readsInput
+            && context.listRepairs().isEmpty()
+            && ImposedTimes.isMissingIn(context.restored());
     if (shared != null
+        && !defersJumpCheck
         && jumpSettings.confirmsJumps()
         && eventTime.kind() != EventTime.Kind.UNDECLARED) {
       shared.checkEqualJumpRules();
@@ -262,6 +274,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   @Override
   public void writeSnapshot(SnapshotWriter snapshot) {
     positions.writeSnapshot(snapshot, time);
+    if (!defersJumpCheck) {
+      ImposedTimes.writeTimes(partitions, snapshot);
+    }
     snapshotPartitionCount = partitions.size();
     if (partitionAwaitsSnapshot) {
       partitionAwaitsSnapshot = false;

@@ -199,7 +199,6 @@ final class SourcePositions {
     List<SourcePartition.Position> positions = getPositions();
     snapshot.putSection(SECTION, State.class, new State(time, positions));
     OffsetAdjustment.writeAdjustments(partitions, snapshot);
-    ImposedTimes.writeTimes(partitions, snapshot);
     FinishedPartitions.writeDigest(context, partitions, snapshot);
     PartitionNames.writeNames(reader, partitions, snapshot);
     try {

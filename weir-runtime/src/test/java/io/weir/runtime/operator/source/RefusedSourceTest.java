@@ -42,7 +42,8 @@ final class RefusedSourceTest {
     Source<Object> source =
         createStub(
             Source.class,
-            Map.of("getRecordType", String.class, "createReader", reader, "createStartIdentity", ""));
+            Map.of(
+                "getRecordType", String.class, "createReader", reader, "createStartIdentity", ""));
     var graph = new PhysicalGraph(TestTasks.createKeyedJob(), Map.of());
     var earlier = new SnapshotWriter(1, storage);
     earlier.putSection(

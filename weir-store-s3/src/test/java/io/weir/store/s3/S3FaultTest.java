@@ -113,24 +113,23 @@ class S3FaultTest {
     assertThat(results).allSatisfy(result -> assertThat(result.get()).isTrue());
   }
 
-  /** The first request has no latency samples, so it would be hedged after 1 s. */
+  /** Without latency samples, a request is hedged after 1 s. The first one loads the classes. */
   @Test
-  void sendsNoHedgeWhileARequestBacksOff() throws IOException {
+  void sendsNoHedgeForARequestThatWasThrottled() throws IOException {
+    HttpHandler success = exchange -> exchange.sendResponseHeaders(200, -1);
+    responses.add(success);
+    store.putIfAbsent("a", new byte[1]);
+    addError(503, "SlowDown");
     responses.add(
         exchange -> {
-          exchange.getResponseHeaders().add("Retry-After", "2");
-          createError(503, "SlowDown").handle(exchange);
+          new CompletableFuture<Boolean>().completeOnTimeout(true, 2, TimeUnit.SECONDS).join();
+          success.handle(exchange);
         });
-    var attempt = new AtomicReference<String>();
-    responses.add(
-        exchange -> {
-          attempt.set(exchange.getRequestHeaders().getFirst("amz-sdk-request"));
-          exchange.sendResponseHeaders(200, -1);
-        });
+    responses.add(success);
 
-    store.putObject("a", ObjectContent.wrapBytes(new byte[1]));
+    store.putObject("b", ObjectContent.wrapBytes(new byte[1]));
 
-    assertThat(attempt.get()).startsWith("attempt=2");
+    assertThat(responses).hasSize(1);
   }
 
   @Test

@@ -24,6 +24,7 @@ A shard continues only at a pair of its checkpoint. Everything else needs a rese
   Release 0.3.0 refused any later attempt in the progress instead, which also refused matching savepoints.
 - **Two restores at once** could each continue some shards of a keyed sink, after which neither had an exact way on. A restored job passes the same barrier once. That replaced the leader's list of pending restores, and also covers two clusters.
 - **A backup of the destination within one attempt.** The barrier had been passed, one shard matched and another held a different history. The property test found it, in 1 of 400 seeds. An unkeyed shard that reconnects to progress which is not its attempt's now restarts the attempt.
+- **The file sink** writes rows before their progress. After a crash in between, its pair matched a savepoint that lacked those rows. It now submits the interrupted chunk's pair to the claim too, as the Kafka sink does for a partition that is ahead.
 - **A copy of a cluster** has the same job and attempt numbers. Progress of the same attempt with an unknown id fences the shard.
 - **`take-over-sink`** found the job's own pair in the destination's history even after a job from its savepoint had published, and then repeated that output. The metadata has the log's first id, and the history counts only if the owner's differs.
   That id also tells a sink that is added again from the removed one, so it no longer waits for its claim.
@@ -49,3 +50,4 @@ An unkeyed sink with several shards writes one empty object for each shard and a
 ## Tests
 
 `SinkMatchingPropertyTest` draws 30 operations on two clusters with one production destination.
+On release 0.3.0, with `--allow-repeated-output` for its trials, 49 of 100 seeds fail: 46 at a refused savepoint that matches, and 3 before that with repeated or missing output.

@@ -95,6 +95,10 @@ final class ReleaseUpgradeTest {
         assertThat(cluster.runWeir(restore).output()).contains(DECLARATION_ADVICE);
         assertUnidentifiedLog("saved", cluster.runWeir(restore + rules));
         acceptLogs(cluster, "saved");
+      } else if (release.endsWith(ReleaseFixtureWriter.REGIONS_SUFFIX)) {
+        // Only that sink has a new directory.
+        assertThat(cluster.runWeir(restore).output()).containsOnlyOnce("--reset-sink ");
+        cluster.runWeir(restore + " --reset-sink costs").requireSuccess();
       } else {
         cluster.runWeir(restore).requireSuccess();
       }

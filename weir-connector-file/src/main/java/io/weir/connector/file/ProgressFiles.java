@@ -34,7 +34,11 @@ final class ProgressFiles {
       long submission,
       boolean owner,
       ShardProgress progress,
-      String metadata) {}
+      String metadata) {
+    SinkProgress describeNextChunk() {
+      return new SinkProgress(jobSequence, attempt, progress.sequence() + 1, metadata);
+    }
+  }
 
   private final Path directory;
   private final Path progressDirectory;
@@ -62,13 +66,18 @@ final class ProgressFiles {
             .max()
             .orElse(context.jobSequence());
     SinkProgress current = findProgress(entries, ownerSequence);
-    long sequence = claim.resolveSequence(current, job -> findProgress(entries, job));
+    ShardClaim.History history = job -> findProgress(entries, job);
+    long sequence = claim.resolveSequence(current, history);
     // An interrupted write of the former owner is completed in its own segment.
     Optional<Entry> continued =
         current != null && claim.inheritsChunksOf(current)
             ? findLatest(entries, ownerSequence)
             : findLatest(entries, context.jobSequence())
                 .filter(entry -> entry.progress().sequence() == sequence);
+    Optional<Entry> last = continued.or(() -> findLatest(entries, ownerSequence));
+    if (last.isPresent() && !claim.isReset()) {
+      checkInterruptedWrite(last.get(), claim, history);
+    }
     long submission = continued.map(Entry::submission).orElse(context.jobSequence());
     var segments = new SegmentFiles(Files.createDirectories(directory), getShardName(submission));
     // A sink that is added again lacks the next chunk of the removed one, which may be half
@@ -76,12 +85,7 @@ final class ProgressFiles {
     boolean continuesSegment =
         !claim.isReset()
             && continued.isPresent()
-            && claim.mayHoldChunk(
-                new SinkProgress(
-                    continued.get().jobSequence(),
-                    continued.get().attempt(),
-                    continued.get().progress().sequence() + 1,
-                    continued.get().metadata()));
+            && claim.mayHoldChunk(continued.get().describeNextChunk());
     ShardProgress progress =
         continuesSegment
             ? continued.get().progress().withSequence(sequence)
@@ -98,6 +102,16 @@ final class ProgressFiles {
     }
     Path pendingFile = progressDirectory.resolve(getPendingPrefix() + UUID.randomUUID());
     return new SegmentWriter(segments, file, pendingFile, progress, claim.formatResetCommand());
+  }
+
+  /** Rows are visible before their progress is stored, so their chunk must pass the check too. */
+  private void checkInterruptedWrite(Entry entry, ShardClaim claim, ShardClaim.History history)
+      throws IOException {
+    if (claim.mayHoldChunk(entry.describeNextChunk())
+        && new SegmentFiles(directory, getShardName(entry.submission()))
+            .extendsBeyond(entry.progress())) {
+      var _ = claim.resolveSequence(entry.describeNextChunk(), history);
+    }
   }
 
   private Path createFile(long submission, ShardProgress progress, String metadata)

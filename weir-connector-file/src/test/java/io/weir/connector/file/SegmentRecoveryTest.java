@@ -68,6 +68,24 @@ class SegmentRecoveryTest {
         .containsExactly("text\na\ninherited\nrestored\n", "text\noriginal\nb\n");
   }
 
+  /** The claim stands for a savepoint that ends with chunk 1, and whose job was resumed. */
+  @Test
+  void submitsTheChunkOfAnInterruptedWriteToTheClaim() throws IOException {
+    openWriter(1, 1).publishChunks(createChunks("a"), 1);
+    ShardClaim savepoint =
+        (current, _) -> {
+          if (Objects.requireNonNull(current).sequence() > 1) {
+            throw new IllegalStateException("refused sequence=" + current.sequence());
+          }
+          return 1;
+        };
+    claimShard(1, 2, savepoint).close();
+
+    Files.writeString(listSegments().getLast(), "b\n", StandardOpenOption.APPEND);
+
+    assertThatThrownBy(() -> claimShard(2, 1, savepoint)).hasMessage("refused sequence=2");
+  }
+
   @Test
   void startsASegmentForASinkThatIsAddedAgain() throws IOException {
     openWriter(1, 1).publishChunks(createChunks("a"), 1);

@@ -36,7 +36,13 @@ results of a `flatMap`, and 4 with reordered pairs. A first version shuffled by 
 It also found two hangs of 0.3.0. A sorted function without state passed its sort keys on as stamps, which its consumers waited for forever; that graph is now refused.
 And a function with two states never ran if their prefetches evicted each other from the cache.
 
-Seed 393 timed out without a majority, with 83% of its input's time processed: under a state budget of a few KB, a task took one record for about two checkpoints. That is slow progress and no hang, so these graphs, which multiply their records, skip that scenario. The other random graphs keep it.
+Seed 393 stopped reading without a majority. A task above its budget of state memory takes no record until two or three snapshots have flushed its tables, and an outage limited checkpoints to one a second.
+The first guess, that the timeout was too short for such a graph, was wrong: the outage itself had slowed the job, against P5. `IntervalRule` now keeps the normal interval while a task lacks memory.
+
+## What cannot be detected
+
+The `reduce` behind a multiplying operator must have the key of the preceding stateful operator. The planner sees two key functions, usually of different record types, and their equivalence is undecidable.
+A graph with another key has the same plan, and is correct if the sorted function needs only the order within each key of that `reduce`. Refusing it would also refuse the change that the error names.
 
 ## Stored jobs
 

@@ -52,7 +52,6 @@ final class RandomJob extends CheckedJob {
   private final List<String> sinkDescriptions = new ArrayList<>();
   private final int intervalMillis;
   private final boolean derivesVersions;
-  private final boolean hasOrderMarks;
   private final Map<Flow, Long> latenessByFlow = new IdentityHashMap<>();
   private final OrderMarks marks;
   private boolean hasBroadcastJoin;
@@ -67,7 +66,6 @@ final class RandomJob extends CheckedJob {
       MemoryStore.FaultInjector sinkFaults,
       OperatorSet operatorSet) {
     derivesVersions = operatorSet != OperatorSet.BASIC;
-    hasOrderMarks = operatorSet == OperatorSet.ORDER_MARKS;
     marks = new OrderMarks(queue);
     this.queue = queue;
     this.random = queue.random;
@@ -77,7 +75,7 @@ final class RandomJob extends CheckedJob {
     for (int count = 1 + random.nextInt(3) / 2; count > 0; count--) {
       addFlow(createSource(flows.size()), LATENESS_MILLIS);
     }
-    if (hasOrderMarks) {
+    if (operatorSet == OperatorSet.ORDER_MARKS) {
       addOperators(random.nextInt(3));
       if (random.nextBoolean()) {
         addFlow(marks.addIntervalJoin(flows.size(), consumeFlow(), consumeFlow()), 0);
@@ -135,10 +133,6 @@ final class RandomJob extends CheckedJob {
     } catch (IllegalArgumentException _) {
       return false;
     }
-  }
-
-  boolean hasOrderMarks() {
-    return hasOrderMarks;
   }
 
   boolean derivesVersions() {

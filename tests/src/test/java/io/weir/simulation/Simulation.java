@@ -85,15 +85,7 @@ final class Simulation {
             ? 32
             : 20)) {
       case 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31 -> interruptOperations();
-      case 0 -> {
-        // With the least state memory and no commits, a task takes a record in about two seconds.
-        // The timeout does not cover that for the multiplied records of a job with order marks.
-        if (cluster.job instanceof RandomJob job && job.hasOrderMarks()) {
-          runWithAllFaults();
-        } else {
-          runWithoutMajority();
-        }
-      }
+      case 0 -> runWithoutMajority();
       case 1 -> runWithCoordinatorFaults();
       case 2, 3 -> {
         replaceJobFromSavepoint();

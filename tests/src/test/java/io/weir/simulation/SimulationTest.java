@@ -26,6 +26,12 @@ final class SimulationTest {
     new Simulation(seed, directory, RandomJob::createWithOrderMarks).runSimulation();
   }
 
+  /** This seed loses the majority on one worker with the least state memory. */
+  @Test
+  void keepsReadingWithoutAMajorityWhileStateMemoryIsExhausted() {
+    new Simulation(393, directory, RandomJob::createWithOrderMarks).runSimulation();
+  }
+
   @SeededTest(seedCount = 20)
   void keepsPromisesWithStripedCheckpoints(long seed) {
     new Simulation(seed, directory).runWithStripes();

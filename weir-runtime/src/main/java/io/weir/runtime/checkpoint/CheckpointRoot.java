@@ -246,7 +246,7 @@ public final class CheckpointRoot {
     durableId = checkpointId;
     limits = summary.limits();
     intervalRule.recordCheckpoint(
-        summary.load().sources(),
+        summary.load(),
         triggerNanos - previousTriggerNanos,
         summary.snapshotNanos(),
         nowNanos - oldestProposalNanos);

@@ -61,7 +61,8 @@ public final class IntervalRule {
    * @param uncommittedNanos the age of the oldest unanswered proposal
    */
   public void recordCheckpoint(
-      SourceLoad load, long intervalNanos, long snapshotNanos, long uncommittedNanos) {
+      Workload workload, long intervalNanos, long snapshotNanos, long uncommittedNanos) {
+    SourceLoad load = workload.sources();
     attemptAgeNanos += intervalNanos;
     // After a long interval, the snapshots mostly encode large deltas.
     long limitNanos = intervalNanos > LONG_INTERVAL_NANOS ? markerNanos : maxMarkerNanos;
@@ -74,10 +75,11 @@ public final class IntervalRule {
         load.isReplay()
             ? backlogNanos
             : Math.min(backlogNanos / CHECKPOINTS_PER_BACKLOG, 2 * minIntervalNanos);
+    // Only snapshots free state memory, so a longer interval would stop the records of such a task.
     minIntervalNanos =
         Math.max(
             getLiveIntervalNanos(),
-            uncommittedNanos > OUTAGE_THRESHOLD_NANOS
+            uncommittedNanos > OUTAGE_THRESHOLD_NANOS && !workload.lacksMemory()
                 ? OUTAGE_INTERVAL_NANOS
                 : Math.min(backlogIntervalNanos, MAX_BACKLOG_INTERVAL_NANOS));
     longBacklog = load.isReplay() || backlogNanos > LONG_BACKLOG_NANOS;

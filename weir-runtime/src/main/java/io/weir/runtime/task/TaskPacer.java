@@ -104,6 +104,7 @@ final class TaskPacer {
             source == null ? SourceLoad.NONE : measureLoad(source),
             hasDirectOutput,
             hasFired,
+            chain.store != null && chain.store.needsSnapshot(),
             chain.sink == null ? Transfer.NONE : chain.sink.takePublished());
     hasFired = false;
     return workload;

@@ -24,7 +24,7 @@ final class IntervalRuleTest {
     IntervalRule wideRule = createRule(parallelism, 25);
     for (int count = 0; count < 100; count++) {
       wideRule.recordCheckpoint(
-          SourceLoad.NONE, wideRule.getMinIntervalNanos(), MILLISECONDS.toNanos(markerMillis), 0);
+          Workload.NONE, wideRule.getMinIntervalNanos(), MILLISECONDS.toNanos(markerMillis), 0);
     }
     assertThat(Math.round(wideRule.getMinIntervalNanos() / 1e6)).isEqualTo(expectedMillis);
   }
@@ -34,7 +34,7 @@ final class IntervalRuleTest {
     var intervalsMillis = new ArrayList<Long>();
     for (int count = 0; count < 7; count++) {
       intervalsMillis.add(NANOSECONDS.toMillis(rule.getMaxIntervalNanos()));
-      rule.recordCheckpoint(SourceLoad.NONE, rule.getMaxIntervalNanos(), 0, 0);
+      rule.recordCheckpoint(Workload.NONE, rule.getMaxIntervalNanos(), 0, 0);
     }
     assertThat(intervalsMillis).containsExactly(25L, 100L, 500L, 2500L, 12_500L, 30_000L, 30_000L);
     assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(25));
@@ -44,7 +44,7 @@ final class IntervalRuleTest {
   @Test
   void keepsAConfiguredIntervalAboveThirtySeconds() {
     IntervalRule slowRule = createRule(1, 60_000);
-    slowRule.recordCheckpoint(SourceLoad.NONE, SECONDS.toNanos(60), 0, 0);
+    slowRule.recordCheckpoint(Workload.NONE, SECONDS.toNanos(60), 0, 0);
     assertThat(slowRule.getMaxIntervalNanos()).isEqualTo(SECONDS.toNanos(60));
   }
 
@@ -52,7 +52,7 @@ final class IntervalRuleTest {
   void doublesTheIntervalOfARecentBacklogUpToItsLimit() {
     var intervalsMillis = new ArrayList<Long>();
     for (int count = 0; count < 6; count++) {
-      rule.recordCheckpoint(new SourceLoad(10, 1_000_000, 0, 0), rule.getMinIntervalNanos(), 0, 0);
+      rule.recordCheckpoint(createWorkload(10, 1_000_000, 0, 0), rule.getMinIntervalNanos(), 0, 0);
       intervalsMillis.add(NANOSECONDS.toMillis(rule.getMinIntervalNanos()));
     }
     assertThat(intervalsMillis).containsExactly(50L, 100L, 200L, 400L, 700L, 700L);
@@ -64,20 +64,20 @@ final class IntervalRuleTest {
   void endsTheIntervalOfAReplayWithItsBacklog(long lag, long replayedCount, long expectedMillis) {
     for (int count = 0; count < 2; count++) {
       rule.recordCheckpoint(
-          new SourceLoad(1000, lag, replayedCount, 1), MILLISECONDS.toNanos(100), 0, 0);
+          createWorkload(1000, lag, replayedCount, 1), MILLISECONDS.toNanos(100), 0, 0);
     }
     assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
   }
 
   @Test
   void findsNoBacklogInAFewRecordsAfterAnIdleInterval() {
-    rule.recordCheckpoint(new SourceLoad(1, 1, 1, 1), SECONDS.toNanos(20), 0, 0);
+    rule.recordCheckpoint(createWorkload(1, 1, 1, 1), SECONDS.toNanos(20), 0, 0);
     assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(25));
   }
 
   @Test
   void endsTheIntervalOfAReplayWhenItsLastTaskHasCaughtUp() {
-    rule.recordCheckpoint(new SourceLoad(1, 1_000_000, 1, 2), 1, 0, 0);
+    rule.recordCheckpoint(createWorkload(1, 1_000_000, 1, 2), 1, 0, 0);
     rule.recordCaughtUpTask();
     assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(700));
     rule.recordCaughtUpTask();
@@ -86,8 +86,20 @@ final class IntervalRuleTest {
 
   @Test
   void waitsOneSecondWhileNoCoordinatorAnswers() {
-    rule.recordCheckpoint(SourceLoad.NONE, 1, 0, SECONDS.toNanos(4));
+    rule.recordCheckpoint(Workload.NONE, 1, 0, SECONDS.toNanos(4));
     assertThat(rule.getMinIntervalNanos()).isEqualTo(SECONDS.toNanos(1));
+  }
+
+  @Test
+  void keepsTheIntervalInAnOutageWhileATaskLacksMemory() {
+    var workload = new Workload(SourceLoad.NONE, false, false, true, Transfer.NONE);
+    rule.recordCheckpoint(workload, 1, 0, SECONDS.toNanos(4));
+    assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(25));
+  }
+
+  private static Workload createWorkload(long offsetCount, long lag, long replayedCount, int taskCount) {
+    var load = new SourceLoad(offsetCount, lag, replayedCount, taskCount);
+    return new Workload(load, false, false, false, Transfer.NONE);
   }
 
   private static IntervalRule createRule(int parallelism, long intervalMillis) {

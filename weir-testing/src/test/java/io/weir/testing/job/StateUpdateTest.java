@@ -132,6 +132,24 @@ final class StateUpdateTest {
   }
 
   @Test
+  void keepsItsParametersIfTheCallerChangesTheirMap() {
+    Job original = storeValue(Total.class, new Total(1, 400));
+    Job reduced = storeValue(Reduced.class, new Reduced(0));
+    Job job =
+        (graph, parameters) ->
+            (parameters.getString("type").equals("total") ? original : reduced)
+                .buildGraph(graph, parameters);
+    var parameters = new TreeMap<>(Map.of("type", "total"));
+    try (var driver = new JobTestDriver(job, parameters)) {
+      driver.pipeInput("input", "write");
+      parameters.put("type", "reduced");
+
+      assertThatIllegalArgumentException().isThrownBy(() -> driver.updateJob(job, parameters));
+      assertThat(readValue(driver)).isEqualTo("value Total[count=1, totalWh=400]");
+    }
+  }
+
+  @Test
   void refusesARenamedComponentOfAnAccumulator() {
     try (var driver = new JobTestDriver(aggregateValue(Total.class, new Total(1, 1)), Map.of())) {
       assertThatIllegalArgumentException()

@@ -23,6 +23,8 @@ A doubt about one row is a reject. A doubt about other rows stops the job: a fur
 | Does the source remove the sink's apostrophe? | Only if declared. The sink now also escapes `'-7 C`, so that the removal is exact. | Always removing it changes `'-7 C` from other writers without a report. |
 | What does a `long` do with `46391`? | It stays that number, unless the column has `withTimeFormat`. `Instant` refuses numbers. | A range of plausible times is a heuristic, and counts have any value. |
 | `withTimeFormat` for several `long` columns | Refused. Each of them accepted integers, also the time's. | Throwing in the method: a stored job could no longer build its graph. |
+| A title that names the only required column | The file is refused when it is opened. | Only stopping at the next row: 0.3.0 skipped such a title, so its stored positions continued with the title's columns. |
+| The separator after a stop that a repair or 0.3.0 has passed | Unknown. | Keeping the assumed point read each later `1.234` as a fraction, below a decimal comma. |
 | A followed file that has only its title | Waits, with a stall cause, for up to 100 rows. | Failing makes the result depend on the appends. |
 
 ## What cannot be detected

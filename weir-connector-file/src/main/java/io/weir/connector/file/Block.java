@@ -35,6 +35,10 @@ record Block(byte[] array, int length, boolean last) {
     return end;
   }
 
+  long countLinesBefore(int end) {
+    return getText(0, end).lines().count();
+  }
+
   /** Returns one character per byte. */
   String getText(int start, int end) {
     return new String(array, start, end - start, StandardCharsets.ISO_8859_1);

@@ -139,6 +139,7 @@ public final class CsvFormat<T extends Record> extends FileFormat<T> {
     var cellParser = new CellParser(resolveTimeFormats(), options.escapesFormulas);
     var parser = new CsvParser<>(Json.createDecoder(type, naming), header, cellParser, options);
     header.checkTitle(head, options.titleRowCount, parser::mayBeRecord);
+    parser.checkFirstRow(head);
     return parser;
   }
 

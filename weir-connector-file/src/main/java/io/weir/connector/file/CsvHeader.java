@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 record CsvHeader(
     char delimiter, CsvRows.Row row, List<CsvColumn> columns, List<Integer> cellIndexes) {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
-  private static final int MAX_ROW_COUNT = 100;
+  static final int MAX_ROW_COUNT = 100;
 
   /** Names match without their punctuation, so a row can also match at a wrong delimiter. */
   private static final Comparator<CsvHeader> MATCH_ORDER =
@@ -79,7 +79,7 @@ record CsvHeader(
         if (!title.isBlank() && isRecord.test(title)) {
           throw new IOException(
               "the row %s above the header can be a record: move it below the header, or if it is a title, set withTitleRowCount(%d)"
-                  .formatted(quoteRow(title), above.getText(0, row.start()).lines().count()));
+                  .formatted(quoteRow(title), head.countLinesBefore(row.start())));
         }
       }
     }
@@ -176,7 +176,7 @@ record CsvHeader(
     }
   }
 
-  private static String quoteRow(CsvRows.Row row) {
+  static String quoteRow(CsvRows.Row row) {
     return CellParser.quoteCell(List.of(row.cells()).toString());
   }
 

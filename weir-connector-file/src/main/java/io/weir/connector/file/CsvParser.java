@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,28 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   }
 
   /**
+   * Throws if the header has one name and the next row would stop the job. The header may then be a
+   * title, and a position below that row, as release 0.3.0 stored it, would never reach the stop.
+   */
+  void checkFirstRow(Block head) throws IOException {
+    if (Stream.of(header.row().cells()).filter(cell -> !cell.isBlank()).count() > 1) {
+      return;
+    }
+    CsvRows.Row row =
+        CsvRows.splitBlock(head, getHeaderLength(), header.delimiter(), CsvHeader.MAX_ROW_COUNT)
+            .getRows()
+            .stream()
+            .filter(next -> !head.getText(next.start(), next.end()).matches("[,;|\\s]*"))
+            .findFirst()
+            .orElse(null);
+    if (row != null && mayBeHeader(row, head) && !header.isRepeatedIn(row)) {
+      throw new IOException(
+          "the row %s may be the header below a title: set withTitleRowCount(%d), or if it is no header, withSingleHeader()"
+              .formatted(CsvHeader.quoteRow(row), head.countLinesBefore(row.start())));
+    }
+  }
+
+  /**
    * Returns true if {@code row} decodes with some decimal separator. If it has a number or time, it
    * may also lack cells.
    */
@@ -125,17 +148,7 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
       if (isEmptyRow(row, block) || skipRepeatedHeader(row, block)) {
         return null;
       }
-      DecimalSeparator inferred = separator;
-      for (int index = 0; index < numberFields.size() && !inferred.isProven(); index++) {
-        Field field = numberFields.get(index);
-        inferred =
-            CellParser.inferSeparator(
-                row.getCell(field.cellIndex), field.column, separator, inferred);
-      }
-      if (inferred == DecimalSeparator.COMMA && separator == EXPECTED_POINT) {
-        // A malformed row proves no separator, but its decimal comma ends the expectation.
-        separator = UNKNOWN;
-      }
+      DecimalSeparator inferred = inferSeparator(row);
       checkCells(row);
       byte[] json = convertToJson(row, inferred);
       separator = inferred;
@@ -147,18 +160,45 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
     }
   }
 
+  /**
+   * Returns the separator after {@code row} if that is valid. A row that is malformed or stops the
+   * job proves no separator, but its decimal comma ends the expectation or assumption of a point.
+   */
+  private DecimalSeparator inferSeparator(CsvRows.Row row) {
+    DecimalSeparator inferred = separator;
+    try {
+      for (int index = 0; index < numberFields.size() && !inferred.isProven(); index++) {
+        Field field = numberFields.get(index);
+        inferred =
+            CellParser.inferSeparator(
+                row.getCell(field.cellIndex), field.column, separator, inferred);
+      }
+    } catch (AmbiguousRowException exception) {
+      separator = UNKNOWN;
+      throw exception;
+    }
+    if (inferred == DecimalSeparator.COMMA && separator == EXPECTED_POINT) {
+      separator = UNKNOWN;
+    }
+    return inferred;
+  }
+
   /** The sink quotes the first cell of a record without values. */
   private boolean isEmptyRow(CsvRows.Row row, Block block) {
     return row.isBlank()
         && !(block.getText(row.start(), row.end()).contains("\"") && mayBeRecord(row));
   }
 
+  private boolean mayBeHeader(CsvRows.Row row, Block block) throws IOException {
+    return !options.singleHeader
+        && header.hasColumnNameIn(row, block)
+        && !(hasNumberCell(row) && mayBeRecord(row) && !mayBeRecord(header.row()));
+  }
+
   /** Returns true for the header of a concatenated file, and throws for what may be another. */
   private boolean skipRepeatedHeader(CsvRows.Row row, Block block)
       throws IOException, MalformedRecordException {
-    if (options.singleHeader
-        || !header.hasColumnNameIn(row, block)
-        || (hasNumberCell(row) && mayBeRecord(row) && !mayBeRecord(header.row()))) {
+    if (!mayBeHeader(row, block)) {
       return false;
     }
     if (!header.isRepeatedIn(row)) {

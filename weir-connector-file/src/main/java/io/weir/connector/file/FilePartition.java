@@ -33,7 +33,6 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   /** Why a followed file has no header so far, or "". */
   private String missingHeader = "";
 
-  private long headerEndOffset;
   private long blockOffset;
   private long nextBlockOffset;
   private long sizeBytes = -1;
@@ -238,11 +237,13 @@ final class FilePartition<T extends Record> implements Decoder<T> {
       return;
     }
     parser = format.createParser(head);
-    headerEndOffset = (long) textStart + parser.getHeaderLength();
+    long headerEndOffset = (long) textStart + parser.getHeaderLength();
     nextBlockOffset = Math.max(nextBlockOffset, headerEndOffset);
-    if (!parserState.isEmpty()) {
+    // A state from above the header belongs to a row that an update has declared a title.
+    if (!parserState.isEmpty() && nextBlockOffset > headerEndOffset) {
       parser.restoreState(parserState);
     } else if (!parser.getState().isEmpty()) {
+      parserState = "";
       scanOffset = headerEndOffset;
     }
   }

@@ -267,13 +267,21 @@ class AmbiguousCsvTest {
         "Meter\nnote;meter\n;M1\n",
         "Meter\nmeter,value\nM1,5\n",
         "Meter\nmeter;Time, UTC\nM1;5\n",
-        "Meter;;\nNo;Meter;Value\n1;M1;5\n"
+        "Meter;;\nNo;Meter;Value\n1;M1;5\n",
+        "Meter\n;;\n\nNo;Meter;Value\n1;M1;5\n"
       })
-  void stopsBelowATitleThatNamesTheOnlyRequiredColumn(String text) throws IOException {
-    assertThatThrownBy(() -> readText(text, DEVICES))
-        .hasMessageContainingAll("line=2", "withTitleRowCount");
+  void refusesATitleThatNamesTheOnlyRequiredColumnAtAnyPosition(String text) throws IOException {
+    int titleRowCount = (int) text.lines().count() - 2;
+    String declaration = "withTitleRowCount(" + titleRowCount + ")";
+    assertThatThrownBy(() -> readText(text, DEVICES)).hasMessageContaining(declaration);
+    // Release 0.3.0 skipped such a title, so a stored position can be below the header.
+    SourceReader<Device> reader =
+        FileSource.followFiles(directory, DEVICES).createReader(TestFiles.CONTEXT, () -> {});
+    reader.addPartition(0, text.lastIndexOf('\n', text.length() - 2));
+    assertThatThrownBy(() -> reader.pollRecords(new RecordingOutput<>()))
+        .hasMessageContaining(declaration);
 
-    RecordingOutput<Device> output = readText(text, DEVICES.withTitleRowCount(1));
+    RecordingOutput<Device> output = readText(text, DEVICES.withTitleRowCount(titleRowCount));
     assertThat(output.listValues()).containsExactly(new Device("M1", null));
     assertThat(output.errors).isEmpty();
   }
@@ -477,6 +485,22 @@ class AmbiguousCsvTest {
     assertThat(reader.getStallCause()).contains(file.toString(), "columns=[shop, amount]");
     Files.writeString(file, "x\n".repeat(100), StandardOpenOption.APPEND);
     assertThatThrownBy(() -> reader.pollRecords(output)).hasMessageContaining("no header");
+  }
+
+  @Test
+  void readsAFollowedFileAfterItsHeaderIsCorrected() throws IOException {
+    Path file = Files.writeString(directory.resolve("input"), "shop,amount due\nOslo,1\n");
+    SourceReader<Order> reader =
+        FileSource.followFiles(file, ORDERS).createReader(TestFiles.CONTEXT, () -> {});
+    reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
+    var output = new RecordingOutput<Order>();
+    assertThat(reader.pollRecords(output)).isFalse();
+
+    Files.writeString(file, "shop,amount\nOslo,1\n");
+    reader.pollRecords(output);
+
+    assertThat(output.listValues()).containsExactly(new Order("Oslo", 1, null));
+    assertThat(reader.getStallCause()).isEmpty();
   }
 
   @ParameterizedTest

@@ -119,8 +119,35 @@ final class CsvNumberTest {
     }
   }
 
-  private static List<Sale> readAvailableRows(SourceReader<Sale> reader) throws IOException {
-    var output = new RecordingOutput<Sale>();
+  /** Release 0.3.0, {@code skip-record} or {@code set-position} has passed the stop. */
+  @Test
+  void assumesNoPointBelowARowThatHasContradictedIt() throws IOException {
+    String prefix = "count,amount\n1,1.234\n2,\"2,5\"";
+    Path file =
+        Files.writeString(directory.resolve("input"), prefix + "\n3,1.234\n4,\"3,5\"\n5,1.234\n");
+    SourceReader<Sale> reader =
+        FileSource.followFiles(file, FORMAT).createReader(TestFiles.CONTEXT, () -> {});
+    reader.addPartition(0, prefix.length());
+
+    assertThat(readAvailableRows(reader)).containsExactly(new Sale(4, 3.5), new Sale(5, 1234));
+  }
+
+  @Test
+  void ignoresTheSeparatorThatWasStoredForADeclaredTitle() throws IOException {
+    record Amount(double amount) {}
+
+    String title = "Amount,\n";
+    Path file = Files.writeString(directory.resolve("input"), title + "day;amount\n1;1.234\n2;7\n");
+    SourceReader<Amount> reader =
+        FileSource.followFiles(file, FileFormat.ofCsv(Amount.class).withTitleRowCount(1))
+            .createReader(TestFiles.CONTEXT, () -> {});
+    reader.restorePartition(0, title.length(), "0 0 0 0 EXPECTED_POINT");
+
+    assertThat(readAvailableRows(reader)).containsExactly(new Amount(7));
+  }
+
+  private static <T> List<T> readAvailableRows(SourceReader<T> reader) throws IOException {
+    var output = new RecordingOutput<T>();
     for (boolean progressed = true; progressed; ) {
       progressed = reader.pollRecords(output);
     }

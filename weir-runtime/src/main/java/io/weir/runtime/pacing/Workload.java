@@ -8,9 +8,14 @@ package io.weir.runtime.pacing;
  * @param lacksMemory true if a task needs the next snapshot to free the memory of its state
  */
 public record Workload(
-    SourceLoad sources, boolean hasDirectOutput, boolean hasFired, boolean lacksMemory, Transfer published) {
+    SourceLoad sources,
+    boolean hasDirectOutput,
+    boolean hasFired,
+    boolean lacksMemory,
+    Transfer published) {
   /** The identity of {@link #mergeWith}. */
-  public static final Workload NONE = new Workload(SourceLoad.NONE, false, false, false, Transfer.NONE);
+  public static final Workload NONE =
+      new Workload(SourceLoad.NONE, false, false, false, Transfer.NONE);
 
   public Workload mergeWith(Workload other) {
     return new Workload(

@@ -97,7 +97,8 @@ final class IntervalRuleTest {
     assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(25));
   }
 
-  private static Workload createWorkload(long offsetCount, long lag, long replayedCount, int taskCount) {
+  private static Workload createWorkload(
+      long offsetCount, long lag, long replayedCount, int taskCount) {
     var load = new SourceLoad(offsetCount, lag, replayedCount, taskCount);
     return new Workload(load, false, false, false, Transfer.NONE);
   }

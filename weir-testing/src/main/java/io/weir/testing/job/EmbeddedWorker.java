@@ -85,7 +85,14 @@ final class EmbeddedWorker implements CoordinatorClient {
             MEMORY_BYTES,
             List.of());
     spec =
-        new JobSpec(Savepoint.JOB_ID, SUBMISSION_MILLIS, "test", "", Map.copyOf(parameters), List.of(), 1)
+        new JobSpec(
+                Savepoint.JOB_ID,
+                SUBMISSION_MILLIS,
+                "test",
+                "",
+                Map.copyOf(parameters),
+                List.of(),
+                1)
             .withRegion(Savepoint.JOB_ID, RegionRole.UNDIVIDED);
   }
 

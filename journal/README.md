@@ -1,0 +1,76 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. It describes the code of its time; [the manual](../README.md#documentation) describes the present.
+[bugs/](bugs) has the causes and fixes of single bugs.
+
+## Checkpoints and recovery
+
+- [Markers, credits and recovery](checkpoint-protocol.md)
+- [When to checkpoint, and how much to fire](pacing.md)
+- [Checkpoint regions](regions.md)
+- [A Kafka topic as the durable write of a small region](checkpoint-log.md)
+- [The durable write path](write-path.md)
+- [Recovery](recovery.md)
+- [The coordinator and operations on a running job](coordinator.md)
+- [Operations on a job that makes no progress](job-operations.md)
+- [Cluster identity](cluster-identity.md)
+- [Pinning a savepoint of the full history](pinned-savepoints.md)
+
+## Operators, time and order
+
+- [A record is processed at its own time, or is a reject](own-time-or-reject.md)
+- [Records that are dated far ahead](time-jumps.md)
+- [Trusting a source's position and time](source-positions.md)
+- [Backlogs whose inputs are far apart in event time](input-alignment.md)
+- [Sliding windows, sessions, joins and timers](windows.md)
+- [Records that wait for a temporal join](join-wait.md)
+- [A bound for the records that wait for log time](waiting-records.md)
+- [Versions that are a large part of the heap](large-versions.md)
+- [The order of updates](update-order.md)
+- [Graphs whose order a sorter cannot keep](order-refusals.md)
+
+## State and memory
+
+- [Keyed state](state-backend.md)
+- [Deltas at long checkpoint intervals](state-deltas.md)
+- [The cold tier](cold-tier.md)
+- [The S3 store](s3-store.md)
+- [A worker's buffers](worker-buffers.md)
+
+## Connectors
+
+- [Log matching for sink progress](sink-log-matching.md)
+- [Checking a sink's progress](sink-progress.md)
+- [Kafka: the clients, the sink's transaction and the transport](kafka.md)
+- [The Kafka sink on a replicated cluster](kafka-sink.md)
+- [Connections to Kafka](kafka-connections.md)
+- [The identity of a Kafka cluster](kafka-cluster-identity.md)
+- [Exactly once in files and in PostgreSQL](file-sink.md)
+- [CSV: rules instead of samples](csv-rules.md)
+- [JSON decoding](json.md)
+
+## Updates and upgrades
+
+- [Updates and old data: missing evidence is a mismatch](update-evidence.md)
+- [Which updates are exact](updates.md)
+- [Stored jobs that a release refuses](release-upgrade.md)
+
+## Speed and scale
+
+- [Baseline](baseline.md)
+- [Alert delay](alert-delay.md)
+- [Readings per CPU-second](efficiency.md)
+- [The output of a window close](window-close.md)
+- [Compact batches](compact-batches.md)
+- [Flow control and the cost of shm](transports.md)
+- [The placement of a small region](placement.md)
+- [Many lightly loaded workers](light-workers.md)
+- [Dense workers](dense-workers.md)
+- [Scale](scale.md)
+- [The grid job on the reference deployment](deployment.md)
+- [Nexmark](nexmark.md)
+
+## Testing
+
+- [Fault testing](fault-testing.md)
+- [Review of the boundary fixes](boundary-review.md)

@@ -15,6 +15,10 @@ import java.time.Instant;
 
 /** Sums each shop's orders per minute. */
 public final class RevenueJob implements Job {
+  /**
+   * A long reads a date, or any integer as epoch milliseconds. If the file can have epoch seconds or
+   * a spreadsheet's day numbers, use Instant, for which a number is malformed.
+   */
   record Order(long time, String shop, long cents) {}
 
   record Revenue(String minute, String shop, long cents) {}

@@ -1,171 +1,24 @@
 package io.weir.connector.kafka;
 
-import static java.util.Objects.requireNonNull;
-
-import io.weir.api.Parameters;
-import io.weir.api.connector.ConnectorContext;
-import io.weir.api.connector.ServerIdProvider;
-import java.io.IOException;
-import java.util.HashMap;
-import java.util.List;
+import io.weir.connector.kafka.client.ClientSettings;
 import java.util.Map;
-import org.apache.kafka.clients.admin.AdminClientConfig;
-import org.apache.kafka.common.compress.Compression;
-import org.jspecify.annotations.Nullable;
 
 /** How to reach a Kafka cluster. */
 public final class KafkaSettings {
-  private static final String SERVERS = "bootstrap-servers";
-  private static final String PREFIX = "kafka.";
-  private static final String TRANSPORT_PREFIX = "transport.kafka.";
-  private static final String COMPRESSION = "compression.type";
-  private static final String TRANSACTION_TIMEOUT = "transaction.timeout.ms";
+  private final ClientSettings clientSettings;
 
-  /** The others would have no effect, or would break a guarantee. */
-  private static final List<String> SUPPORTED_SETTINGS =
-      List.of(
-          "security.*",
-          "ssl.*",
-          "sasl.*",
-          "config.providers*",
-          AdminClientConfig.CLIENT_ID_CONFIG,
-          AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG,
-          AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG,
-          AdminClientConfig.SEND_BUFFER_CONFIG,
-          AdminClientConfig.RECEIVE_BUFFER_CONFIG,
-          ClusterIdentity.SETTING,
-          COMPRESSION,
-          TRANSACTION_TIMEOUT);
-
-  /** The timeouts bound the delay after a broker stops responding with its connections open. */
-  private static final Map<String, String> DEFAULTS =
-      Map.of(
-          AdminClientConfig.CLIENT_ID_CONFIG, "weir",
-          AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, "10000",
-          AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG, "5000",
-          AdminClientConfig.SEND_BUFFER_CONFIG, "-1",
-          AdminClientConfig.RECEIVE_BUFFER_CONFIG, "-1");
-
-  private record PoolKey(
-      String jobId, int attempt, String operatorId, Map<String, String> properties) {}
-
-  private final Map<String, String> properties;
-  private final BrokerAddresses addresses;
-  private final ClusterIdentity clusterIdentity;
-  private final @Nullable PoolKey poolKey;
-  private final PluginLoader pluginLoader;
-  private final String compressionName;
-  private final int transactionTimeoutMillis;
-
-  /** Reads the settings under {@code prefixes}, of which later ones take precedence. */
-  private KafkaSettings(Map<String, String> values, String serversName, String... prefixes) {
-    var parameters = new Parameters(values);
-    String servers = parameters.getString(serversName);
-    addresses = new BrokerAddresses(serversName, servers);
-    properties = new HashMap<>(DEFAULTS);
-    properties.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, servers);
-    for (String prefix : prefixes) {
-      for (String name : values.keySet()) {
-        if (name.startsWith(prefix) && !name.equals(serversName)) {
-          properties.put(parseSettingName(name, prefix), parameters.getString(name));
-        }
-      }
-    }
-    compressionName =
-        parameters.getChoice(PREFIX + COMPRESSION, "auto", "none", "gzip", "snappy", "lz4", "zstd");
-    transactionTimeoutMillis = parameters.getInt(PREFIX + TRANSACTION_TIMEOUT, 60_000, 1);
-    clusterIdentity =
-        new ClusterIdentity(
-            properties.getOrDefault(
-                ClusterIdentity.SETTING, values.get(ServerIdProvider.PARAMETER_PREFIX + servers)));
-    poolKey = null;
-    pluginLoader = PluginLoader.ofCurrentThread();
-  }
-
-  private KafkaSettings(KafkaSettings original, PoolKey poolKey) {
-    properties = original.properties;
-    addresses = original.addresses;
-    clusterIdentity = original.clusterIdentity;
-    pluginLoader = original.pluginLoader;
-    compressionName = original.compressionName;
-    transactionTimeoutMillis = original.transactionTimeoutMillis;
-    this.poolKey = poolKey;
+  private KafkaSettings(ClientSettings clientSettings) {
+    this.clientSettings = clientSettings;
   }
 
   /**
    * Reads {@code bootstrap-servers}, and Kafka's client settings with the prefix {@code kafka.}.
    */
   public static KafkaSettings fromParameters(Map<String, String> parameters) {
-    return new KafkaSettings(parameters, SERVERS, PREFIX);
+    return new KafkaSettings(ClientSettings.fromParameters(parameters));
   }
 
-  /** Returns the transport's settings. A separate cluster never receives the job's credentials. */
-  static KafkaSettings fromTransportParameters(Map<String, String> parameters) {
-    return parameters.containsKey(TRANSPORT_PREFIX + SERVERS)
-        ? new KafkaSettings(parameters, TRANSPORT_PREFIX + SERVERS, TRANSPORT_PREFIX)
-        : new KafkaSettings(parameters, SERVERS, PREFIX, TRANSPORT_PREFIX);
-  }
-
-  /**
-   * Returns settings whose clients share connections with the other tasks of the operator in this
-   * process. A new attempt has its own, so it reads the credentials again.
-   */
-  KafkaSettings withSharedConnections(ConnectorContext context) {
-    return new KafkaSettings(
-        this, new PoolKey(context.jobId(), context.attempt(), context.operatorId(), properties));
-  }
-
-  /** Returns the cluster's id by its bootstrap servers. */
-  Map<String, String> fetchServerIds() throws IOException {
-    String id = clusterIdentity.findId();
-    if (id == null) {
-      try (var client = new BrokerClient(this)) {
-        id = client.fetchClusterId();
-      }
-    }
-    return Map.of(requireNonNull(properties.get(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG)), id);
-  }
-
-  /** Resolves config providers, which may read files. */
-  AdminClientConfig createConfig() {
-    return pluginLoader.callLibrary(() -> new AdminClientConfig(properties));
-  }
-
-  PluginLoader getPluginLoader() {
-    return pluginLoader;
-  }
-
-  /** Returns null if each client has its own connections. */
-  @Nullable Object getPoolKey() {
-    return poolKey;
-  }
-
-  ClusterIdentity getClusterIdentity() {
-    return clusterIdentity;
-  }
-
-  BrokerAddresses getAddresses() {
-    return addresses;
-  }
-
-  Compression getCompression() {
-    return Compressions.getCompression(compressionName);
-  }
-
-  int getTransactionTimeoutMillis() {
-    return transactionTimeoutMillis;
-  }
-
-  private static String parseSettingName(String parameterName, String prefix) {
-    String setting = parameterName.substring(prefix.length());
-    if (SUPPORTED_SETTINGS.stream()
-        .noneMatch(pattern -> setting.matches(pattern.replace(".", "\\.").replace("*", ".*")))) {
-      throw new IllegalArgumentException(
-          "parameter "
-              + parameterName
-              + " is not supported; the Kafka client settings are "
-              + String.join(", ", SUPPORTED_SETTINGS));
-    }
-    return setting;
+  ClientSettings getClientSettings() {
+    return clientSettings;
   }
 }

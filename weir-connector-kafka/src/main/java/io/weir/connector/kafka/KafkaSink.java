@@ -9,6 +9,11 @@ import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.Encoder;
 import io.weir.codec.Utf8;
+import io.weir.connector.kafka.client.BrokerClient;
+import io.weir.connector.kafka.client.ClientSettings;
+import io.weir.connector.kafka.sink.BatchChunkBuilder;
+import io.weir.connector.kafka.sink.LearnedLimits;
+import io.weir.connector.kafka.sink.ShardWriter;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.Function;
@@ -25,7 +30,7 @@ public final class KafkaSink<T> implements Sink<T>, ServerIdProvider {
   /** With its batch header, a record fits Kafka's default {@code max.message.bytes}. */
   private static final int MAX_RECORD_BYTES = 1_000_000;
 
-  private final KafkaSettings settings;
+  private final ClientSettings settings;
   private final String topic;
   private final Function<? super T, byte @Nullable []> keyFunction;
   private final Encoder<? super T> valueEncoder;
@@ -35,7 +40,7 @@ public final class KafkaSink<T> implements Sink<T>, ServerIdProvider {
   private final int shardCount;
 
   private KafkaSink(
-      KafkaSettings settings,
+      ClientSettings settings,
       String topic,
       Function<? super T, byte @Nullable []> keyFunction,
       Encoder<? super T> valueEncoder,
@@ -54,7 +59,7 @@ public final class KafkaSink<T> implements Sink<T>, ServerIdProvider {
       String topic,
       Function<? super T, byte @Nullable []> keyFunction,
       Encoder<? super T> valueEncoder) {
-    return new KafkaSink<>(settings, topic, keyFunction, valueEncoder, 0);
+    return new KafkaSink<>(settings.getClientSettings(), topic, keyFunction, valueEncoder, 0);
   }
 
   /** Returns a sink whose keys are UTF-8 text, or null. */

@@ -7,6 +7,18 @@ import io.weir.api.connector.ServerIdProvider;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.io.Decoder;
+import io.weir.connector.kafka.client.BrokerClient;
+import io.weir.connector.kafka.client.ClientSettings;
+import io.weir.connector.kafka.client.LogOffsets;
+import io.weir.connector.kafka.client.TopicLayout;
+import io.weir.connector.kafka.source.KafkaReader;
+import io.weir.connector.kafka.source.PartitionCursor;
+import io.weir.connector.kafka.source.PartitionIdentity;
+import io.weir.connector.kafka.source.PositionValidator;
+import io.weir.connector.kafka.source.TombstoneExpiry;
+import io.weir.connector.kafka.source.TombstoneRetention;
+import io.weir.connector.kafka.source.TopicFetcher;
+import io.weir.connector.kafka.source.TopicMonitor;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,7 +42,7 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
 
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private final KafkaSettings settings;
+  private final ClientSettings settings;
   private final String topic;
   private final Class<T> type;
   private final Decoder<T> decoder;
@@ -39,11 +51,11 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
   private final boolean sharesTopic;
 
   public KafkaSource(KafkaSettings settings, String topic, Class<T> type, Decoder<T> decoder) {
-    this(settings, topic, type, decoder, null, false, false);
+    this(settings.getClientSettings(), topic, type, decoder, null, false, false);
   }
 
   private KafkaSource(
-      KafkaSettings settings,
+      ClientSettings settings,
       String topic,
       Class<T> type,
       Decoder<T> decoder,
@@ -144,7 +156,7 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
             "topic=%s has partitionCount=%d, and the job reads partition=%d: add partitions to the topic"
                 .formatted(topic, layout.leaders().size(), partition));
       }
-      return Optional.of(TopicMonitor.fetchOffsetRange(client, layout, partition));
+      return Optional.of(LogOffsets.fetchOffsetRange(client, layout, partition));
     }
   }
 
@@ -169,7 +181,7 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
     long deadlineNanos = System.nanoTime() + FAILOVER_TIMEOUT_NANOS;
     try (var client = new BrokerClient(settings)) {
       TopicLayout layout = client.fetchLayout(topic);
-      Map<Integer, Long> offsets = new HashMap<>(TopicMonitor.fetchStartOffsets(client, layout));
+      Map<Integer, Long> offsets = new HashMap<>(LogOffsets.fetchStartOffsets(client, layout));
       while (offsets.size() < layout.leaders().size() && System.nanoTime() - deadlineNanos < 0) {
         LockSupport.parkNanos(RETRY_INTERVAL_NANOS);
         TopicLayout current = client.fetchLayout(topic);
@@ -177,7 +189,7 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
           offsets.clear();
         }
         layout = current;
-        TopicMonitor.fetchStartOffsets(client, layout).forEach(offsets::putIfAbsent);
+        LogOffsets.fetchStartOffsets(client, layout).forEach(offsets::putIfAbsent);
       }
       PartitionIdentity identity = PartitionIdentity.UNKNOWN.withTopicId(layout.topicId());
       var identities = new LinkedHashMap<String, String>();
@@ -210,7 +222,7 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
   @Override
   public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
     String group = getGroup(context);
-    KafkaSettings shared = settings.withSharedConnections(context);
+    ClientSettings shared = settings.withSharedConnections(context);
     return new KafkaReader<>(
         new TopicFetcher(shared, topic, group, bounded, keyDecoder != null, context, wakeUp),
         new TopicMonitor(shared, topic),

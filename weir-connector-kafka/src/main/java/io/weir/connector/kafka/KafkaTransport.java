@@ -5,6 +5,13 @@ import io.weir.api.transport.CheckpointLog;
 import io.weir.api.transport.EdgeLog;
 import io.weir.api.transport.LogEdge;
 import io.weir.api.transport.LogTransportProvider;
+import io.weir.connector.kafka.client.BrokerClient;
+import io.weir.connector.kafka.client.ClientSettings;
+import io.weir.connector.kafka.client.SaslClientProvider;
+import io.weir.connector.kafka.client.TopicNames;
+import io.weir.connector.kafka.transport.EdgePosition;
+import io.weir.connector.kafka.transport.KafkaCheckpointLog;
+import io.weir.connector.kafka.transport.KafkaEdgeLog;
 import java.io.IOException;
 import java.util.Map;
 
@@ -32,32 +39,33 @@ public final class KafkaTransport implements LogTransportProvider {
   @Override
   public void prepareEdge(LogEdge edge) throws IOException {
     String topic = getTopicName(edge);
-    try (var client = new BrokerClient(KafkaSettings.fromTransportParameters(edge.parameters()))) {
+    try (var client = new BrokerClient(ClientSettings.fromTransportParameters(edge.parameters()))) {
       client.ensureTopic(topic, EdgePosition.PARTITION_COUNT, -1, TOPIC_CONFIGURATION);
     }
   }
 
   @Override
   public void checkConnection(Map<String, String> jobParameters) throws IOException {
-    BrokerClient.checkConnections(KafkaSettings.fromTransportParameters(jobParameters));
+    BrokerClient.checkConnections(ClientSettings.fromTransportParameters(jobParameters));
   }
 
   @Override
   public Map<String, String> fetchServerIds(Map<String, String> jobParameters) throws IOException {
-    return KafkaSettings.fromTransportParameters(jobParameters).fetchServerIds();
+    return ClientSettings.fromTransportParameters(jobParameters).fetchServerIds();
   }
 
   @Override
   public EdgeLog openLog(LogEdge edge) {
     return new KafkaEdgeLog(
-        KafkaSettings.fromTransportParameters(edge.parameters()), getTopicName(edge));
+        ClientSettings.fromTransportParameters(edge.parameters()), getTopicName(edge));
   }
 
   @Override
   public CheckpointLog openCheckpointLog(String regionId, Map<String, String> jobParameters) {
     // No worker may write a log that the coordinators, which load no job, could not read.
     try (var _ = new ContextClassLoader(KafkaTransport.class)) {
-      return new KafkaCheckpointLog(KafkaSettings.fromTransportParameters(jobParameters), regionId);
+      return new KafkaCheckpointLog(
+          ClientSettings.fromTransportParameters(jobParameters), regionId);
     }
   }
 

@@ -62,40 +62,41 @@ import org.apache.kafka.common.utils.Utils;
  * Speaks Kafka's protocol on loopback, with the metadata and the log of one partition that a test
  * gives it. Brokers share no state, so one can be stale.
  */
-final class FakeBroker implements AutoCloseable {
-  static final String TOPIC = "topic";
-  static final Uuid TOPIC_ID = new Uuid(1, 2);
+public final class FakeBroker implements AutoCloseable {
+  public static final String TOPIC = "topic";
+  public static final Uuid TOPIC_ID = new Uuid(1, 2);
 
-  final Node node;
+  public final Node node;
 
   /** A handler that returns null leaves the request unanswered. */
-  final Map<ApiKeys, Function<AbstractRequest, ApiMessage>> handlers = new ConcurrentHashMap<>();
+  public final Map<ApiKeys, Function<AbstractRequest, ApiMessage>> handlers =
+      new ConcurrentHashMap<>();
 
-  final List<AbstractRequest> requests = new CopyOnWriteArrayList<>();
+  public final List<AbstractRequest> requests = new CopyOnWriteArrayList<>();
 
   /** The log has a batch of one record for each offset below this. */
-  volatile long endOffset;
+  public volatile long endOffset;
 
-  volatile long highWatermark;
-  volatile Uuid topicId = TOPIC_ID;
-  volatile int partitionCount = 1;
-  volatile String clusterId = "cluster";
+  public volatile long highWatermark;
+  public volatile Uuid topicId = TOPIC_ID;
+  public volatile int partitionCount = 1;
+  public volatile String clusterId = "cluster";
 
   /** Runs before the broker reads a new connection, and closes it by returning false. */
-  volatile BooleanSupplier connectionFilter = () -> true;
+  public volatile BooleanSupplier connectionFilter = () -> true;
 
   /** The pause after each byte of a response to a fetch. */
-  volatile Duration fetchByteDelay = Duration.ZERO;
+  public volatile Duration fetchByteDelay = Duration.ZERO;
 
   /** Returns the batch at an offset, or null if compaction has removed it. */
-  volatile LongFunction<MemoryRecords> batches = offset -> createBatch(offset, 0);
+  public volatile LongFunction<MemoryRecords> batches = offset -> createBatch(offset, 0);
 
   private final ServerSocket server;
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private volatile List<FakeBroker> unfencedBrokers = List.of(this);
   private volatile int leaderEpoch;
 
-  FakeBroker(int id) throws IOException {
+  public FakeBroker(int id) throws IOException {
     server = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"));
     node = new Node(id, "127.0.0.1", server.getLocalPort());
     handlers.put(ApiKeys.API_VERSIONS, _ -> listVersions());
@@ -112,7 +113,8 @@ final class FakeBroker implements AutoCloseable {
     Thread.ofPlatform().daemon().start(this::acceptConnections);
   }
 
-  static KafkaSettings createSettings(Map<String, String> moreParameters, FakeBroker... servers) {
+  public static KafkaSettings createSettings(
+      Map<String, String> moreParameters, FakeBroker... servers) {
     var parameters = new HashMap<>(moreParameters);
     parameters.put(
         "bootstrap-servers",
@@ -123,24 +125,24 @@ final class FakeBroker implements AutoCloseable {
   }
 
   /** Returns a batch of leader epoch 0 with one record, whose value is its offset. */
-  static MemoryRecords createBatch(long offset, long timestamp) {
+  public static MemoryRecords createBatch(long offset, long timestamp) {
     var record = new SimpleRecord(timestamp, Long.toString(offset).getBytes(UTF_8));
     return MemoryRecords.withRecords(offset, Compression.NONE, 0, record);
   }
 
   /** The {@code unfenced} brokers are in sync, and lead in turn. The replicas are 1 to 3. */
-  void setMetadata(int epoch, FakeBroker... unfenced) {
+  public void setMetadata(int epoch, FakeBroker... unfenced) {
     leaderEpoch = epoch;
     unfencedBrokers = List.of(unfenced);
   }
 
-  void setRecordCount(long count) {
+  public void setRecordCount(long count) {
     endOffset = count;
     highWatermark = count;
   }
 
   /** Makes this broker the coordinator of all groups. */
-  void serveGroupOffsets(Function<String, OffsetFetchResponsePartitions> offsetsByGroup) {
+  public void serveGroupOffsets(Function<String, OffsetFetchResponsePartitions> offsetsByGroup) {
     handlers.put(
         ApiKeys.FIND_COORDINATOR,
         request -> {
@@ -161,16 +163,16 @@ final class FakeBroker implements AutoCloseable {
         });
   }
 
-  long countRequests(ApiKeys key) {
+  public long countRequests(ApiKeys key) {
     return requests.stream().filter(request -> request.apiKey() == key).count();
   }
 
   /** Includes the connections that are closed. */
-  int countConnections() {
+  public int countConnections() {
     return sockets.size();
   }
 
-  long countOpenConnections() {
+  public long countOpenConnections() {
     return sockets.stream().filter(socket -> !socket.isClosed()).count();
   }
 
@@ -180,7 +182,7 @@ final class FakeBroker implements AutoCloseable {
     closeConnections();
   }
 
-  void closeConnections() throws IOException {
+  public void closeConnections() throws IOException {
     for (Socket socket : sockets) {
       socket.close();
     }
@@ -321,13 +323,13 @@ final class FakeBroker implements AutoCloseable {
   }
 
   /** Returns at most one batch, of the first partition. */
-  FetchResponseData fetchRecords(FetchRequest request) {
+  public FetchResponseData fetchRecords(FetchRequest request) {
     var first = request.data().topics().getFirst().partitions().getFirst();
     return createFetchResponse(request, List.of(readPartition(first)));
   }
 
   /** Returns at most one batch. */
-  FetchResponseData.PartitionData readPartition(FetchRequestData.FetchPartition partition) {
+  public FetchResponseData.PartitionData readPartition(FetchRequestData.FetchPartition partition) {
     long offset = partition.fetchOffset();
     long readableOffset = highWatermark;
     var result =
@@ -346,7 +348,7 @@ final class FakeBroker implements AutoCloseable {
     return result;
   }
 
-  static FetchResponseData createFetchResponse(
+  public static FetchResponseData createFetchResponse(
       FetchRequest request, List<FetchResponseData.PartitionData> partitions) {
     var topic = request.data().topics().getFirst();
     return new FetchResponseData()

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weir.api.transport.EdgeLog;
 import io.weir.api.transport.LogEdge;
 import io.weir.api.transport.LogTransportProvider;
+import io.weir.connector.kafka.transport.EdgePosition;
 import io.weir.testing.transport.LogTransportContract;
 import java.io.IOException;
 import java.util.Map;

@@ -6,10 +6,10 @@ import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
 /** Starts one broker for all test classes that register this extension. */
-final class SharedBroker implements BeforeAllCallback {
+public final class SharedBroker implements BeforeAllCallback {
   private TestKafka kafka;
 
-  TestKafka getKafka() {
+  public TestKafka getKafka() {
     return kafka;
   }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gridcheck.kafka.Broker;
 import gridcheck.kafka.Polling;
+import io.weir.connector.kafka.client.BrokerClient;
+import io.weir.connector.kafka.client.ClientSettings;
 import io.weir.testing.server.TestPorts;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,10 +39,10 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Utils;
 
 /** Real brokers in this process, on loopback. Broker 1 is also the controller. */
-final class TestKafka implements AutoCloseable {
+public final class TestKafka implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(90);
 
-  final Admin admin;
+  public final Admin admin;
   private final Path directory = Files.createTempDirectory("weir-kafka-");
   private final int basePort = TestPorts.reservePorts();
   private final int brokerCount;
@@ -52,7 +54,8 @@ final class TestKafka implements AutoCloseable {
   }
 
   /** {@code settingsFunction} maps a broker's port to further broker settings. */
-  TestKafka(int brokerCount, IntFunction<Map<String, String>> settingsFunction) throws IOException {
+  public TestKafka(int brokerCount, IntFunction<Map<String, String>> settingsFunction)
+      throws IOException {
     this.brokerCount = brokerCount;
     this.settingsFunction = settingsFunction;
     for (int id = 1; id <= brokerCount; id++) {
@@ -63,19 +66,19 @@ final class TestKafka implements AutoCloseable {
         "all brokers", () -> getResult(admin.describeCluster().nodes()).size() == brokerCount);
   }
 
-  static void waitUntil(String description, BooleanSupplier condition) {
+  public static void waitUntil(String description, BooleanSupplier condition) {
     assertThat(Polling.waitUntil(TIMEOUT, condition)).as("timeout for " + description).isTrue();
   }
 
-  static <T> T getResult(KafkaFuture<T> future) {
+  public static <T> T getResult(KafkaFuture<T> future) {
     return future.toCompletionStage().toCompletableFuture().join();
   }
 
-  int getPort(int brokerId) {
+  public int getPort(int brokerId) {
     return basePort + brokerId;
   }
 
-  Map<String, String> getParameters() {
+  public Map<String, String> getParameters() {
     return Map.of(
         "bootstrap-servers",
         IntStream.rangeClosed(1, brokerCount)
@@ -84,13 +87,17 @@ final class TestKafka implements AutoCloseable {
   }
 
   /** Returns the settings of this cluster, with further job parameters. */
-  KafkaSettings createSettings(Map<String, String> moreParameters) {
+  public KafkaSettings createSettings(Map<String, String> moreParameters) {
     var parameters = new HashMap<>(getParameters());
     parameters.putAll(moreParameters);
     return KafkaSettings.fromParameters(parameters);
   }
 
-  void startBroker(int id) throws IOException {
+  public BrokerClient createClient() {
+    return new BrokerClient(ClientSettings.fromParameters(getParameters()));
+  }
+
+  public void startBroker(int id) throws IOException {
     String listener = "PLAINTEXT://127.0.0.1:" + getPort(id);
     var settings = new HashMap<String, String>();
     settings.put("node.id", Integer.toString(id));
@@ -110,15 +117,15 @@ final class TestKafka implements AutoCloseable {
     brokers.put(id, new Broker(directory.resolve("broker-" + id), settings));
   }
 
-  void stopBroker(int id) {
+  public void stopBroker(int id) {
     brokers.remove(id).close();
   }
 
-  String createTopic(int partitionCount) {
+  public String createTopic(int partitionCount) {
     return createTopic(partitionCount, Map.of());
   }
 
-  String createTopic(int partitionCount, Map<String, String> configuration) {
+  public String createTopic(int partitionCount, Map<String, String> configuration) {
     var topic =
         new NewTopic("topic-" + UUID.randomUUID(), partitionCount, (short) brokerCount)
             .configs(configuration);
@@ -127,20 +134,20 @@ final class TestKafka implements AutoCloseable {
     return topic.name();
   }
 
-  void deleteTopic(String topic) {
+  public void deleteTopic(String topic) {
     getResult(admin.deleteTopics(List.of(topic)).all());
     waitUntil("the deletion", () -> !getResult(admin.listTopics().names()).contains(topic));
   }
 
   /** Returns the first log segment of partition 0 on broker 1. */
-  Path findSegment(String topic) throws IOException {
+  public Path findSegment(String topic) throws IOException {
     try (var files = Files.walk(directory.resolve("broker-1"), 2)) {
       Path partition = files.filter(file -> file.endsWith(topic + "-0")).findAny().orElseThrow();
       return partition.resolve("0".repeat(20) + ".log");
     }
   }
 
-  void waitForPartitions(String topic, int partitionCount) {
+  public void waitForPartitions(String topic, int partitionCount) {
     var request = new HashMap<TopicPartition, OffsetSpec>();
     listPartitions(topic, partitionCount).forEach(each -> request.put(each, OffsetSpec.latest()));
     waitUntil(
@@ -156,7 +163,7 @@ final class TestKafka implements AutoCloseable {
   }
 
   /** Removes the records of a partition that are below {@code offset}, or all if it is -1. */
-  void deleteRecords(String topic, int partition, long offset) {
+  public void deleteRecords(String topic, int partition, long offset) {
     getResult(
         admin
             .deleteRecords(
@@ -165,12 +172,12 @@ final class TestKafka implements AutoCloseable {
   }
 
   /** Returns the state of each transactional id of the sinks of {@code topic}, in name order. */
-  List<TransactionDescription> describeTransactions(String topic) {
+  public List<TransactionDescription> describeTransactions(String topic) {
     var descriptions = admin.describeTransactions(listTransactionalIds(topic)).all();
     return List.copyOf(new TreeMap<>(getResult(descriptions)).values());
   }
 
-  List<String> listTransactionalIds(String topic) {
+  public List<String> listTransactionalIds(String topic) {
     return getResult(admin.listTransactions().all()).stream()
         .map(TransactionListing::transactionalId)
         .filter(id -> id.contains(topic))
@@ -178,7 +185,7 @@ final class TestKafka implements AutoCloseable {
         .toList();
   }
 
-  KafkaProducer<String, String> createProducer(Map<String, ?> settings) {
+  public KafkaProducer<String, String> createProducer(Map<String, ?> settings) {
     var producer =
         new KafkaProducer<>(
             createClientConfig(settings), new StringSerializer(), new StringSerializer());
@@ -189,7 +196,7 @@ final class TestKafka implements AutoCloseable {
   }
 
   /** Reads through the high watermarks with Kafka's own {@code read_committed} consumer. */
-  List<ConsumerRecord<String, String>> readCommitted(String topic) {
+  public List<ConsumerRecord<String, String>> readCommitted(String topic) {
     return readCommitted(topic, IsolationLevel.READ_UNCOMMITTED);
   }
 

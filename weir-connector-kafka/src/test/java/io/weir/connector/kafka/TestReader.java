@@ -22,48 +22,48 @@ import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Drives a source's reader as the runtime does: it polls again only after a wake-up. */
-final class TestReader implements SourceOutput<String>, AutoCloseable {
-  static final String JOB_NAME = "reader";
+public final class TestReader implements SourceOutput<String>, AutoCloseable {
+  public static final String JOB_NAME = "reader";
 
   /** A record as either client sees it. */
-  record Entry(int partition, long offset, long timestamp, String key, String value) {
-    static Entry copyRecord(ConsumerRecord<String, String> record) {
+  public record Entry(int partition, long offset, long timestamp, String key, String value) {
+    public static Entry copyRecord(ConsumerRecord<String, String> record) {
       return new Entry(
           record.partition(), record.offset(), record.timestamp(), record.key(), record.value());
     }
   }
 
-  final SourceReader<String> reader;
-  final List<Entry> entries = new ArrayList<>();
-  final Map<Integer, Long> nextOffsets = new HashMap<>();
-  final Set<Integer> finishedPartitions = new HashSet<>();
-  long minDeferredTimestamp = Long.MAX_VALUE;
-  int pausedPartition = -1;
-  long skippedOffset = -1;
+  public final SourceReader<String> reader;
+  public final List<Entry> entries = new ArrayList<>();
+  public final Map<Integer, Long> nextOffsets = new HashMap<>();
+  public final Set<Integer> finishedPartitions = new HashSet<>();
+  public long minDeferredTimestamp = Long.MAX_VALUE;
+  public int pausedPartition = -1;
+  public long skippedOffset = -1;
   private final Semaphore wakeUps = new Semaphore(0);
   private int partitionCount;
 
   /** Starts partition {@code index} at {@code startOffsets[index]}, and others when they appear. */
-  TestReader(KafkaSource<String> source, long... startOffsets) {
+  public TestReader(KafkaSource<String> source, long... startOffsets) {
     this(source, new ConnectorContext(JOB_NAME, "id", 1, 1, "source", 256 * 1024), startOffsets);
   }
 
-  TestReader(KafkaSource<String> source, ConnectorContext context, long... startOffsets) {
+  public TestReader(KafkaSource<String> source, ConnectorContext context, long... startOffsets) {
     reader = source.createReader(context, wakeUps::release);
     for (long offset : startOffsets) {
       reader.addPartition(partitionCount++, offset);
     }
   }
 
-  static KafkaSource<String> createSource(KafkaSettings settings, String topic) {
+  public static KafkaSource<String> createSource(KafkaSettings settings, String topic) {
     return new KafkaSource<>(settings, topic, String.class, TestReader::decodeText);
   }
 
-  void restorePartition(long offset, String logIdentity) throws IOException {
+  public void restorePartition(long offset, String logIdentity) throws IOException {
     reader.restorePartition(partitionCount++, offset, logIdentity);
   }
 
-  void pollUntil(BooleanSupplier condition) throws IOException, InterruptedException {
+  public void pollUntil(BooleanSupplier condition) throws IOException, InterruptedException {
     while (!condition.getAsBoolean()) {
       if (!reader.pollRecords(this) && !condition.getAsBoolean()) {
         assertThat(wakeUps.tryAcquire(TestKafka.TIMEOUT.toSeconds(), TimeUnit.SECONDS))
@@ -73,7 +73,7 @@ final class TestReader implements SourceOutput<String>, AutoCloseable {
     }
   }
 
-  List<String> readValues(int recordCount) throws IOException, InterruptedException {
+  public List<String> readValues(int recordCount) throws IOException, InterruptedException {
     pollUntil(() -> entries.size() >= recordCount);
     return entries.stream().map(Entry::value).toList();
   }

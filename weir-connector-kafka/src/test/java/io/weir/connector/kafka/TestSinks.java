@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class TestSinks {
   private static final Logger LOGGER = LoggerFactory.getLogger(TestSinks.class);
 
-  interface WriterFactory {
+  public interface WriterFactory {
     SinkWriter openWriter() throws IOException;
   }
 
@@ -48,7 +48,7 @@ public final class TestSinks {
   }
 
   /** Retries transient errors, as the runtime does. */
-  static SinkWriter retryOpening(WriterFactory factory) throws FencedException {
+  public static SinkWriter retryOpening(WriterFactory factory) throws FencedException {
     for (long startNanos = System.nanoTime(); ; Polling.sleepFor(Duration.ofMillis(10))) {
       try {
         return factory.openWriter();
@@ -64,7 +64,7 @@ public final class TestSinks {
   }
 
   /** Returns a random key and {@code length} incompressible characters. */
-  static String createRandomValue(Random random, int length) {
+  public static String createRandomValue(Random random, int length) {
     var bytes = new byte[length];
     random.nextBytes(bytes);
     return random.nextInt(100)

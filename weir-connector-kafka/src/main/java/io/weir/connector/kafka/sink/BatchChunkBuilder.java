@@ -1,0 +1,99 @@
+package io.weir.connector.kafka.sink;
+
+import io.weir.api.connector.ChunkBuilder;
+import io.weir.api.io.ByteReader;
+import io.weir.api.io.ByteWriter;
+import io.weir.api.io.Bytes;
+import io.weir.connector.kafka.client.BatchWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packs records into finished, compressed record batches, so that publishing needs no work per
+ * record.
+ *
+ * <pre>byte formatVersion, then for each batch: int partition, int length, batch</pre>
+ */
+public final class BatchChunkBuilder implements ChunkBuilder {
+  private static final byte FORMAT_VERSION = 1;
+  private static final int MAX_BATCH_BYTES = 900_000;
+
+  /** One batch of a chunk. */
+  record Batch(int partition, ByteBuffer bytes) {}
+
+  private final @Nullable BatchWriter[] batches;
+
+  /** A chunk has only the partitions of one shard, so the next one reuses its writers. */
+  private final ArrayDeque<BatchWriter> idleWriters = new ArrayDeque<>();
+
+  private final Compression compression;
+  private final ByteWriter chunk = new ByteWriter();
+
+  public BatchChunkBuilder(int partitionCount, Compression compression) {
+    this.compression = compression;
+    batches = new BatchWriter[partitionCount];
+    chunk.writeByte(FORMAT_VERSION);
+  }
+
+  static List<Batch> readBatches(byte[] chunk) {
+    var input = new ByteReader(chunk);
+    if (input.readByte() != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "staged output has formatVersion="
+              + chunk[0]
+              + ", and this release reads "
+              + FORMAT_VERSION);
+    }
+    var result = new ArrayList<Batch>();
+    while (input.getRemaining() > 0) {
+      int partition = input.readInt();
+      int length = input.readInt();
+      result.add(
+          new Batch(partition, ByteBuffer.wrap(chunk, input.skipBytes(length), length).slice()));
+    }
+    return result;
+  }
+
+  @Override
+  public void addRecord(byte[] array, int offset, int length) {
+    int partition = Bytes.getInt(array, offset) % batches.length;
+    BatchWriter batch = batches[partition];
+    if (batch == null) {
+      batch = idleWriters.isEmpty() ? new BatchWriter(length) : idleWriters.pop();
+      batches[partition] = batch;
+    } else if (batch.getSizeBytes() + length > MAX_BATCH_BYTES) {
+      finishBatch(partition, batch);
+    }
+    int keyLength = Bytes.getInt(array, offset + Integer.BYTES);
+    int prefixLength = 2 * Integer.BYTES;
+    batch.addRecord(
+        array, offset + prefixLength, keyLength, length - prefixLength - Math.max(0, keyLength));
+  }
+
+  @Override
+  public byte[] finishChunk() {
+    for (int partition = 0; partition < batches.length; partition++) {
+      BatchWriter batch = batches[partition];
+      if (batch != null) {
+        finishBatch(partition, batch);
+        batches[partition] = null;
+        idleWriters.push(batch);
+      }
+    }
+    byte[] result = chunk.toByteArray();
+    chunk.setPosition(1);
+    return result;
+  }
+
+  private void finishBatch(int partition, BatchWriter batch) {
+    chunk.writeInt(partition);
+    chunk.writeInt(0);
+    int start = chunk.getPosition();
+    batch.finishBatch(compression, chunk);
+    Bytes.putInt(chunk.getArray(), start - Integer.BYTES, chunk.getPosition() - start);
+  }
+}

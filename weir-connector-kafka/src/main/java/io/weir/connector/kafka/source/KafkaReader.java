@@ -1,0 +1,219 @@
+package io.weir.connector.kafka.source;
+
+import static java.util.Objects.requireNonNull;
+
+import io.weir.api.connector.SourceOutput;
+import io.weir.api.connector.SourceReader;
+import io.weir.api.io.Decoder;
+import io.weir.connector.kafka.client.BatchSignature;
+import io.weir.connector.kafka.client.FetchedBatches;
+import io.weir.connector.kafka.client.RecordDecoder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes, on the task's thread, what a {@link TopicFetcher} has fetched. */
+public final class KafkaReader<T> implements SourceReader<T> {
+  private final TopicFetcher fetcher;
+  private final TopicMonitor monitor;
+  private final Decoder<T> decoder;
+  private final Map<Integer, PartitionCursor> cursors = new HashMap<>();
+
+  /** By partition, the batch before the position, unless that lies inside {@link #current}. */
+  private final Map<Integer, BatchSignature> lastBatches = new HashMap<>();
+
+  private final Set<PartitionCursor> pausedCursors = new HashSet<>();
+  private final RecordDecoder records = new RecordDecoder();
+  private final DeferringCursor cursor = new DeferringCursor(records);
+  private final DeferredBatches deferred;
+  private @Nullable FetchedBatches current;
+  private int partitionCount;
+  private boolean started;
+
+  public KafkaReader(TopicFetcher fetcher, TopicMonitor monitor, Decoder<T> decoder) {
+    this.fetcher = fetcher;
+    this.deferred = new DeferredBatches(fetcher.getMaxDeferredBytes());
+    this.monitor = monitor;
+    this.decoder = decoder;
+  }
+
+  @Override
+  public void addPartition(int partition, long startOffset) {
+    cursors.put(partition, fetcher.addPartition(partition, startOffset, PartitionIdentity.UNKNOWN));
+  }
+
+  @Override
+  public void restorePartition(int partition, long startOffset, String logIdentity) {
+    PartitionIdentity identity = PartitionIdentity.parseText(logIdentity);
+    if (startOffset == EARLIEST_OFFSET && identity.startOffset() < 0) {
+      // Release 0.2.0 stores no start offset. Only 0 cannot hide a removal.
+      identity = identity.withStartOffset(0);
+    }
+    cursors.put(partition, fetcher.addPartition(partition, startOffset, identity));
+    setLastBatch(partition, identity.lastBatch());
+  }
+
+  @Override
+  public String getLogIdentity(int partition) {
+    PartitionCursor partitionCursor = requireNonNull(cursors.get(partition));
+    PartitionIdentity identity = partitionCursor.identity;
+    BatchSignature lastBatch =
+        current != null && current.partition() == partition
+            ? current.findBatch(records.record.offset)
+            : lastBatches.get(partition);
+    // A job that has never read the partition has no key for a tombstone to delete.
+    boolean mayHaveKeys = lastBatch != null || identity.endSample() != null;
+    return identity
+        .withEndSample(mayHaveKeys ? partitionCursor.tombstoneExpiry.getCheckpointSample() : null)
+        .withLastBatch(lastBatch)
+        .formatText();
+  }
+
+  @Override
+  public CompletableFuture<Long> fetchEndOffset(int partition) {
+    return monitor.fetchEndOffset(partition);
+  }
+
+  @Override
+  public CompletableFuture<Integer> fetchPartitionCount() {
+    return monitor.fetchPartitionCount();
+  }
+
+  @Override
+  public String getPartitionName(int partition) {
+    return fetcher.getTopic();
+  }
+
+  @Override
+  public boolean pollRecords(SourceOutput<T> output) throws IOException {
+    if (!started) {
+      started = true;
+      fetcher.startThread();
+    }
+    if (fetcher.getPartitionCount() > partitionCount) {
+      partitionCount = fetcher.getPartitionCount();
+      output.updatePartitionCount(partitionCount);
+    }
+    if (!pausedCursors.isEmpty()) {
+      pausedCursors.removeIf(paused -> !updatePause(paused, output));
+    }
+    FetchedBatches fetched = current;
+    if (fetched == null) {
+      fetched = pollReadyBatches(output);
+      if (fetched == null) {
+        return false;
+      }
+      current = fetched;
+      cursor.openBatches(fetched, output::shouldDeferRecord);
+    }
+    if (!output.emitRecords(cursor, records.record, decoder)) {
+      return true;
+    }
+    String sizeError = records.takeSizeError();
+    if (sizeError != null) {
+      // The failure of a decoder lets the runtime pass the record after skip-record.
+      cursor.restartChecks();
+      output.emitRecord(
+          records.record,
+          (_, _, _) -> {
+            throw new IllegalArgumentException(sizeError);
+          });
+      return true;
+    }
+    current = null;
+    if (cursor.hasDeferredRecord()) {
+      setLastBatch(fetched.partition(), fetched.findBatch(cursor.getLastOffset()));
+      deferred.returnBatches(fetched.dropRecordsBefore(cursor.getLastOffset() + 1), records);
+      return true;
+    }
+    output.advanceOffset(fetched.partition(), fetched.nextOffset());
+    PartitionCursor partitionCursor = requireNonNull(cursors.get(fetched.partition()));
+    partitionCursor.tombstoneExpiry.advanceOffset(fetched.nextOffset());
+    if (updatePause(partitionCursor, output)) {
+      pausedCursors.add(partitionCursor);
+    }
+    setLastBatch(fetched.partition(), fetched.lastBatch());
+    if (fetched.finished()) {
+      output.finishPartition(fetched.partition());
+    }
+    return true;
+  }
+
+  @Override
+  public void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {
+    fetcher.acknowledgeOffsets(nextOffsets);
+  }
+
+  @Override
+  public Runnable createCommitCallback() {
+    return fetcher.createCommitCallback();
+  }
+
+  @Override
+  public void setFetchInterval(Duration interval) {
+    fetcher.setFetchInterval(interval);
+  }
+
+  @Override
+  public boolean hasUnreadRecords(int partition) {
+    return requireNonNull(cursors.get(partition)).isInBacklog();
+  }
+
+  @Override
+  public long getLag() {
+    return fetcher.getLag() + deferred.countOffsets();
+  }
+
+  @Override
+  public long getReadableLag() {
+    return fetcher.getLag();
+  }
+
+  @Override
+  public String getStallCause() {
+    String cause = fetcher.getStallCause();
+    return cause.isEmpty() ? monitor.getStallCause() : cause;
+  }
+
+  @Override
+  public void close() {
+    fetcher.stopThread();
+    monitor.close();
+    try {
+      records.closeBatch();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private @Nullable FetchedBatches pollReadyBatches(SourceOutput<T> output) throws IOException {
+    FetchedBatches ready = deferred.pollBatches(output::shouldDeferRecord);
+    while (ready == null) {
+      FetchedBatches fetched = fetcher.pollBatches();
+      if (fetched == null) {
+        return null;
+      }
+      ready = deferred.admitBatches(fetched, output::shouldDeferRecord);
+    }
+    return ready;
+  }
+
+  /** Returns true if the fetcher must skip the partition. */
+  private boolean updatePause(PartitionCursor partitionCursor, SourceOutput<T> output) {
+    boolean paused = output.shouldPausePartition(partitionCursor.partition);
+    partitionCursor.paused = paused;
+    return paused;
+  }
+
+  private void setLastBatch(int partition, @Nullable BatchSignature batch) {
+    if (batch != null) {
+      lastBatches.put(partition, batch);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The topics of the edge transport and of the checkpoint log. Internal. */
+package io.weir.connector.kafka.transport;

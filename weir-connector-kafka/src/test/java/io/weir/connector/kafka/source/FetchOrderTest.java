@@ -1,0 +1,40 @@
+package io.weir.connector.kafka.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.connector.kafka.FakeBroker;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.junit.jupiter.api.Test;
+
+final class FetchOrderTest {
+  private final FetchOrder order = new FetchOrder();
+  private final PartitionCursor behind = createBacklog(0, 1000);
+  private final PartitionCursor ahead = createBacklog(1, 1_000_000_000);
+
+  @Test
+  void fetchesALittleOfAPartitionWhoseLastBatchIsDatedAhead() {
+    List<PartitionCursor> cursors = List.of(behind, ahead);
+    assertThat(order.selectCursors(cursors, true, 0)).containsExactly(behind);
+
+    List<PartitionCursor> selected =
+        order.selectCursors(cursors, true, TimeUnit.SECONDS.toNanos(6));
+    order.sortCursors(selected);
+
+    assertThat(selected).containsExactly(ahead, behind);
+    assertThat(order.getPartitionBytes(ahead, 1 << 20)).isLessThan(1 << 16);
+    assertThat(order.getPartitionBytes(behind, 1 << 20)).isEqualTo(1 << 20);
+  }
+
+  private static PartitionCursor createBacklog(int partition, long timestamp) {
+    var cursor = new PartitionCursor(partition, 0, PartitionIdentity.UNKNOWN);
+    cursor.validation = PartitionCursor.Validation.DONE;
+    cursor.acceptData(
+        new FetchResponseData.PartitionData()
+            .setLastStableOffset(100)
+            .setRecords(FakeBroker.createBatch(0, timestamp)));
+    cursor.requestNanos = 0;
+    return cursor;
+  }
+}

@@ -22,7 +22,8 @@ public interface SourceReader<T> extends AutoCloseable {
    * the one that {@code logIdentity} describes, this call or {@link #pollRecords} throws an {@link
    * InvalidPositionException}, before any record of the partition.
    *
-   * @param logIdentity a result of {@link #getLogIdentity} other than ""
+   * @param logIdentity a result of {@link #getLogIdentity} other than "". At the cut of a shared
+   *     source, it can belong to a position before {@code startOffset}.
    */
   default void restorePartition(int partition, long startOffset, String logIdentity)
       throws IOException {

@@ -42,15 +42,19 @@ final class FilePartition<T extends Record> implements Decoder<T> {
 
   private boolean finished;
 
+  /** True if the output has ended the poll within the block, or at its last row. */
+  private boolean interrupted;
+
   FilePartition(
       int partition, TextFile file, FileFormat<T> format, long startOffset, String logIdentity) {
     this.file = file;
     this.format = format;
     this.startOffset = startOffset;
     validator = ContentValidator.restoreIdentity(partition, file, logIdentity);
-    // The validator's 4 fields come first. Releases up to 0.3.0 stored no state.
+    // The validator's 4 fields come first. Releases up to 0.3.0 stored no state. That of an
+    // identity which ends before startOffset lacks the rows in between.
     String[] fields = logIdentity.split(" ", -1);
-    parserState = fields.length > 4 ? fields[4] : "";
+    parserState = fields.length > 4 && validator.getFingerprint().length() >= startOffset ? fields[4] : "";
     blockReader = new BlockReader(file);
     record.partition = partition;
     nextBlockOffset = Math.max(0, startOffset);
@@ -61,11 +65,11 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   }
 
   boolean isFinished() {
-    return finished && rows.isEmpty();
+    return finished && !hasRows();
   }
 
   boolean hasRows() {
-    return !rows.isEmpty();
+    return interrupted || !rows.isEmpty();
   }
 
   long getLag() {
@@ -105,7 +109,7 @@ final class FilePartition<T extends Record> implements Decoder<T> {
       checkContent();
     }
     if (hasRows()) {
-      validator.extendTo(record.nextOffset + 1, record.array, blockOffset);
+      validator.extendTo(Math.min(record.nextOffset + 1, nextBlockOffset), record.array, blockOffset);
     }
     return (validator.formatIdentity() + " " + parserState).strip();
   }
@@ -146,16 +150,16 @@ final class FilePartition<T extends Record> implements Decoder<T> {
 
   /** Emits rows until the block ends or {@code output} refuses more. */
   void emitRows(SourceOutput<T> output) {
-    for (boolean accepting = true; accepting && !rows.isEmpty(); rows.removeFirst()) {
+    for (interrupted = false; !interrupted && !rows.isEmpty(); rows.removeFirst()) {
       BlockParser.Row<T> row = rows.getFirst();
       record.offset = blockOffset + row.start();
       record.nextOffset = blockOffset + row.end();
       record.valueOffset = row.start();
       record.valueLength = row.end() - row.start();
-      accepting = output.emitRecord(record, this);
+      interrupted = !output.emitRecord(record, this);
       parserState = row.state();
     }
-    if (rows.isEmpty()) {
+    if (!interrupted) {
       if (record.array.length > 0) {
         validator.extendTo(nextBlockOffset, record.array, blockOffset);
         record.array = new byte[0];

@@ -109,10 +109,13 @@ final class CsvNumberTest {
   void prefersTheDeclarationAndThenTheStoredSeparatorToThePrefix() throws IOException {
     String prefix = "count;amount\n1;1\n";
     Path file = Files.writeString(directory.resolve("input"), prefix + "1;1.234\n");
+    var readPrefix = new ReadPrefix();
+    readPrefix.appendBytes(Files.readAllBytes(file), 0, prefix.length());
+    String identity = readPrefix.getFingerprint().formatText() + " 0 COMMA";
     for (CsvFormat<Sale> format : List.of(FORMAT, FORMAT.withDecimalSeparator('.'))) {
       SourceReader<Sale> reader =
           FileSource.followFiles(file, format).createReader(TestFiles.CONTEXT, () -> {});
-      reader.restorePartition(0, prefix.length(), "0 0 0 0 COMMA");
+      reader.restorePartition(0, prefix.length(), identity);
 
       assertThat(readAvailableRows(reader))
           .containsExactly(new Sale(1, format.equals(FORMAT) ? 1234 : 1.234));

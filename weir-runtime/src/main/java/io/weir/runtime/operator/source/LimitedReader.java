@@ -19,6 +19,9 @@ import java.util.function.Supplier;
 /**
  * Stops each partition of a reader at an offset. A reader cannot pause a single partition, so this
  * discards the records beyond a limit, and replaces the reader once they are needed.
+ *
+ * <p>A position keeps its log identity. A reader reports one only between polls and for its own
+ * position, so the identity from before a poll replaces it if that poll passes the limit.
  */
 final class LimitedReader implements SourceReader<Object> {
   /** The offsets before which reading stops. */
@@ -41,7 +44,7 @@ final class LimitedReader implements SourceReader<Object> {
   /** The partitions that the reader has finished, and for which it answers no request. */
   private final Set<Integer> closedPartitions = new HashSet<>();
 
-  /** The identities at the task's positions, or "" if the reader has passed one within a poll. */
+  /** The last identity of each limited partition that the reader had not yet overrun. */
   private final Map<Integer, String> logIdentities = new HashMap<>();
 
   /** The identities of the partitions that a replaced reader has finished. */
@@ -73,17 +76,15 @@ final class LimitedReader implements SourceReader<Object> {
 
     // A reader may answer only in a poll, and the task's time waits for the answer.
     if (isLimited() && partitionCount.isDone() && partitions.stream().allMatch(this::isAtLimit)) {
-
       return false;
     }
+    var limited = new LimitedOutput(output);
     for (SourcePartition partition : partitions) {
-      if (!partition.finished && isAtLimit(partition)) {
+      if (!partition.finished && limits.getLimit(partition.index) < Long.MAX_VALUE) {
         logIdentities.put(partition.index, getLogIdentity(partition.index));
-      } else {
-        logIdentities.remove(partition.index);
+        limited.pollEndOffsets.put(partition.index, computePollEndOffset(partition));
       }
     }
-    var limited = new LimitedOutput(output);
     boolean hasMore = reader.pollRecords(limited);
     if (limited.truncated) {
       replaceReader();
@@ -134,6 +135,7 @@ final class LimitedReader implements SourceReader<Object> {
   @Override
   public void restorePartition(int partition, long startOffset, String logIdentity)
       throws IOException {
+    logIdentities.put(partition, logIdentity);
     reader.restorePartition(partition, startOffset, logIdentity);
   }
 
@@ -230,8 +232,22 @@ final class LimitedReader implements SourceReader<Object> {
     return partition.finished || partition.nextOffset >= limits.getLimit(partition.index);
   }
 
+  /**
+   * Returns the offset halfway to the limit, or at the first record of an unread partition. The
+   * last record before a limit is unknown in advance. With a logarithmic number of polls, the
+   * identity omits only records that span fewer offsets than the empty range before the limit.
+   */
+  private long computePollEndOffset(SourcePartition partition) {
+    return partition.nextOffset < 0 || isAtLimit(partition)
+        ? partition.nextOffset
+        : partition.nextOffset + (limits.getLimit(partition.index) - partition.nextOffset) / 2;
+  }
+
   private final class LimitedOutput implements SourceOutput<Object> {
     private final SourceOutput<Object> output;
+
+    /** By limited partition, the position at which a record ends this poll. */
+    private final Map<Integer, Long> pollEndOffsets = new HashMap<>();
 
     /** True once a partition has finished in which the reader has further records. */
     private boolean truncated;
@@ -240,13 +256,12 @@ final class LimitedReader implements SourceReader<Object> {
       this.output = output;
     }
 
-    /** Ends the poll at a limit, where the reader still knows the log's identity. */
     @Override
     public boolean emitRecord(SourceRecord record, Decoder<Object> decoder) {
       finishAtEnd(record.partition, record.offset + 1);
       return admitOffset(record.partition, record.nextOffset)
           && output.emitRecord(record, decoder)
-          && record.nextOffset < limits.getLimit(record.partition);
+          && record.nextOffset < pollEndOffsets.getOrDefault(record.partition, Long.MAX_VALUE);
     }
 
     @Override

@@ -15,6 +15,6 @@
   - Counting the attempts that lose a process. Three quick kills and three crashes give the leader the same heartbeats and refused connections, so it would stop a healthy job in a rolling restart. All jobs lose the same workers, so it would not identify the job either.
   - Placing the suspects on separate workers. Each round costs a worker, and a large job on half of the workers can exhaust their heap itself.
   - Catching `OutOfMemoryError`. It can strike any thread within shared state, and futures and libraries swallow it.
-- **What remains.** A job whose tasks crash all workers in one attempt leaves none: with a leak in a static field, five workers ended within 1.6 s. It is stopped only if it repeats that after their restart. A call that has begun cannot be ended, so an attempt that started before a late report can end a third worker. A `SIGKILL` of the kernel's OOM killer, or `_exit` in native code, leaves no report, and looks like an operator's kill. `FaultyJobTest.keepsAWorkerAfterSimultaneousOrUnreportedCrashes` is an expected failure for the first and the last. Only a process for each job would cover them. The thread that finds the heap full can be another job's: that job is then stopped until the next crash shows the mistake.
+- **What remains.** A job whose tasks crash all workers in one attempt leaves none: with a leak in a static field, five workers ended within 1.6 s. It is stopped only if it repeats that after their restart. A call that has begun cannot be ended, so an attempt that started before a late report can end a third worker. A `SIGKILL` of the kernel's OOM killer, or `_exit` in native code, leaves no report, and looks like an operator's kill. `FaultyJobTest` has an expected failure for the first and the last. Only a process for each job would cover them. The thread that finds the heap full can be another job's: that job is then stopped until the next crash shows the mistake.
 - **Test.** `FaultyJobTest`, `CrashPolicyTest` and `OpenJarClassLoaderTest.replacesAnExitByAnError`.
 - **Cost.** After a crash, tasks move only at the report or the verdict on a silent worker, and the process ends by `SIGKILL` without a core dump. Each action of a task sets a thread-local value, and a thread that changes between jobs is renamed. A job that exhausts the heap of two workers in 10 minutes needs `job resume`, even if it made progress.

@@ -22,7 +22,7 @@ final class DelayedWriteTest {
   private final ObjectStore store = new MemoryStore(() -> {});
 
   @Test
-  @ExpectedFailure("delayed-duplicate-write")
+  @ExpectedFailure(value = "delayed-duplicate-write", message = "a process at address=former has replaced coordinator id=a")
   void keepsTheRegistrationOfAMovedCoordinator() throws Exception {
     String name = "coordinator/registrations/a";
     startReplica("former");
@@ -35,7 +35,7 @@ final class DelayedWriteTest {
   }
 
   @Test
-  @ExpectedFailure("delayed-duplicate-write")
+  @ExpectedFailure(value = "delayed-duplicate-write", message = "[identity after the duplicate]")
   void keepsTheIdentityOfASecondAdoption() throws Exception {
     ClusterIdentity.adoptStore(store, REPLICA_IDS, _ -> {});
     byte[] duplicate = store.readObject(ClusterIdentity.OBJECT_NAME);
@@ -44,7 +44,7 @@ final class DelayedWriteTest {
 
     store.putObject(ClusterIdentity.OBJECT_NAME, ObjectContent.wrapBytes(duplicate));
 
-    assertThat(ClusterIdentity.readBytes(store).orElseThrow()).isEqualTo(expected);
+    assertThat(ClusterIdentity.readBytes(store).orElseThrow()).as("identity after the duplicate").isEqualTo(expected);
   }
 
   private Membership startReplica(String address) throws Exception {

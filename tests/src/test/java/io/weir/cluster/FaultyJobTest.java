@@ -111,19 +111,29 @@ final class FaultyJobTest {
   }
 
   /** The job's own SIGKILL stands for that of the kernel's OOM killer. */
-  @ParameterizedTest
-  @ValueSource(strings = {"everywhere-heap", "kill"})
-  @ExpectedFailure(value = "faulty-job-ends-all-workers", timingDependent = true)
-  void keepsAWorkerAfterSimultaneousOrUnreportedCrashes(String fault) throws IOException {
+  @Test
+  @ExpectedFailure(value = "faulty-job-ends-all-workers", message = "[liveWorkerCount]")
+  void keepsAWorkerAfterUnreportedCrashes() throws IOException {
+    assertKeepsWorker("kill", 3);
+  }
+
+  /** The leader can stop the job before the last worker's process has ended. */
+  @Test
+  @ExpectedFailure(value = "faulty-job-ends-all-workers", message = "[liveWorkerCount]", timingDependent = true)
+  void keepsAWorkerAfterSimultaneousCrashes() throws IOException {
+    assertKeepsWorker("everywhere-heap", 2);
+  }
+
+  private void assertKeepsWorker(String fault, int workerCount) throws IOException {
     try (var cluster = new TestCluster(directory, false)) {
-      startCluster(cluster, fault.equals("kill") ? 3 : 2);
+      startCluster(cluster, workerCount);
       appendRow(-1);
       var _ = cluster.startWeir(formatSubmission("faulty", fault));
       Polling.waitUntil(
           TestCluster.TIMEOUT,
           "the job is not stopped",
           () -> {
-            assertThat(countLiveWorkers(cluster)).isPositive();
+            assertThat(countLiveWorkers(cluster)).as("liveWorkerCount").isPositive();
             return cluster.runWeir("job list").output().contains("STOPPED");
           });
     }

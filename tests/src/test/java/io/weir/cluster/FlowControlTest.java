@@ -39,7 +39,7 @@ final class FlowControlTest {
   }
 
   @Test
-  @ExpectedFailure(value = "delayed-channel-slows-job", timingDependent = true)
+  @ExpectedFailure(value = "delayed-channel-slows-job", message = "[merged_throughput_percent]", timingDependent = true)
   void keepsTheThroughputOfAMergeWithADelayedChannel() throws IOException {
     Report report = runScenario(Scenario.DELAYED_CHANNEL);
 

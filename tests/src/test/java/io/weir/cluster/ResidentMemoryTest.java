@@ -16,7 +16,7 @@ final class ResidentMemoryTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedFailure(value = "small-worker-on-s3", timingDependent = true)
+  @ExpectedFailure(value = "small-worker-on-s3", message = "[peakMib]")
   void staysWithinTheWorkerMemoryOnS3() throws Exception {
     Files.writeString(directory.resolve("input.csv"), "id\n1\n");
     try (var seaweed = new SeaweedServer();

@@ -57,7 +57,7 @@ final class AddedPartitionCutTest {
   }
 
   @Test
-  @ExpectedFailure("upgrade-unequal-log-times-block-cut")
+  @ExpectedFailure(value = "upgrade-unequal-log-times-block-cut", message = "have unequal log times in a partition")
   void reachesACutIfTheCopyLimitsItsTaskTime() {
     UpdateScenario scenario = createUnequalLogTimes(0);
     scenario.appendReading(EMPTY_PARTITION);
@@ -67,7 +67,7 @@ final class AddedPartitionCutTest {
   }
 
   @Test
-  @ExpectedFailure("upgrade-unequal-log-times-block-cut")
+  @ExpectedFailure(value = "upgrade-unequal-log-times-block-cut", message = "have unequal log times in a partition")
   void reachesACutIfTheCopyHoldsARecord() {
     confirmsJumps = true;
     UpdateScenario scenario = createUnequalLogTimes(0);

@@ -74,7 +74,7 @@ final class PartialUpgradeTest {
   }
 
   @Test
-  @ExpectedFailure("partial-upgrade-locks-region")
+  @ExpectedFailure(value = "partial-upgrade-locks-region", message = "an earlier update removed source readings and its positions")
   void rollsBackASharedSourceAfterARestartOfTheRegionThatHasCommitted() {
     UpdateScenario scenario = startPartialUpgrade(0, "versions", true);
     scenario.cluster.workerIds.forEach(id -> scenario.cluster.restartNode(id, 100));
@@ -99,13 +99,13 @@ final class PartialUpgradeTest {
   }
 
   @Test
-  @ExpectedFailure("partial-upgrade-savepoint-refused")
+  @ExpectedFailure(value = "partial-upgrade-savepoint-refused", message = "operators can move between regions only at equal offsets")
   void restoresTheSavepointOfAPartialUpgradeWithCorrectedParameters() {
     assertRestoreOfPartialUpgrade(0, 3);
   }
 
   @Test
-  @ExpectedFailure("partial-upgrade-savepoint-refused")
+  @ExpectedFailure(value = "partial-upgrade-savepoint-refused", message = "operators can move between regions only at equal offsets")
   void restoresTheSavepointOfAPartialUpgradeThatHasAlsoMovedASink() {
     UpdateScenario scenario = createScenario(0, true);
     scenario.submitJob(Map.of("sources", "readings"));

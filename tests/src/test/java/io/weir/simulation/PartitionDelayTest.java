@@ -26,7 +26,7 @@ final class PartitionDelayTest {
   }
 
   @Test
-  @ExpectedFailure("added-shared-partition-awaits-majority")
+  @ExpectedFailure(value = "added-shared-partition-awaits-majority", message = "[records of the added partition]")
   void readsAnAddedPartitionOfASharedSourceWithoutAMajority() {
     assertReadsAddedPartition(Map.of(REGION_PARAMETER, "second"));
   }
@@ -37,7 +37,7 @@ final class PartitionDelayTest {
   }
 
   @Test
-  @ExpectedFailure("waiting-join-record-delays-other-partitions")
+  @ExpectedFailure(value = "waiting-join-record-delays-other-partitions", message = "[output of the other partition]")
   void countsJoinedRecordsWhileAnotherPartitionWaits() {
     assertPublishesOtherPartition(true);
   }
@@ -102,7 +102,7 @@ final class PartitionDelayTest {
     scenario.readings.addPartition();
     Item item = scenario.appendReading(2);
     scenario.advanceClock(30_000);
-    assertThat(readItems).filteredOn(each -> each.partition() == 2).containsExactly(item);
+    assertThat(readItems).filteredOn(each -> each.partition() == 2).as("records of the added partition").containsExactly(item);
   }
 
   private void assertPublishesOtherPartition(boolean counted) {
@@ -125,6 +125,6 @@ final class PartitionDelayTest {
     Item item = scenario.appendReading(1);
     scenario.appendVersion();
     scenario.advanceClock(30_000);
-    assertThat(scenario.readColumn("sink", "id")).containsExactly(item.id());
+    assertThat(scenario.readColumn("sink", "id")).as("output of the other partition").containsExactly(item.id());
   }
 }

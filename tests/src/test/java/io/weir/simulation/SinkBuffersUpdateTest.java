@@ -105,7 +105,7 @@ final class SinkBuffersUpdateTest {
   }
 
   @Test
-  @ExpectedFailure("dropped-column-fails-held-rows")
+  @ExpectedFailure(value = "dropped-column-fails-held-rows", message = "[update without the column]")
   void refusesAMissingFieldThatAnEarlierUpdateRemoved() {
     sink.fieldName = "price";
     UpdateScenario scenario = startJob(0, false);
@@ -115,7 +115,7 @@ final class SinkBuffersUpdateTest {
     scenario.advanceClock(1000);
     sink.hasRemovedFields = false;
 
-    assertThat(rescaleJob(scenario)).isCompletedExceptionally();
+    assertThat(rescaleJob(scenario)).as("update without the column").isCompletedExceptionally();
   }
 
   @SeededTest(seedCount = 2)

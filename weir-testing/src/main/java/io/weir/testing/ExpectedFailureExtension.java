@@ -1,6 +1,7 @@
 package io.weir.testing;
 
 import java.lang.reflect.Method;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.InvocationInterceptor;
@@ -29,9 +30,19 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
 
   static void runTest(Invocation<@Nullable Void> invocation, ExpectedFailure issue)
       throws Throwable {
+    if (issue.message().isBlank()) {
+      throw new IllegalArgumentException(
+          "the expected failure of issue=" + issue.value() + " has a blank message");
+    }
     try {
       invocation.proceed();
     } catch (AssertionError failure) {
+      if (!Objects.toString(failure.getMessage(), "").contains(issue.message())) {
+        throw new AssertionError(
+            "issue=%s expects an assertion with message=\"%s\", but another has failed: %s"
+                .formatted(issue.value(), issue.message(), failure.getMessage()),
+            failure);
+      }
       String message = "expected failure of issue=" + issue.value() + ": " + failure.getMessage();
       System.err.println(message);
       throw new TestAbortedException(message, failure);

@@ -176,8 +176,8 @@ class UpsertTest {
     List<String> expected = writeRows(schema, rows, rows.size());
 
     assertThat(expected.contains("(0,-1,child,0)")).isEqualTo(alteration.contains("child"));
-    assertThat(writeRows(schema, rows, 7)).isEqualTo(expected);
-    assertThat(writeRows(schema, rows, 1)).isEqualTo(expected);
+    assertThat(writeRows(schema, rows, 7)).as("rows at batchSize=7").isEqualTo(expected);
+    assertThat(writeRows(schema, rows, 1)).as("rows at batchSize=1").isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -201,7 +201,7 @@ class UpsertTest {
   }
 
   @Test
-  @ExpectedFailure("upsert-serial-order")
+  @ExpectedFailure(value = "upsert-serial-order", message = "[rows at batchSize=")
   void assignsTheSameSequenceValuesToKeysThatOnlyTheirIndexCanCompare() throws Exception {
     assignsTheSameSequenceValuesAtAnyBatchSize(
         "ALTER TABLE target ADD id serial, ALTER key TYPE name COLLATE \"POSIX\"");

@@ -27,7 +27,7 @@ final class LoweredPartitionCountTest {
   }
 
   @Test
-  @ExpectedFailure("earlier-release-lowered-partition-count")
+  @ExpectedFailure(value = "earlier-release-lowered-partition-count", message = "has grown from partitionCount=2 to partitionCount=3")
   void countsNoPartitionWithAStoredPositionAsAdded() throws IOException {
     checkRestore(2);
   }

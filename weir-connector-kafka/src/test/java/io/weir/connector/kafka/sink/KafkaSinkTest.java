@@ -223,14 +223,14 @@ final class KafkaSinkTest {
 
   /** Like a dead worker's, this writer gets no further call, and has no replacement. */
   @Test
-  @ExpectedFailure("dead-worker-transaction-stays-open")
+  @ExpectedFailure(value = "dead-worker-transaction-stays-open", message = "[the transaction has ended]")
   void endsTheTransactionOfADeadWriterWithinSeconds() throws IOException {
     openWriter(1, 1).prepareChunks(List.of(createChunk(sink, 1, List.of("a"))), 1);
 
     assertThat(
             Polling.waitUntil(
                 Duration.ofSeconds(4), () -> !listStates().contains(TransactionState.ONGOING)))
-        .isTrue();
+        .as("the transaction has ended").isTrue();
   }
 
   /** FLINK-40689. */

@@ -58,7 +58,7 @@ final class StartOffsetTest {
   }
 
   @Test
-  @ExpectedFailure("first-records-expire-undetected")
+  @ExpectedFailure(value = "first-records-expire-undetected", message = "is out of range: the log has startOffset=1")
   void readsATrimmedLogWhoseLeaderWasSilentAtTheSubmission() throws IOException {
     kafka.deleteRecords(topic, 0, 1);
     try (var leader = new FakeBroker(1)) {
@@ -113,7 +113,7 @@ final class StartOffsetTest {
 
   /** Offset 0 was deleted before the job was submitted with release 0.2.0. */
   @Test
-  @ExpectedFailure("upgrade-false-retention")
+  @ExpectedFailure(value = "upgrade-false-retention", message = "is out of range: the log has startOffset=1")
   void readsALogThatWasTrimmedBeforeTheSubmissionWithAnEarlierRelease() throws IOException {
     kafka.deleteRecords(topic, 0, 1);
     String identity = fetchTopicId().toString();

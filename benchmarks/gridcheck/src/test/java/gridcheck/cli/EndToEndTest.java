@@ -28,11 +28,13 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the subcommands against a real broker and {@link TestEngine}. */
+@Tag("process")
 class EndToEndTest {
   private static final JobParameters JOB = new JobParameters(1000, 200, 200, 2, 3);
   private static final String JOB_OPTIONS =

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Injects chosen faults into real processes under load, and has the audit check P1 to P6. */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("process")
 final class AuditTest {
   private static final Duration FAULT_DURATION = Duration.ofSeconds(5);
   private static final String MAIN_REGION = "main";

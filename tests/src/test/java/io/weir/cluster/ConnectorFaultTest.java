@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Runs the file and PostgreSQL connectors, with checkpoints in S3, through the faults of {@link
  * FaultTest} while input arrives, and compares each key's output in order.
  */
+@Tag("process")
 final class ConnectorFaultTest {
   private static final int FILE_COUNT = 3;
 

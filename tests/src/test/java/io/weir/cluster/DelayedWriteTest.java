@@ -22,7 +22,9 @@ final class DelayedWriteTest {
   private final ObjectStore store = new MemoryStore(() -> {});
 
   @Test
-  @ExpectedFailure(value = "delayed-duplicate-write", message = "a process at address=former has replaced coordinator id=a")
+  @ExpectedFailure(
+      value = "delayed-duplicate-write",
+      message = "a process at address=former has replaced coordinator id=a")
   void keepsTheRegistrationOfAMovedCoordinator() throws Exception {
     String name = "coordinator/registrations/a";
     startReplica("former");
@@ -44,7 +46,9 @@ final class DelayedWriteTest {
 
     store.putObject(ClusterIdentity.OBJECT_NAME, ObjectContent.wrapBytes(duplicate));
 
-    assertThat(ClusterIdentity.readBytes(store).orElseThrow()).as("identity after the duplicate").isEqualTo(expected);
+    assertThat(ClusterIdentity.readBytes(store).orElseThrow())
+        .as("identity after the duplicate")
+        .isEqualTo(expected);
   }
 
   private Membership startReplica(String address) throws Exception {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
  * Injects faults into real processes while load runs, and has gridcheck verify every output record.
  */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("process")
 final class FaultTest {
   private static final String JOB_OPTIONS =
       "--window-ms 4000 --lateness-ms 1000 --max-skew-ms 1000 --season-windows 2 --history-depth 3";

@@ -14,13 +14,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A faulty job ends no worker, or is stopped, and a newer job with its JAR continues. */
+@Tag("process")
 final class FaultyJobTest {
   @TempDir Path directory;
 
@@ -119,7 +120,10 @@ final class FaultyJobTest {
 
   /** The leader can stop the job before the last worker's process has ended. */
   @Test
-  @ExpectedFailure(value = "faulty-job-ends-all-workers", message = "[liveWorkerCount]", timingDependent = true)
+  @ExpectedFailure(
+      value = "faulty-job-ends-all-workers",
+      message = "[liveWorkerCount]",
+      timingDependent = true)
   void keepsAWorkerAfterSimultaneousCrashes() throws IOException {
     assertKeepsWorker("everywhere-heap", 2);
   }

@@ -14,6 +14,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Short runs of the scenarios of {@code benchmarks/workloads/flow/run}, without their speed
  * targets.
  */
+@Tag("process")
 final class FlowControlTest {
   private static final Load LOAD = new Load(10_000, 2, 3, 1);
   private static final Map<Scenario, Report> REPORTS = new EnumMap<>(Scenario.class);
@@ -39,7 +41,10 @@ final class FlowControlTest {
   }
 
   @Test
-  @ExpectedFailure(value = "delayed-channel-slows-job", message = "[merged_throughput_percent]", timingDependent = true)
+  @ExpectedFailure(
+      value = "delayed-channel-slows-job",
+      message = "[merged_throughput_percent]",
+      timingDependent = true)
   void keepsTheThroughputOfAMergeWithADelayedChannel() throws IOException {
     Report report = runScenario(Scenario.DELAYED_CHANNEL);
 

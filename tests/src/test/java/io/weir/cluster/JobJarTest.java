@@ -11,10 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A worker loads a JAR that exceeds its heap, and only if the store has it unchanged. */
+@Tag("process")
 final class JobJarTest {
   private static final int RESOURCE_BYTES = 48 << 20;
 

@@ -12,10 +12,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs a temporal join whose versions each have a large part of the heap. */
+@Tag("process")
 final class LargeVersionHeapTest {
   private static final int ROW_COUNT = 40;
   private static final int VERSION_BYTES = 10_000_000;

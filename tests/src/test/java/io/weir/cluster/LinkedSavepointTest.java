@@ -12,10 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the grid job on a history that is built in parts and never copied. */
+@Tag("process")
 final class LinkedSavepointTest {
   private static final int SLOT_COUNT = 3;
   private static final String JOB_OPTIONS =

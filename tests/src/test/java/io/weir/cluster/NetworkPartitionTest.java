@@ -9,11 +9,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the audit's network partitions, in a process that has a private network namespace. */
+@Tag("process")
 final class NetworkPartitionTest {
   private static final long TIMEOUT_MINUTES = 15;
 

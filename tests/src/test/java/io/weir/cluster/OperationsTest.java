@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Operates one job under load through the command line, across two clusters, and checks that its
  * output is exact.
  */
+@Tag("process")
 final class OperationsTest {
   @TempDir Path directory;
   private TestCluster cluster;

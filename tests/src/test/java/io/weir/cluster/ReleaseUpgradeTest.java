@@ -15,6 +15,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Continues from the cluster directory, savepoint and sinks of each earlier release. The job {@code
  * running} was killed with channel state and unpublished output. See {@link ReleaseFixtureWriter}.
  */
+@Tag("process")
 final class ReleaseUpgradeTest {
   private static final long VERIFIED_END_TIME = 30_000;
   private static final long INPUT_END_TIME = 35_000;

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Gives coordinator processes old and empty disks and pauses their leader, while a job runs under
  * load (P5 and P6).
  */
+@Tag("process")
 final class ReplicaTest {
   /** Several election timeouts. */
   private static final long NO_LEADER_MILLIS = 5000;

@@ -8,10 +8,12 @@ import io.weir.testing.server.SeaweedServer;
 import io.weir.testing.server.TestPorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The peak resident memory of the smallest worker. */
+@Tag("process")
 final class ResidentMemoryTest {
   @TempDir Path directory;
 

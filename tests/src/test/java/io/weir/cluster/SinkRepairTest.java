@@ -16,10 +16,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Resolves each fault of a PostgreSQL sink with the command that the job's error names. */
+@Tag("process")
 final class SinkRepairTest {
   private static final int KEY_COUNT = 50;
 

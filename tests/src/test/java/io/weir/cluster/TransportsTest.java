@@ -8,10 +8,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Kills a worker under four loaded grid jobs: one on each transport, and one on all of them. */
+@Tag("process")
 final class TransportsTest {
   private static final String JOB_OPTIONS =
       "--window-ms 4000 --lateness-ms 1000 --max-skew-ms 1000 --season-windows 2 --history-depth 3";

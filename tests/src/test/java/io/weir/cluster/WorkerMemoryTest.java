@@ -19,12 +19,14 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 /** P4 for a whole worker: its jobs stage more output than its heap holds while their sinks fail. */
+@Tag("process")
 final class WorkerMemoryTest {
   @TempDir Path directory;
 

@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 final class KnownIssuesTest {
   private static final Path ROOT = Path.of("").toAbsolutePath().getParent();
   private static final Pattern ISSUE_ROW = Pattern.compile("(?m)^\\|(?! trigger | ---).*");
-  private static final Pattern ISSUE_LINK = Pattern.compile("/(?:bug-)?([a-z0-9-]+)\\.md\\) \\| `(\\w+)` \\|$");
+  private static final Pattern ISSUE_LINK =
+      Pattern.compile("/(?:bug-)?([a-z0-9-]+)\\.md\\) \\| `(\\w+)` \\|$");
   private static final Pattern ANNOTATION =
       Pattern.compile("(?m)^ *@ExpectedFailure\\([^@]*?value = \"([^\"]+)\"");
 

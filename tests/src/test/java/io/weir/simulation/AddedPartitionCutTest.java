@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
  * One copy of an added partition is at its end offset and at its start time, as release 0.2.0 can
  * store it. Here, {@code skip-record} in one region produces that position.
  */
+@Tag("simulation")
 final class AddedPartitionCutTest {
   private static final int ADDED_PARTITION = 2;
 
@@ -57,7 +59,9 @@ final class AddedPartitionCutTest {
   }
 
   @Test
-  @ExpectedFailure(value = "upgrade-unequal-log-times-block-cut", message = "have unequal log times in a partition")
+  @ExpectedFailure(
+      value = "upgrade-unequal-log-times-block-cut",
+      message = "have unequal log times in a partition")
   void reachesACutIfTheCopyLimitsItsTaskTime() {
     UpdateScenario scenario = createUnequalLogTimes(0);
     scenario.appendReading(EMPTY_PARTITION);
@@ -67,7 +71,9 @@ final class AddedPartitionCutTest {
   }
 
   @Test
-  @ExpectedFailure(value = "upgrade-unequal-log-times-block-cut", message = "have unequal log times in a partition")
+  @ExpectedFailure(
+      value = "upgrade-unequal-log-times-block-cut",
+      message = "have unequal log times in a partition")
   void reachesACutIfTheCopyHoldsARecord() {
     confirmsJumps = true;
     UpdateScenario scenario = createUnequalLogTimes(0);

@@ -46,12 +46,14 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Evaluates the manual's alert rules each second, on the metrics of a simulated cluster. */
+@Tag("simulation")
 final class AlertRuleSimulationTest {
   private static final String STALE_OUTPUT = "WeirOutputIsStale";
   private static final String STALE_EVENT_TIME = "WeirEventTimeIsStale";

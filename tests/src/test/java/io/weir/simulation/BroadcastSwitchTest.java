@@ -12,9 +12,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Switches to a broadcast join while a record waits in the join that a later one has passed. */
+@Tag("simulation")
 final class BroadcastSwitchTest {
   private static final Map<String, String> BROADCAST = Map.of("broadcast", "true");
   private static final String REFUSAL = "operator rows holds records that follow one in join join";

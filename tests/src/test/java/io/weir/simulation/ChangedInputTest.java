@@ -25,10 +25,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Changes an input file at a time at which no checkpoint can show the change. */
+@Tag("simulation")
 final class ChangedInputTest {
   record Row(int id, @Nullable String note) {}
 

@@ -26,10 +26,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs jobs whose declared regions append their checkpoints to a log. */
+@Tag("simulation")
 final class CheckpointLogSimulationTest {
   @TempDir Path directory;
   private EventQueue queue;

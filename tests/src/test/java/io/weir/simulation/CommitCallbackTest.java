@@ -3,8 +3,10 @@ package io.weir.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("simulation")
 final class CommitCallbackTest {
   @TempDir Path directory;
 

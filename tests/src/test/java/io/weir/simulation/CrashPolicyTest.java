@@ -14,10 +14,12 @@ import io.weir.protocol.net.NodeAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The leader stops the job that keeps ending workers, and no other. */
+@Tag("simulation")
 final class CrashPolicyTest {
   private final ScriptedCluster cluster = new ScriptedCluster(8);
 

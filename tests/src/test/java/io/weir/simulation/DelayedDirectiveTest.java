@@ -8,10 +8,12 @@ import io.weir.protocol.job.SourceDirective;
 import io.weir.protocol.net.Network;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A deposed leader's directive that reaches the root after one of its successor. */
+@Tag("simulation")
 final class DelayedDirectiveTest {
   private final ScriptedCluster cluster = new ScriptedCluster(1);
 

@@ -19,12 +19,14 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Each record of a random log is processed at its own time or is a reject, whatever the clocks,
  * pauses, restarts and regions.
  */
+@Tag("simulation")
 final class EventTimePropertyTest {
   private static final long MINUTE = 60_000;
   private static final long DAY = 1_440 * MINUTE;

@@ -17,9 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Restores a job whose bounded file source has finished, while its other source continues. */
+@Tag("simulation")
 final class FinishedFileTest {
   record Tariff(int price, String note) {}
 

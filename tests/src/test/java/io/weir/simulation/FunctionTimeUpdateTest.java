@@ -21,10 +21,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Updates the inputs or the lateness of a stateful function, which has stored its time. */
+@Tag("simulation")
 final class FunctionTimeUpdateTest {
   private static final ValueSpec<Long> COUNT = new ValueSpec<>("count", Long.class);
 

@@ -13,9 +13,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Removes workers from random jobs, and checks that all other tasks roll back in place. */
+@Tag("simulation")
 final class InPlaceRecoveryTest {
   private static final int TIMEOUT_MILLIS = 300_000;
 

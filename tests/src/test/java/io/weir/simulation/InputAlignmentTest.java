@@ -13,12 +13,14 @@ import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
 import java.nio.file.Path;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Source tasks pause while they are ahead of a backlog that is being read, and only then. */
+@Tag("simulation")
 final class InputAlignmentTest {
   private static final int RECORD_COUNT = 10_000;
   private static final int POLL_INTERVAL_MILLIS = 20;

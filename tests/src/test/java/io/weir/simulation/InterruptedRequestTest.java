@@ -17,9 +17,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A request that a cancellation or a crash interrupts is refused only if it takes no effect. */
+@Tag("simulation")
 final class InterruptedRequestTest {
   private static final Repair SKIP_FIRST_RECORD =
       new Repair(0, Repair.Action.SKIP_RECORD, "readings", 1, 0L, null);

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.store.ObjectContent;
 import java.io.IOException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which jobs a new leader adopts, and which job a name or an id denotes. */
+@Tag("simulation")
 final class JobIdentityTest {
   private final ScriptedCluster cluster = new ScriptedCluster(2);
 

@@ -17,10 +17,12 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One job's error stops only that job, and its status names the cause. */
+@Tag("simulation")
 final class JobIsolationTest {
   private static final Map<String, String> LARGE_PARAMETERS =
       Map.of(ScriptedWorker.REGION_PARAMETER, "1", "table", "x".repeat(3 << 20));

@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Updates a job that fails at a rejected record. That usually precedes the requested checkpoint
  * with empty channels, without which a rescale must be refused.
  */
+@Tag("simulation")
 final class JobRepairTest {
   private static final String REJECTS_PARAMETER = "rejects";
   private static final long WINDOW_MILLIS = 3_600_000;

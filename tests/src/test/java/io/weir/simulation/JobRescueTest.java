@@ -13,9 +13,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Cancels, stops, saves and updates a job that keeps failing, or whose sink is unavailable. */
+@Tag("simulation")
 final class JobRescueTest {
   @TempDir Path directory;
   private final MemoryStore savepoint = new MemoryStore(() -> {});

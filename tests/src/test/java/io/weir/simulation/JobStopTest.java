@@ -19,9 +19,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Stops and resumes a job with reorder buffers until it finishes. */
+@Tag("simulation")
 final class JobStopTest {
   private static final int DURATION_MILLIS = 6000;
 

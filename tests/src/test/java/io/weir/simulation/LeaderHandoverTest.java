@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The leader lacks the store, and one follower has a further fault. */
+@Tag("simulation")
 final class LeaderHandoverTest {
   private static final long END_NANOS = Long.MAX_VALUE / 2;
 

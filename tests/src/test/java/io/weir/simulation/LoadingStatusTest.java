@@ -10,9 +10,11 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A task that loads its state emits nothing, although the job's checkpoints commit. */
+@Tag("simulation")
 final class LoadingStatusTest {
   @SeededTest(seedCount = 3)
   void reportsAStallDuringALongLoad(long seed, @TempDir Path directory) {

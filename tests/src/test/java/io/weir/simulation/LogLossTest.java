@@ -11,9 +11,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks that the reported commit never decreases when all replicas lose log entries (P6). */
+@Tag("simulation")
 final class LogLossTest {
   private static final int TIMEOUT_MILLIS = 60_000;
 

@@ -9,9 +9,11 @@ import io.weir.coordinator.job.JobView;
 import io.weir.state.checkpoint.CheckpointReferences;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A running job replaces a manifest that is corrupt in the store. */
+@Tag("simulation")
 final class ManifestDamageTest {
   @TempDir Path directory;
 

@@ -14,10 +14,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Continues a job after a {@code set-position} that only one copy of its source has applied. */
+@Tag("simulation")
 final class OffsetBaseTest {
   private static final Map<String, String> PARAMETERS = Map.of(REGION_PARAMETER, "second");
 

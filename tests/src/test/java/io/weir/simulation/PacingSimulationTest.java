@@ -20,9 +20,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks that rare checkpoints delay no output. Each record's value is its log time. */
+@Tag("simulation")
 final class PacingSimulationTest {
   private static final int WINDOW_MILLIS = 20_000;
 

@@ -12,9 +12,11 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks P2 and P3 for bursts of output, which reach a shard as a mix of chunks and records. */
+@Tag("simulation")
 final class PackedOutputSimulationTest {
   private static final int WINDOW_MILLIS = 20;
 

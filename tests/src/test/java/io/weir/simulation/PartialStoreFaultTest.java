@@ -9,10 +9,12 @@ import io.weir.state.checkpoint.PinnedCheckpoints;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Store faults that affect only some objects. */
+@Tag("simulation")
 final class PartialStoreFaultTest {
   @TempDir Path directory;
 

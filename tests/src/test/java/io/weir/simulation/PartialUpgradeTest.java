@@ -18,10 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Updates a job after a change of its sources that only one of its two regions has committed. */
+@Tag("simulation")
 final class PartialUpgradeTest {
   @TempDir Path directory;
 
@@ -74,7 +76,9 @@ final class PartialUpgradeTest {
   }
 
   @Test
-  @ExpectedFailure(value = "partial-upgrade-locks-region", message = "an earlier update removed source readings and its positions")
+  @ExpectedFailure(
+      value = "partial-upgrade-locks-region",
+      message = "an earlier update removed source readings and its positions")
   void rollsBackASharedSourceAfterARestartOfTheRegionThatHasCommitted() {
     UpdateScenario scenario = startPartialUpgrade(0, "versions", true);
     scenario.cluster.workerIds.forEach(id -> scenario.cluster.restartNode(id, 100));
@@ -99,13 +103,17 @@ final class PartialUpgradeTest {
   }
 
   @Test
-  @ExpectedFailure(value = "partial-upgrade-savepoint-refused", message = "operators can move between regions only at equal offsets")
+  @ExpectedFailure(
+      value = "partial-upgrade-savepoint-refused",
+      message = "operators can move between regions only at equal offsets")
   void restoresTheSavepointOfAPartialUpgradeWithCorrectedParameters() {
     assertRestoreOfPartialUpgrade(0, 3);
   }
 
   @Test
-  @ExpectedFailure(value = "partial-upgrade-savepoint-refused", message = "operators can move between regions only at equal offsets")
+  @ExpectedFailure(
+      value = "partial-upgrade-savepoint-refused",
+      message = "operators can move between regions only at equal offsets")
   void restoresTheSavepointOfAPartialUpgradeThatHasAlsoMovedASink() {
     UpdateScenario scenario = createScenario(0, true);
     scenario.submitJob(Map.of("sources", "readings"));

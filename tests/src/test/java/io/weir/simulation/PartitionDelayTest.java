@@ -13,10 +13,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A partition's records wait neither for a majority nor for another partition's versions. */
+@Tag("simulation")
 final class PartitionDelayTest {
   @TempDir private Path directory;
 
@@ -26,7 +28,9 @@ final class PartitionDelayTest {
   }
 
   @Test
-  @ExpectedFailure(value = "added-shared-partition-awaits-majority", message = "[records of the added partition]")
+  @ExpectedFailure(
+      value = "added-shared-partition-awaits-majority",
+      message = "[records of the added partition]")
   void readsAnAddedPartitionOfASharedSourceWithoutAMajority() {
     assertReadsAddedPartition(Map.of(REGION_PARAMETER, "second"));
   }
@@ -37,7 +41,9 @@ final class PartitionDelayTest {
   }
 
   @Test
-  @ExpectedFailure(value = "waiting-join-record-delays-other-partitions", message = "[output of the other partition]")
+  @ExpectedFailure(
+      value = "waiting-join-record-delays-other-partitions",
+      message = "[output of the other partition]")
   void countsJoinedRecordsWhileAnotherPartitionWaits() {
     assertPublishesOtherPartition(true);
   }
@@ -102,7 +108,10 @@ final class PartitionDelayTest {
     scenario.readings.addPartition();
     Item item = scenario.appendReading(2);
     scenario.advanceClock(30_000);
-    assertThat(readItems).filteredOn(each -> each.partition() == 2).as("records of the added partition").containsExactly(item);
+    assertThat(readItems)
+        .filteredOn(each -> each.partition() == 2)
+        .as("records of the added partition")
+        .containsExactly(item);
   }
 
   private void assertPublishesOtherPartition(boolean counted) {
@@ -125,6 +134,8 @@ final class PartitionDelayTest {
     Item item = scenario.appendReading(1);
     scenario.appendVersion();
     scenario.advanceClock(30_000);
-    assertThat(scenario.readColumn("sink", "id")).as("output of the other partition").containsExactly(item.id());
+    assertThat(scenario.readColumn("sink", "id"))
+        .as("output of the other partition")
+        .containsExactly(item.id());
   }
 }

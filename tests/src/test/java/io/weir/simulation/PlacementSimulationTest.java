@@ -26,9 +26,11 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs the real coordinators against four scripted workers for up to an hour of simulated time. */
+@Tag("simulation")
 final class PlacementSimulationTest {
   private static final int MINUTE_MILLIS = 60_000;
 

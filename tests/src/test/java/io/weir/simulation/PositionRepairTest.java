@@ -9,9 +9,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weir.protocol.job.Repair;
 import io.weir.simulation.ScriptedLog.Item;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks that each repair of a source's position takes effect once, and changes nothing else. */
+@Tag("simulation")
 final class PositionRepairTest {
   @TempDir Path directory;
   private ScriptedLogRun run;

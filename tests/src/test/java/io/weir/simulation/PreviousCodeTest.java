@@ -19,10 +19,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks from where the leader takes the code that wrote a state, while records wait in a join. */
+@Tag("simulation")
 final class PreviousCodeTest {
   @TempDir Path directory;
 

@@ -27,10 +27,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A job neither finishes nor stops with output that its destination has not made visible. */
+@Tag("simulation")
 final class PublicationConfirmationTest {
   private static final String UNAVAILABLE_SINK_PARAMETER = "unavailable-sink";
 

@@ -20,6 +20,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
  * consents, while regions fail from their start and records wait. Each must be exact or refused,
  * and the job must always be able to continue.
  */
+@Tag("simulation")
 final class RandomUpdateTest {
   private static final List<String> SINK_IDS = List.of("plain", "joined", "first", "second");
 

@@ -16,12 +16,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Upgrades a cluster whose job has relied on {@code weir.confirm-time-jumps=false}. The job's
  * region is behind, so it reaches no cut.
  */
+@Tag("simulation")
 final class RefusedJobTest {
   private static final Map<String, String> PARAMETERS =
       Map.of(UpdateScenario.REGION_PARAMETER, "copy");

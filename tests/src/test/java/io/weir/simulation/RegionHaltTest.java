@@ -15,9 +15,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Halts and ends jobs in which one region or one task is far behind. */
+@Tag("simulation")
 final class RegionHaltTest {
   private static final Map<String, String> REGIONS = Map.of(REGION_PARAMETER, "alerts");
   private static final Map<String, String> UNEQUAL_OFFSETS =

@@ -22,12 +22,14 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the real coordinators against scripted workers, with a wide and a small region. */
+@Tag("simulation")
 final class RegionPlacementTest {
   private final EventQueue queue = new EventQueue(new Random(1));
   private final Map<String, SimulatedNode> nodes = new TreeMap<>();

@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs jobs with regions under random faults and operations. */
+@Tag("simulation")
 final class RegionSimulationTest {
   private static final int TIMEOUT_MILLIS = 300_000;
 

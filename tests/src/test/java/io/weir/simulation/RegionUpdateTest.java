@@ -20,9 +20,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Updates jobs whose regions have no checkpoint, a pending repair or unequal offsets. */
+@Tag("simulation")
 final class RegionUpdateTest {
   private static final Map<String, String> CORRECTION =
       Map.of(REGION_PARAMETER, "counted,windows", "fix", "1", ALLOW_UNEQUAL_OFFSETS, "true");

@@ -11,9 +11,11 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Repair;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Follows repairs from the request to the attempts that apply them. */
+@Tag("simulation")
 final class RepairDeliveryTest {
   private static final Repair ACCEPT_LOG =
       new Repair(0, Repair.Action.ACCEPT_LOG, "source0", null, null, null);

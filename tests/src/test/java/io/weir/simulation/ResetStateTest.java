@@ -19,10 +19,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A reset of the time also covers what windows have emitted or retained since the wrong time. */
+@Tag("simulation")
 final class ResetStateTest {
   private static final int RESET_MILLIS = 10_000;
   private static final int DURATION_MILLIS = 30_000;

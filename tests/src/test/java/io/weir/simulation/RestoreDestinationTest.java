@@ -22,12 +22,14 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restores savepoints to other destinations, and back to their own. */
+@Tag("simulation")
 final class RestoreDestinationTest {
   private static final String NO_OUTPUT_PARAMETER = "no-output";
   private static final String START_ERROR = "injected failure";

@@ -17,9 +17,11 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Sends several results of one record through shuffles to one key of a join's versions. */
+@Tag("simulation")
 final class ResultPathTest {
   private static final int RESULT_COUNT = 20;
   private static final OutputTag<Integer> ODD_INDEXES = new OutputTag<>("odd", Integer.class);

@@ -18,9 +18,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Updates jobs while records wait in a temporal join and in the reorder buffers behind it. */
+@Tag("simulation")
 final class RetainedRecordsUpdateTest {
   record Widened(int price, int id, long count) {}
 

@@ -21,9 +21,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Moves the position of a source with {@code ofLogTime()} to an earlier offset. */
+@Tag("simulation")
 final class RewindTest {
   private static final long WINDOW_MILLIS = 1000;
   private static final int ITEM_COUNT = 40;

@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("simulation")
 final class SameStoreNetworkTest {
   private final EventQueue queue = new EventQueue(1);
   private final Map<String, SimulatedNode> nodes = new TreeMap<>();

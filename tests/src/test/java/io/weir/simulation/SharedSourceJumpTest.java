@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * A source that regions share decides a time jump as any other source does, equally in all copies.
  */
+@Tag("simulation")
 final class SharedSourceJumpTest {
   private static final Map<String, String> REGIONS = Map.of(REGION_PARAMETER, "copy");
   private static final EventTime<Item> EVENT_TIME =

@@ -17,10 +17,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Repairs a source whose copies in two regions have different positions. */
+@Tag("simulation")
 final class SharedSourceRepairTest {
   private static final Map<String, String> PARAMETERS =
       Map.of(UpdateScenario.REGION_PARAMETER, "second");

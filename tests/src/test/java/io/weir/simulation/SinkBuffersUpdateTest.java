@@ -29,10 +29,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Changes a sink whose shards hold encoded rows behind a temporal join. */
+@Tag("simulation")
 final class SinkBuffersUpdateTest {
   @TempDir Path directory;
 
@@ -105,7 +107,9 @@ final class SinkBuffersUpdateTest {
   }
 
   @Test
-  @ExpectedFailure(value = "dropped-column-fails-held-rows", message = "[update without the column]")
+  @ExpectedFailure(
+      value = "dropped-column-fails-held-rows",
+      message = "[update without the column]")
   void refusesAMissingFieldThatAnEarlierUpdateRemoved() {
     sink.fieldName = "price";
     UpdateScenario scenario = startJob(0, false);

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
  * staging. Production must always hold a prefix of a failure-free run, and a savepoint must be
  * accepted whenever production is as it was when that was taken.
  */
+@Tag("simulation")
 final class SinkMatchingPropertyTest {
   private static final int STEP_COUNT = 30;
   private static final int PARTITION_COUNT = 2;

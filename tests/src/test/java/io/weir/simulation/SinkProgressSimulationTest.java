@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +43,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Changes a destination's progress and its owner. The sink reports any line that is published
  * twice, and any publication that skips a chunk.
  */
+@Tag("simulation")
 final class SinkProgressSimulationTest {
   private static final int DURATION_MILLIS = 20_000;
   private static final String SECOND_SINK_PARAMETER = "second-sink";

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.api.EventTime;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks that a source's positions and times follow from its log, whatever happens to that. */
+@Tag("simulation")
 final class SourceSimulationTest {
   @TempDir Path directory;
 

@@ -10,9 +10,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The records of a jump that exceed the heap limit survive failures, and keep their order. */
+@Tag("simulation")
 final class SpilledJumpTest {
   @TempDir private Path directory;
 

@@ -10,10 +10,12 @@ import io.weir.protocol.job.StoreLayout;
 import io.weir.store.MemoryStore;
 import java.nio.file.Path;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Adopts a store on which a replica of release 0.1.0 records its log positions. */
+@Tag("simulation")
 final class StoreAdoptionTest {
   @TempDir Path directory;
 

@@ -21,12 +21,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** After misdated records have advanced all watermarks, a reset makes later records exact again. */
+@Tag("simulation")
 final class TimeResetTest {
   private static final long WRONG_TIME = 4_000_000_000_000L;
   private static final long RESET_TIME = 12_000;

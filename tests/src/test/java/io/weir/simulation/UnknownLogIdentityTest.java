@@ -1,9 +1,11 @@
 package io.weir.simulation;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A reader may report no identity for a position, as the copy of a shared source can at a cut. */
+@Tag("simulation")
 final class UnknownLogIdentityTest {
   @TempDir Path directory;
 

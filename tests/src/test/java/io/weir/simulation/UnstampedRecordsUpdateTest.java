@@ -18,10 +18,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks the emission order of a count whose input an update has left without stamps. */
+@Tag("simulation")
 final class UnstampedRecordsUpdateTest {
   private static final Map<String, String> UPDATE =
       Map.of("updated", "true", ALLOW_DROPPED_STATE, "lookup,lookups,versions");

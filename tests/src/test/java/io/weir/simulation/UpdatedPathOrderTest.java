@@ -14,9 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks a keyed sink's offset order across changes of the operators before it. */
+@Tag("simulation")
 final class UpdatedPathOrderTest {
   private static final List<String> OPTION_NAMES =
       List.of(

@@ -13,9 +13,11 @@ import io.weir.coordinator.state.RegionRecord;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Joins a running count whose keys have several partitions, through kills and rescalings. */
+@Tag("simulation")
 final class VersionOrderSimulationTest {
   private static final int DURATION_MILLIS = 12_000;
 

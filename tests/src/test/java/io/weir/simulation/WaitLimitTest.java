@@ -18,9 +18,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Fills the buffers of waiting records under a small {@code weir.max-waiting-bytes}. */
+@Tag("simulation")
 final class WaitLimitTest {
   private static final int MAX_BYTES = 512 * 1024;
 

@@ -3,12 +3,14 @@ package io.weir.simulation;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Checks windows, joins and aggregates against their definitions, under faults and rescaling. */
+@Tag("simulation")
 final class WindowSimulationTest {
   @TempDir Path directory;
 

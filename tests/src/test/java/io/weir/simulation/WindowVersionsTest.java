@@ -9,9 +9,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Sends the results of one call of a window function through a shuffle to a join's versions. */
+@Tag("simulation")
 final class WindowVersionsTest {
   private static final int RESULT_COUNT = 20;
 

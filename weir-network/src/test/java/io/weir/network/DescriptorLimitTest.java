@@ -6,10 +6,12 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
+@Tag("process")
 final class DescriptorLimitTest {
   private static final int MAX_DESCRIPTOR_COUNT = 100;
 

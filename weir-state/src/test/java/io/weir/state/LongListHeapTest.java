@@ -19,10 +19,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Writes, rescales and flushes a list that exceeds the heap, and then reads it in a larger one. */
+@Tag("process")
 final class LongListHeapTest {
   private static final int HEAP_MEBIBYTES = 40;
   private static final int ELEMENT_COUNT = 40_000;

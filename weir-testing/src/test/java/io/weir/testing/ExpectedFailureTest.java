@@ -34,7 +34,8 @@ final class ExpectedFailureTest {
       assertThatThrownBy(() -> runTest("showRace", failure))
           .isInstanceOf(AssertionError.class)
           .hasMessageContaining("message=\"rowCount\"")
-          .cause().isSameAs(failure);
+          .cause()
+          .isSameAs(failure);
     }
   }
 

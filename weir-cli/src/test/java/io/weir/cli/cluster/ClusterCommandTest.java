@@ -22,12 +22,14 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the cluster and node commands as processes. */
 @Timeout(300)
+@Tag("process")
 class ClusterCommandTest {
   private record Result(int exitCode, String output) {
     String requireSuccess() {

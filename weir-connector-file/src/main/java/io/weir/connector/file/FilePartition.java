@@ -54,7 +54,8 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     // The validator's 4 fields come first. Releases up to 0.3.0 stored no state. That of an
     // identity which ends before startOffset lacks the rows in between.
     String[] fields = logIdentity.split(" ", -1);
-    parserState = fields.length > 4 && validator.getFingerprint().length() >= startOffset ? fields[4] : "";
+    parserState =
+        fields.length > 4 && validator.getFingerprint().length() >= startOffset ? fields[4] : "";
     blockReader = new BlockReader(file);
     record.partition = partition;
     nextBlockOffset = Math.max(0, startOffset);
@@ -109,7 +110,8 @@ final class FilePartition<T extends Record> implements Decoder<T> {
       checkContent();
     }
     if (hasRows()) {
-      validator.extendTo(Math.min(record.nextOffset + 1, nextBlockOffset), record.array, blockOffset);
+      validator.extendTo(
+          Math.min(record.nextOffset + 1, nextBlockOffset), record.array, blockOffset);
     }
     return (validator.formatIdentity() + " " + parserState).strip();
   }

@@ -20,11 +20,13 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Runs a sink, a source and an edge while brokers restart and partitions change their leaders. */
 @Timeout(300)
+@Tag("process")
 final class FailoverTest {
   private static final int PARTITION_COUNT = 6;
   private static final int KEY_COUNT = 20;

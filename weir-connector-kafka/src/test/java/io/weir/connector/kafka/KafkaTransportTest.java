@@ -10,9 +10,11 @@ import io.weir.connector.kafka.transport.EdgePosition;
 import io.weir.testing.transport.LogTransportContract;
 import java.io.IOException;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
+@Tag("process")
 final class KafkaTransportTest extends LogTransportContract {
   @RegisterExtension static final SharedBroker BROKER = new SharedBroker();
 

@@ -15,8 +15,10 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 
 /** Gives each test an empty schema, in which the role {@code writer} may create tables. */
+@Tag("process")
 abstract class TableTest {
   record Reading(String meter, long time, double energy) {}
 

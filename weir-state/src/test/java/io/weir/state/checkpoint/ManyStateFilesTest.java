@@ -28,10 +28,12 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Collects, copies, transfers and deletes a checkpoint whose state files exist only as bits. */
+@Tag("process")
 final class ManyStateFilesTest {
   private static final String JOB_ID = "0123456789abcdef";
   private static final String TARGET_JOB_ID = "fedcba9876543210";

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.ServiceLoader;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Writes an object from a process whose only credentials come from one provider of the SDK. One
  * mock serves S3 and the providers' services, and the process resolves no host name.
  */
+@Tag("process")
 class S3CredentialsTest {
   private static final String ROLE = "arn:aws:iam::000000000000:role/test";
   private static final String EXPIRATION = "2099-01-01T00:00:00Z";

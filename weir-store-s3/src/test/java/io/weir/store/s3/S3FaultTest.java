@@ -33,6 +33,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -213,6 +214,7 @@ class S3FaultTest {
   /** Each upload outlasts the fixed timeout of 10 s. */
   @Test
   @Timeout(300)
+  @Tag("process")
   void storesASmallObjectThroughASlowLink() throws IOException {
     HttpHandler slowResponse =
         exchange -> {
@@ -230,12 +232,14 @@ class S3FaultTest {
   @ParameterizedTest
   @ValueSource(strings = {"CopyObjectResult", "CompleteMultipartUploadResult"})
   @Timeout(300)
+  @Tag("process")
   void waitsWhileTheServerWritesALargeObject(String resultTag) throws IOException {
     assertSlowWriteSucceeds(resultTag, 17 << 20);
   }
 
   @Test
   @Timeout(300)
+  @Tag("process")
   void waitsWhileTheServerCopiesASmallObject() throws IOException {
     assertSlowWriteSucceeds("CopyObjectResult", 100);
   }

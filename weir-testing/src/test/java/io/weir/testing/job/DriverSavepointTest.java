@@ -29,7 +29,9 @@ final class DriverSavepointTest {
 
   /** The driver of 0.2.0 wrote the fixture after 2 records, while its sink held "r1 direct". */
   @Test
-  @ExpectedFailure(value = "driver-savepoint-wrong-values", message = "the savepoint lacks the output record with id=0")
+  @ExpectedFailure(
+      value = "driver-savepoint-wrong-values",
+      message = "the savepoint lacks the output record with id=0")
   void restoresTheRecordsThatAnEarlierDriverHeld() throws IOException {
     ObjectStore store =
         StoredFormatTest.readFixture(Path.of("src/test/resources/held-output-0.2.0.zip"));

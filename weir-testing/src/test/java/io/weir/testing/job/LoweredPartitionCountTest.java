@@ -27,7 +27,9 @@ final class LoweredPartitionCountTest {
   }
 
   @Test
-  @ExpectedFailure(value = "earlier-release-lowered-partition-count", message = "has grown from partitionCount=2 to partitionCount=3")
+  @ExpectedFailure(
+      value = "earlier-release-lowered-partition-count",
+      message = "has grown from partitionCount=2 to partitionCount=3")
   void countsNoPartitionWithAStoredPositionAsAdded() throws IOException {
     checkRestore(2);
   }

@@ -30,12 +30,14 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Client settings against a broker with TLS and SASL. Every password contains {@link #SECRET}. */
+@Tag("process")
 final class SecurityTest {
   private static final String SECRET = "s3cretValue";
   private static final String PLAIN = "org.apache.kafka.common.security.plain.PlainLoginModule";

@@ -21,12 +21,14 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Connects with a bootstrap server that accepts connections and never responds. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("process")
 final class SilentBrokerTest {
   @RegisterExtension static final SharedBroker BROKER = new SharedBroker();
 

@@ -31,11 +31,13 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("process")
 final class KafkaSinkTest {
   @RegisterExtension static final SharedBroker BROKER = new SharedBroker();
 
@@ -223,14 +225,17 @@ final class KafkaSinkTest {
 
   /** Like a dead worker's, this writer gets no further call, and has no replacement. */
   @Test
-  @ExpectedFailure(value = "dead-worker-transaction-stays-open", message = "[the transaction has ended]")
+  @ExpectedFailure(
+      value = "dead-worker-transaction-stays-open",
+      message = "[the transaction has ended]")
   void endsTheTransactionOfADeadWriterWithinSeconds() throws IOException {
     openWriter(1, 1).prepareChunks(List.of(createChunk(sink, 1, List.of("a"))), 1);
 
     assertThat(
             Polling.waitUntil(
                 Duration.ofSeconds(4), () -> !listStates().contains(TransactionState.ONGOING)))
-        .as("the transaction has ended").isTrue();
+        .as("the transaction has ended")
+        .isTrue();
   }
 
   /** FLINK-40689. */

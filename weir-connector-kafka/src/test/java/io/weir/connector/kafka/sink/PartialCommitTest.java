@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * partitions. A set of partitions is written as their indexes, with {@code P} for the progress.
  */
 @Timeout(180)
+@Tag("process")
 final class PartialCommitTest {
   private static final int PARTITION_COUNT = 3;
   private static final String FOREIGN_VALUE = "foreign";

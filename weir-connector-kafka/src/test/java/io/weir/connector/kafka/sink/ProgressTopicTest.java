@@ -33,11 +33,13 @@ import org.apache.kafka.server.policy.AlterConfigPolicy;
 import org.apache.kafka.server.policy.CreateTopicPolicy;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Uses two brokers with Kafka's default of one replica, and the policy of a managed service. */
+@Tag("process")
 public final class ProgressTopicTest {
   /** Refuses {@code segment.bytes} and {@code unclean.leader.election.enable=false}. */
   public static final class TopicPolicy implements CreateTopicPolicy, AlterConfigPolicy {

@@ -22,12 +22,14 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Publishes under a topic's size limit and a client's quota. */
 @Timeout(120)
+@Tag("process")
 final class SinkLimitsTest {
   @RegisterExtension static final SharedBroker BROKER = new SharedBroker();
 

@@ -13,12 +13,14 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Commits a transaction in only one partition, as a coordinator with an unreplicated decision does.
  */
+@Tag("process")
 final class UnconfirmedCommitTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

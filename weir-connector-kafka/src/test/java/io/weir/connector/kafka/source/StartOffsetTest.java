@@ -21,10 +21,12 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Reads a partition whose start offset at the submission is unknown. */
+@Tag("process")
 final class StartOffsetTest {
   @RegisterExtension static final SharedBroker BROKER = new SharedBroker();
 
@@ -58,7 +60,9 @@ final class StartOffsetTest {
   }
 
   @Test
-  @ExpectedFailure(value = "first-records-expire-undetected", message = "is out of range: the log has startOffset=1")
+  @ExpectedFailure(
+      value = "first-records-expire-undetected",
+      message = "is out of range: the log has startOffset=1")
   void readsATrimmedLogWhoseLeaderWasSilentAtTheSubmission() throws IOException {
     kafka.deleteRecords(topic, 0, 1);
     try (var leader = new FakeBroker(1)) {
@@ -113,7 +117,9 @@ final class StartOffsetTest {
 
   /** Offset 0 was deleted before the job was submitted with release 0.2.0. */
   @Test
-  @ExpectedFailure(value = "upgrade-false-retention", message = "is out of range: the log has startOffset=1")
+  @ExpectedFailure(
+      value = "upgrade-false-retention",
+      message = "is out of range: the log has startOffset=1")
   void readsALogThatWasTrimmedBeforeTheSubmissionWithAnEarlierRelease() throws IOException {
     kafka.deleteRecords(topic, 0, 1);
     String identity = fetchTopicId().toString();

@@ -213,7 +213,9 @@ final class TombstoneExpiryTest {
 
   /** Offset 3 has overwritten offsets 0 and 2. */
   @Test
-  @ExpectedFailure(value = "false-tombstone-expiry", message = "compaction has removed unread records at or after offset=2")
+  @ExpectedFailure(
+      value = "false-tombstone-expiry",
+      message = "compaction has removed unread records at or after offset=2")
   void continuesWithoutASampleAfterAReadValueWasOverwritten() throws Exception {
     identity = readBeforeCompaction(source).withEndSample(null);
 

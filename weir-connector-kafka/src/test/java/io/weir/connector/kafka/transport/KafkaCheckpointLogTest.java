@@ -13,9 +13,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
 import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
+@Tag("process")
 final class KafkaCheckpointLogTest {
   @RegisterExtension static final SharedBroker BROKER = new SharedBroker();
   private static final long TIMEOUT_MILLIS = 60_000;

@@ -40,6 +40,9 @@ Joining by own times would delay every join by the versions' lateness, and chang
 Enough misdated records in a row equal a real pause, so they are confirmed. Wall clocks that are all ahead equal a silence. In both cases the correct records that follow are `LATE` rejects, and `reset-time` ends that.
 With `ofLogTime()`, those within 5 minutes get the confirmed time, as that declaration says.
 
+A position identifies a log by a bounded prefix or batch. A new log that repeats some records of the former one thus equals one whose producer has sent equal records again, and both count them.
+Such a partition first kept its log time as its own: a recreated topic with 100 older records put them all into the open window, 160 for 60. That time is now imposed, so they are `LATE`.
+
 ## Evidence
 
 `EventTimePropertyTest` compares a live run, with other clocks, pauses, restarts and regions, with a replay, and checks the replay against the records' own times.

@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -173,7 +175,6 @@ final class TimeJumpTest {
       long[] versionTimes = generateTimes(random);
       long[] eventTimes = generateTimes(random);
       List<String> expected = runJoin(job, versionTimes, eventTimes, Integer.MAX_VALUE);
-      assertThat(expected).hasSize(eventTimes.length);
       assertThat(runJoin(job, versionTimes, eventTimes, 11)).as("seed=" + seed).isEqualTo(expected);
     }
   }
@@ -189,9 +190,16 @@ final class TimeJumpTest {
         }
       }
       driver.finishInput();
-      var lines = new ArrayList<>(readResults(driver));
-      lines.addAll(driver.readOutput("event-rejects", String.class));
-      return lines;
+      List<String> results = readResults(driver);
+      List<String> rejects = driver.readOutput("event-rejects", String.class);
+      assertThat(results)
+          .extracting(line -> Long.parseLong(line.split("=", 2)[0]))
+          .isEqualTo(
+              IntStream.range(0, eventTimes.length)
+                  .filter(offset -> !rejects.contains(offset + ":FUTURE"))
+                  .mapToObj(offset -> eventTimes[offset])
+                  .toList());
+      return Stream.concat(results.stream(), rejects.stream()).toList();
     }
   }
 

@@ -7,6 +7,7 @@ import io.weir.api.DataStream;
 import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.Parameters;
+import io.weir.api.SourceStream;
 import io.weir.api.Windows;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.JobSpec;
@@ -32,6 +33,15 @@ final class RewindTest {
 
   /** The id of the window. Without it, the job copies its items with their timestamps. */
   private static final String WINDOW_ID = "window-id";
+
+  private static final Map<String, String> NEW_WINDOW =
+      Map.of(
+          WINDOW_ID,
+          "second",
+          RuntimeParameters.ALLOW_DROPPED_STATE,
+          "first",
+          RuntimeParameters.ALLOW_PARTIAL_RESULTS,
+          "second");
 
   @TempDir Path directory;
   private final List<Item> items = new ArrayList<>();
@@ -82,22 +92,47 @@ final class RewindTest {
     setPosition(offset).join();
 
     expectCounts("second", offset, Long.MIN_VALUE);
-    var parameters =
-        Map.of(
-            WINDOW_ID,
-            "second",
-            RuntimeParameters.ALLOW_DROPPED_STATE,
-            "first",
-            RuntimeParameters.ALLOW_PARTIAL_RESULTS,
-            "second");
-    var update =
-        cluster.callLeader(
-            leader -> leader.updateJob("job", spec -> spec.withParameters(parameters)));
-    waitUntil(update::isDone);
-    update.join();
+    updateJob(NEW_WINDOW);
     waitUntil(expected::isComplete);
     assertThat(cluster.getLastRecord().repairs())
         .noneMatch(entry -> entry.state() == RegionRecord.RepairState.REFUSED);
+  }
+
+  @SeededTest(seedCount = 2)
+  void startsNoNewWindowWithoutItsRewindAndKeepsTheFormerState(long seed) {
+    startCountingJob(seed);
+    long openWindow = findLastWindow(items);
+    waitUntil(cluster.callLeader(leader -> leader.stopJob("job"))::isDone);
+    setPosition(10 * ITEM_COUNT).join();
+    cluster.expectedErrors.add("the new operators=[second] do not start");
+
+    updateJob(NEW_WINDOW);
+    appendItems();
+    runFor(2000);
+    assertThat(cluster.getLastRecord().errors().getLast().error().message())
+        .contains("the new operators=[second] do not start", "is out of range");
+
+    expectCounts("first", 0, openWindow);
+    updateJob(Map.of(WINDOW_ID, "first"));
+    waitUntil(expected::isComplete);
+    assertThat(cluster.getLastRecord().repairs().getLast().state())
+        .isEqualTo(RegionRecord.RepairState.REFUSED);
+  }
+
+  @SeededTest(seedCount = 2)
+  void givesNoRecordTheTimeOfAReplacedLog(long seed) {
+    startCountingJob(seed);
+    long openWindow = findLastWindow(items);
+    log.replaceLog();
+    log.clockOffsetMillis = -5 * WINDOW_MILLIS;
+    expected.addLine("LATE/0", "", 0);
+    log.appendItem(0);
+    log.clockOffsetMillis = 0;
+
+    setPosition(Repair.EARLIEST_OFFSET).join();
+    appendItems();
+    expectCounts("first", 0, openWindow);
+    waitUntil(expected::isComplete);
   }
 
   @SeededTest(seedCount = 2)
@@ -152,8 +187,8 @@ final class RewindTest {
     return new CheckedJob() {
       @Override
       public void buildGraph(Graph graph, Parameters parameters) {
-        var keyed =
-            graph.readFrom("input", log, EventTime.ofLogTime()).keyBy(Integer.class, _ -> 0);
+        SourceStream<Item> input = graph.readFrom("input", log, EventTime.ofLogTime());
+        var keyed = input.keyBy(Integer.class, _ -> 0);
         String windowId = parameters.asMap().get(WINDOW_ID);
         DataStream<String> lines =
             windowId == null
@@ -169,7 +204,9 @@ final class RewindTest {
                         String.class,
                         (window, count, context) ->
                             context.emit(windowId + "/" + window.start() + "/" + count));
-        lines.writeTo("sink", sink);
+        DataStream<String> rejects =
+            input.getRejects().map(String.class, reject -> reject.reason() + "/" + reject.offset());
+        lines.union(rejects).writeTo("sink", sink);
       }
     };
   }
@@ -211,6 +248,14 @@ final class RewindTest {
     CompletableFuture<?> result = cluster.callLeader(leader -> leader.repairJob("job", repair));
     waitUntil(result::isDone);
     return result;
+  }
+
+  private void updateJob(Map<String, String> parameters) {
+    var update =
+        cluster.callLeader(
+            leader -> leader.updateJob("job", spec -> spec.withParameters(parameters)));
+    waitUntil(update::isDone);
+    update.join();
   }
 
   private void runFor(long millis) {

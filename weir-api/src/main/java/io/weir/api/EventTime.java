@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * than the lateness behind it is rejected. The watermark is the lowest log time of all partitions
  * minus the lateness, so an accepted record is never behind the watermark.
  *
+ * <p>A version of a temporal join takes effect at its log time, so in the order of its log.
+ *
  * <p>A time that is unusually far ahead of the log time is a <em>jump</em>, and advances it only
  * once the following records of the partition confirm it. See {@link #withMaxJump}.
  *
@@ -100,7 +102,8 @@ public record EventTime<T>(
   /**
    * Suits a log whose order defines its time: each record gets the largest of the log's own
    * timestamps so far in its partition. A record is late if its own is more than the {@link
-   * #withMaxJump maximum jump} behind that, or if an idle timeout has passed that.
+   * #withMaxJump maximum jump} behind that, or if it is behind a log time that an idle timeout, the
+   * partition's discovery or a repair has set.
    */
   public static <T> EventTime<T> ofLogTime() {
     return new EventTime<>(Kind.LOG_TIME, null, 0, 0, 0, false, 0, false);
@@ -155,7 +158,8 @@ public record EventTime<T>(
   /**
    * Sets the largest advance of a partition's log time that needs no confirmation, whatever its
    * recent gaps. A larger one takes effect once 4 consecutive records that span 5 seconds, or 1,000
-   * records, are that far ahead. So a misdated record makes no other record late.
+   * records, are that far ahead. So a misdated record makes no other record late. A partition's
+   * first time needs only 2 records.
    */
   public EventTime<T> withMaxJump(Duration maxJump) {
     if (maxJump.toMillis() < 1) {

@@ -11,9 +11,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Keeps the offset order of each key and partition in a sort by log time. The records of a refuted
- * time jump can have later log times than their successors. Such a record is <em>ahead</em>, and
- * takes the log time of its key's next record if that is lower.
+ * Keeps the offset order of each key and partition in a sort by log time. The records before a
+ * rewind, and those of a refuted time jump in a checkpoint of release 0.3.0, can have later log
+ * times than their successors. Such a record is <em>ahead</em>, and takes the log time of its key's
+ * next record if that is lower.
  */
 final class OvertakenRecords {
   /** Passes all held records to a visitor in sort order, and sorts them again. */

@@ -4,6 +4,7 @@ package io.weir.runtime.operator.source;
 record HeldRecords(StoredTimeJumps jumps, SpilledHeldRecords spilled) {
   /** Returns true if it has removed the record with that ordered offset. */
   boolean removeRecord(int partition, long orderedOffset) {
+    // A spilled record of an undecided run is in both collections.
     boolean wasSpilled = spilled.discardRecord(partition, orderedOffset);
     return jumps.discardRecord(partition, orderedOffset) || wasSpilled;
   }

@@ -17,7 +17,10 @@ record ImposedTimes(Map<Integer, Long> timeByPartition) {
         && restored.readSections(SECTION, ImposedTimes.class).isEmpty();
   }
 
-  /** A partition that starts at another log time than its stored one keeps that as imposed. */
+  /**
+   * A partition keeps its start time as imposed if that differs from the stored one, or if it has
+   * moved back, since the time then came from records that its log no longer has.
+   */
   static void restoreTimes(
       RestoredState restored,
       Map<Integer, SourcePartition.Position> storedPositions,
@@ -28,7 +31,9 @@ record ImposedTimes(Map<Integer, Long> timeByPartition) {
         .forEach(section -> times.putAll(section.value().timeByPartition()));
     for (SourcePartition partition : partitions) {
       SourcePartition.Position stored = storedPositions.get(partition.index);
-      if (stored != null && stored.logTime() == partition.logTime) {
+      if (stored != null
+          && stored.logTime() == partition.logTime
+          && stored.nextOffset() <= partition.nextOffset) {
         partition.imposedTime = times.getOrDefault(partition.index, Times.UNKNOWN);
       }
     }

@@ -60,7 +60,8 @@ final class PositionErrors {
           "Write the tombstones of that period again, or the job keeps their keys. Then run `%s`"
               .formatted(formatCommand(context, Repair.Action.ACCEPT_LOG, null, null));
       case LOG_CHANGED ->
-          ("To read the present log, run `%s`. If it has the same records at the same offsets, run `%s`."
+          ("To read the present log, run `%s`: the job's state then includes a record twice if the former log also had it."
+                  + " If it has the same records at the same offsets, run `%s`."
                   + " Without --partition, `earliest` and accept-log apply to all partitions")
               .formatted(
                   formatResumeCommand(context, invalid),

@@ -86,7 +86,12 @@ final class PositionRepairs {
     for (Repair repair : repairs) {
       if (repair.coversPartition(partition)) {
         long previousOffset = start.position().nextOffset();
-        start = applyRepair(repair, start, restored.position().nextOffset());
+        try {
+          start = applyRepair(repair, start, restored.position().nextOffset());
+        } catch (RepairException refusal) {
+          rewindCheck.checkRefusal(repair, refusal);
+          throw refusal;
+        }
         LOGGER.warn(
             "applying `{}`: partition={} was at offset={} and continues at offset={}",
             repair.formatCommand(context.deployment().job().name()),

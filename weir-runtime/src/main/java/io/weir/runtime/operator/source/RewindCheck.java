@@ -49,25 +49,47 @@ final class RewindCheck {
 
   /** Refuses {@code repair} if an operator behind the source continues with its state. */
   void checkState(Repair repair, int partition, long nextOffset) {
-    List<String> operatorIds = listRestoredConsumers();
+    List<String> operatorIds = listConsumerIds(true);
     if (!operatorIds.isEmpty()) {
       throw new RepairException(
           repair,
           ("partition=%d would repeat records before offset=%d, which the state of operators=%s includes."
                   + " To compute that state again, stop the job, repeat this command, and resume it with"
-                  + " new ids for these operators and --allow-dropped-state=%s")
+                  + " new ids for these operators and --allow-dropped-state=%s."
+                  + " The versions of a temporal join need a source with a new id instead of a rewind")
               .formatted(partition, nextOffset, operatorIds, String.join(",", operatorIds)));
     }
   }
 
-  private List<String> listRestoredConsumers() {
+  /**
+   * Fails the attempt if new operators would start without the records that the refused {@code
+   * repair} was to give them. The repair then stays pending, and the base keeps the former state.
+   */
+  void checkRefusal(Repair repair, RepairException refusal) {
+    List<String> operatorIds = listConsumerIds(false);
+    if (repair.action() == Repair.Action.SET_POSITION && !operatorIds.isEmpty()) {
+      throw new IllegalStateException(
+          ("the new operators=%s do not start, since the pending `%s` cannot be applied."
+                  + " Update the job so that it can, or to its former operators, which refuses the repair and keeps their state."
+                  + " Cause: %s")
+              .formatted(
+                  operatorIds,
+                  repair.formatCommand(context.deployment().job().name()),
+                  refusal.getMessage()));
+    }
+  }
+
+  /** Lists the stateful operators behind a restored source that are {@code restored}, or new. */
+  private List<String> listConsumerIds(boolean restored) {
     Deployment deployment = context.deployment();
     Deployment.Base base = deployment.base();
+    if (base == null || !base.plan().listOperatorIds().contains(context.vertex().id())) {
+      return List.of();
+    }
     return deployment.plan().operators().stream()
         .filter(
             operator ->
-                base != null
-                    && base.plan().listOperatorIds().contains(operator.id())
+                base.plan().listOperatorIds().contains(operator.id()) == restored
                     && operator instanceof OperatorDescription.Keyed keyed
                     && hasState(deployment.plan(), keyed)
                     && keyed.ports().stream()

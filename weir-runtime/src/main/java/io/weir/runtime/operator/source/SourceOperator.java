@@ -416,7 +416,6 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     }
   }
 
-  /** A spilled record of an undecided run is in both collections. */
   private SourcePartition getPartition(int partition) {
     return partitions.get(partition / parallelism);
   }

@@ -36,7 +36,7 @@ final class SourcePartition {
 
   /**
    * The last log time that came from none of the partition's records, but from an idle timeout, the
-   * source's time at the partition's discovery, or a repair.
+   * source's time at the partition's discovery, a repair, or a log that was replaced.
    */
   long imposedTime;
 

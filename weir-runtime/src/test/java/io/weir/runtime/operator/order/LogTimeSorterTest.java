@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.order;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.io.ByteWriter;
@@ -8,6 +9,7 @@ import io.weir.runtime.TestTasks;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.TimeResets;
+import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.record.ResultPath;
@@ -19,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Sorts records without an origin that have one log time. */
 final class LogTimeSorterTest {
   private static final int JOIN_INDEX = 5;
 
@@ -68,6 +69,36 @@ final class LogTimeSorterTest {
     assertThat(timestamps).containsExactly(0L, 1L, 2L, 3L);
   }
 
+  /** Such log times follow a rewind, and a refuted jump in a checkpoint of release 0.3.0. */
+  @Test
+  void keepsTheOffsetOrderOfAKeyWhoseLogTimesDecrease() {
+    var sorter =
+        new LogTimeSorter(
+            context,
+            new RecordingOperator(),
+            TimeResets.NONE,
+            new LogTimeSorter.Options(false, true, false, false, false, false));
+
+    addSourceRecord(sorter, 0, "key", 900);
+    addSourceRecord(sorter, 1, "other", 800);
+    addSourceRecord(sorter, 2, "key", 20);
+    sorter.advanceTime(0, 21);
+    while (sorter.runPendingWork()) {}
+
+    assertThat(timestamps).containsExactly(0L, 2L);
+  }
+
+  /** The record's timestamp is its {@code offset}. */
+  private void addSourceRecord(LogTimeSorter sorter, long offset, String key, long logTime) {
+    context.record().setDerived(offset, logTime);
+    context.record().origin = Origins.createOrigin(1, 0);
+    context.record().offset = offset;
+    var bytes = new ByteWriter();
+    Records.finishRecord(
+        bytes, Records.startRecord(bytes, context.record(), key.getBytes(UTF_8), 0, key.length()));
+    processRecord(sorter, bytes);
+  }
+
   private static ResultPath createWindowPath(long sequenceNumber) {
     return ResultPath.EMPTY.createChild(ResultPath.AGGREGATION_INDEX, sequenceNumber);
   }
@@ -79,6 +110,10 @@ final class LogTimeSorterTest {
     path.writeTo(bytes);
     Records.finishRecord(bytes, start);
     Records.markResultPath(bytes.getArray(), start);
+    processRecord(sorter, bytes);
+  }
+
+  private void processRecord(LogTimeSorter sorter, ByteWriter bytes) {
     var cursor = new RecordCursor(context.record());
     cursor.wrapRange(bytes.getArray(), 0, bytes.getPosition());
     sorter.processRecords(0, cursor);

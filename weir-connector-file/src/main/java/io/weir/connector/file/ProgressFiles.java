@@ -38,6 +38,10 @@ final class ProgressFiles {
     SinkProgress describeNextChunk() {
       return new SinkProgress(jobSequence, attempt, progress.sequence() + 1, metadata);
     }
+
+    Entry withFile(Path renamed) {
+      return new Entry(renamed, jobSequence, attempt, submission, owner, progress, metadata);
+    }
   }
 
   private final Path directory;
@@ -75,8 +79,10 @@ final class ProgressFiles {
             : findLatest(entries, context.jobSequence())
                 .filter(entry -> entry.progress().sequence() == sequence);
     Optional<Entry> last = continued.or(() -> findLatest(entries, ownerSequence));
-    if (last.isPresent() && !claim.isReset()) {
-      checkInterruptedWrite(last.get(), claim, history);
+    // Rows are visible before their progress is stored, so their chunk must pass the check too.
+    boolean interrupted = last.isPresent() && hasInterruptedWrite(last.get(), claim);
+    if (interrupted) {
+      var _ = claim.resolveSequence(last.orElseThrow().describeNextChunk(), history);
     }
     long submission = continued.map(Entry::submission).orElse(context.jobSequence());
     var segments = new SegmentFiles(Files.createDirectories(directory), getShardName(submission));
@@ -90,9 +96,14 @@ final class ProgressFiles {
         continuesSegment
             ? continued.get().progress().withSequence(sequence)
             : new ShardProgress(sequence, findLastSegment(entries, submission, segments), 0, 0);
-    Path file = createFile(submission, progress, claim.createMetadata());
+    String metadata = claim.createMetadata();
+    List<Entry> fenced = fenceOtherJobs(entries);
+    if (!interrupted && last.isPresent() && hasInterruptedWrite(last.get(), claim)) {
+      throw new IOException("another writer has extended the segments of file=" + last.get().file());
+    }
+    Path file = createFile(submission, progress, metadata);
     try {
-      replaceEntries(entries, file);
+      replaceEntries(fenced, file);
     } catch (IOException exception) {
       // The file may be the only progress of this job that is left.
       if (ownerSequence != context.jobSequence()) {
@@ -104,27 +115,54 @@ final class ProgressFiles {
     return new SegmentWriter(segments, file, pendingFile, progress, claim.formatResetCommand());
   }
 
-  /** Rows are visible before their progress is stored, so their chunk must pass the check too. */
-  private void checkInterruptedWrite(Entry entry, ShardClaim claim, ShardClaim.History history)
-      throws IOException {
-    if (claim.mayHoldChunk(entry.describeNextChunk())
+  private boolean hasInterruptedWrite(Entry entry, ShardClaim claim) throws IOException {
+    return !claim.isReset()
+        && claim.mayHoldChunk(entry.describeNextChunk())
         && new SegmentFiles(directory, getShardName(entry.submission()))
-            .extendsBeyond(entry.progress())) {
-      var _ = claim.resolveSequence(entry.describeNextChunk(), history);
+            .extendsBeyond(entry.progress());
+  }
+
+  /**
+   * Renames the files of other jobs, which remain owners, and returns {@code entries} with the new
+   * names. A claim that fails or crashes later then hides no progress of theirs.
+   */
+  private List<Entry> fenceOtherJobs(List<Entry> entries) throws IOException {
+    var result = new ArrayList<>(entries);
+    for (int index = 0; index < entries.size(); index++) {
+      Entry entry = entries.get(index);
+      if (entry.owner() && entry.jobSequence() != context.jobSequence()) {
+        Path renamed = createOwnerPath(entry.jobSequence(), entry.attempt(), entry.submission());
+        fenceWriter(entry, renamed);
+        result.set(index, entry.withFile(renamed));
+      }
     }
+    return result;
+  }
+
+  /** Fails if the writer of {@code entry} has stored progress since that was read. */
+  private void fenceWriter(Entry entry, Path renamed) throws IOException {
+    if (!entry.progress().isStoredIn(Files.move(entry.file(), renamed))) {
+      throw new IOException("another writer has changed file=" + entry.file());
+    }
+    SegmentWriter.syncDirectory(progressDirectory);
+  }
+
+  private Path createOwnerPath(long jobSequence, int attempt, long submission) {
+    return progressDirectory.resolve(
+        String.join(
+            "@",
+            getShardName(jobSequence),
+            Integer.toString(attempt),
+            UUID.randomUUID().toString(),
+            Long.toString(submission),
+            context.jobName()));
   }
 
   private Path createFile(long submission, ShardProgress progress, String metadata)
       throws IOException {
-    String name =
-        String.join(
-            "@",
-            getShardName(context.jobSequence()),
-            Integer.toString(context.attempt()),
-            UUID.randomUUID().toString(),
-            Long.toString(submission),
-            context.jobName());
-    Path file = Files.createFile(Files.createDirectories(progressDirectory).resolve(name));
+    Files.createDirectories(progressDirectory);
+    Path file =
+        Files.createFile(createOwnerPath(context.jobSequence(), context.attempt(), submission));
     progress.writeTo(file, metadata);
     SegmentWriter.syncDirectory(progressDirectory);
     return file;
@@ -138,11 +176,7 @@ final class ProgressFiles {
     for (Entry entry : entries) {
       if (entry.owner()) {
         String name = entry.file().getFileName().toString();
-        Path renamed = ownFile.resolveSibling(name.substring(0, name.lastIndexOf('@')));
-        if (!entry.progress().isStoredIn(Files.move(entry.file(), renamed))) {
-          throw new IOException("another writer has changed file=" + entry.file());
-        }
-        SegmentWriter.syncDirectory(progressDirectory);
+        fenceWriter(entry, ownFile.resolveSibling(name.substring(0, name.lastIndexOf('@'))));
       }
     }
     List<Entry> others =

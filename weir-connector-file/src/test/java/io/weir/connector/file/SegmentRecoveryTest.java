@@ -86,6 +86,28 @@ class SegmentRecoveryTest {
     assertThatThrownBy(() -> claimShard(2, 1, savepoint)).hasMessage("refused sequence=2");
   }
 
+  /** Job 2 continues a savepoint of job 1, and job 3 is a second restore. */
+  @Test
+  void keepsTheOwnerThatPublishesDuringTheClaimOfAnotherJob() throws IOException {
+    openWriter(1, 1).publishChunks(createChunks("a"), 1);
+    SinkWriter owner = claimShard(2, 1, new Claim(false));
+    ShardClaim interrupted = interruptClaim(() -> owner.publishChunks(createChunks("b"), 2));
+
+    assertThatThrownBy(() -> claimShard(3, 1, interrupted)).isInstanceOf(IOException.class);
+
+    assertThat(claimShard(3, 1, new Claim(false)).getPublishedSequence()).isEqualTo(2);
+  }
+
+  @Test
+  void failsAClaimDuringWhichAnotherJobHasWrittenRows() throws IOException {
+    openWriter(1, 1).publishChunks(createChunks("a"), 1);
+    ShardClaim interrupted =
+        interruptClaim(
+            () -> Files.writeString(listSegments().getLast(), "b\n", StandardOpenOption.APPEND));
+
+    assertThatThrownBy(() -> claimShard(2, 1, interrupted)).isInstanceOf(IOException.class);
+  }
+
   @Test
   void startsASegmentForASinkThatIsAddedAgain() throws IOException {
     openWriter(1, 1).publishChunks(createChunks("a"), 1);
@@ -173,6 +195,22 @@ class SegmentRecoveryTest {
 
     assertThatThrownBy(() -> openWriter(1, 2).publishChunks(createChunks("b", "c"), 3))
         .hasMessageContainingAll("output-1-0-000002.csv is missing", "reset-sink");
+  }
+
+  /** Runs {@code action} after the sink has read the progress. */
+  private static ShardClaim interruptClaim(FileAction action) {
+    return new ShardClaim() {
+      @Override
+      public long resolveSequence(@Nullable SinkProgress current, History history) {
+        return Objects.requireNonNull(current).sequence();
+      }
+
+      @Override
+      public String createMetadata() throws IOException {
+        action.run();
+        return "";
+      }
+    };
   }
 
   /** Runs {@code action} when the writer gets the chunk at {@code actionIndex}. */

@@ -15,7 +15,7 @@ A shard continues only at a pair of its checkpoint. Everything else needs a rese
 | Sequences, with more evidence for each case | Did not converge. In an abstract model of one shard, 20,886 of 100,000 seeds gave wrong output, and none with pairs. |
 | A digest of the output in each publication | Equally exact, but hashes all output and changes every connector's publication. |
 | The attempt number as the id | A store from a backup repeats it. The id is 64 random bits. |
-| Ranges of ids in the claim's metadata | Chosen. A publication still writes only a sequence. Seven ranges fit in 256 characters, and a backlog from more attempts takes further claims. |
+| Ranges of ids in the claim's metadata | Chosen. A publication still writes only a sequence. Six ranges fit in 256 characters, and a backlog from more attempts takes further claims. |
 
 ## What one shard's model missed
 
@@ -28,6 +28,9 @@ A shard continues only at a pair of its checkpoint. Everything else needs a rese
 - **A copy of a cluster** has the same job and attempt numbers. Progress of the same attempt with an unknown id fences the shard.
 - **`take-over-sink`** found the job's own pair in the destination's history even after a job from its savepoint had published, and then repeated that output. The metadata has the log's first id, and the history counts only if the owner's differs.
   That id also tells a sink that is added again from the removed one, so it no longer waits for its claim.
+- **An unrelated job after a successor** hid that successor from `take-over-sink`, which again found the job's own pair. The metadata now names the job that its log has displaced, and the take-over follows those names to the last owner of its own log.
+- **A take-over that only some shards accept** published in those, after which the other job had no exact way on either. It passes the barrier too.
+- **A file sink's claim** is several renames. If the owner published during it, the failed claim left no owner, and its retry matched an older job's retained file. The claim now first renames the owner's file, which stays the owner's.
 
 The first version's reset went back to the last released chunk, and so repeated chunks that the destination was known to have. It now skips those that are confirmed, or whose id the metadata still has.
 
@@ -41,6 +44,8 @@ Chunks above a publication limit get the digest of their content as their id, wh
 - Two histories of one job that diverged before the upgrade, without a recorded reset, have equal progress. Nothing stored tells them apart.
 - A new job accepts absent progress until a checkpoint has its claim. Its state then equals that of a job that has never published, so a deletion in that interval, or together with a store's backup from then, repeats output.
 - A destination's output and progress are backed up and restored together.
+- A file system has no conditional write. A displaced job that is paused after the check of its claim still appends one chunk to its own segment, which a job from its savepoint publishes too.
+- Release 0.1.0 wrote progress files without an owner, so a directory whose owner's file alone is deleted looks like one of that release.
 
 ## Cost
 

@@ -41,6 +41,9 @@ final class SharedDestination implements Sink<Item> {
   /** By shard, the time until which each call fails. */
   final long[] outageEndMillis;
 
+  /** The shards from this index on accept claims, but fail each publication. */
+  int publishingShardCount = Integer.MAX_VALUE;
+
   /** Runs after each publication. */
   Runnable publicationListener = () -> {};
 
@@ -126,6 +129,9 @@ final class SharedDestination implements Sink<Item> {
       @Override
       public void publishChunks(List<byte[]> chunks, long lastSequence) throws IOException {
         checkAvailable(index);
+        if (index >= publishingShardCount) {
+          throw new IOException("injected failure of a publication");
+        }
         if (epoch != epochs[index]) {
           throw new IOException("another writer has opened");
         }

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -90,6 +92,74 @@ final class SinkMatchingPropertyTest {
         .isTrue();
   }
 
+  /** Each shard's chunks have ids from more attempts than one claim can store. */
+  @SeededTest(seedCount = 3)
+  void publishesABacklogFromManyAttempts(long seed) throws IOException {
+    startJob(seed);
+    SimulatedCluster cluster = clusters.getFirst();
+    Arrays.fill(production.outageEndMillis, Long.MAX_VALUE);
+    for (int count = 0; count < 12; count++) {
+      runFor(4000);
+      cluster.workerIds.forEach(id -> cluster.restartNode(id, 100));
+    }
+
+    Arrays.fill(production.outageEndMillis, 0);
+    inputEnded = true;
+
+    assertThat(queue.runUntil(60_000, () -> countPublishedItems() == items.size())).isTrue();
+  }
+
+  /** The successor has published in shard 0, so the original may not publish in the others. */
+  @Test
+  void keepsTheSuccessorRunningAfterARefusedTakeOver() throws IOException {
+    queue = new EventQueue(0);
+    startJob(3, true);
+    SimulatedCluster original = clusters.getFirst();
+    SimulatedCluster successor = clusters.getLast();
+    Arrays.fill(production.outageEndMillis, Long.MAX_VALUE);
+    runFor(2000);
+    createSavepoint(original, true);
+    completeCall(original, leader -> leader.updateJob("job", spec -> spec));
+    runFor(3000);
+    completeCall(original, leader -> leader.stopJob("job"));
+    Arrays.fill(production.outageEndMillis, 0);
+    production.publishingShardCount = 1;
+    assertThat(restoreJob(successor, savepoints.getLast(), Map.of())).isTrue();
+    runFor(5000);
+    killNodes(successor);
+    production.publishingShardCount = 3;
+    production.outageEndMillis[0] = queue.getMillis() + 5000;
+
+    var repair = new Repair(0, Repair.Action.TAKE_OVER_SINK, "sink", null, null, null);
+    completeCall(original, leader -> leader.repairJob("job", repair));
+    var _ = callLeader(original, leader -> leader.updateJob("job", spec -> spec));
+    runFor(10_000);
+    killNodes(original);
+
+    var _ = startCluster(copyStore(successor.store));
+    inputEnded = true;
+    assertThat(queue.runUntil(60_000, () -> countPublishedItems() == items.size())).isTrue();
+  }
+
+  @SeededTest(seedCount = 6)
+  void publishesExactOutputAfterTwoConcurrentRestores(long seed) throws IOException {
+    startJob(seed);
+    createSavepoint(clusters.getFirst(), true);
+    completeCall(clusters.getFirst(), leader -> leader.cancelJob("job", false));
+    runFor(2000);
+
+    for (SimulatedCluster cluster : clusters) {
+      MemoryStore copy = copyStore(savepoints.getLast().store());
+      var _ =
+          cluster.callLeader(leader -> leader.restoreJob(createSpec("job", Map.of()), copy, null));
+      runFor(1 + queue.random.nextInt(200));
+    }
+    runFor(10_000);
+    inputEnded = true;
+
+    assertThat(queue.runUntil(60_000, () -> countPublishedItems() == items.size())).isTrue();
+  }
+
   private void runStep(int clusterIndex) throws IOException {
     SimulatedCluster cluster = clusters.get(clusterIndex);
     int shard = queue.random.nextInt(production.getShardCount());
@@ -138,10 +208,12 @@ final class SinkMatchingPropertyTest {
 
   private void startJob(long seed) throws IOException {
     queue = new EventQueue(seed);
+    startJob(1 + queue.random.nextInt(3), queue.random.nextBoolean());
+  }
+
+  private void startJob(int shardCount, boolean keyed) throws IOException {
     log = new ScriptedLog(queue);
     IntStream.range(0, PARTITION_COUNT).forEach(_ -> log.addPartition());
-    int shardCount = 1 + queue.random.nextInt(3);
-    boolean keyed = queue.random.nextBoolean();
     production = new SharedDestination(queue, "production", shardCount, keyed);
     production.publicationListener = this::checkPrefix;
     staging = new SharedDestination(queue, "staging", shardCount, keyed);
@@ -280,6 +352,11 @@ final class SinkMatchingPropertyTest {
     CompletableFuture<?> result = cluster.callLeader(operation);
     queue.runUntil(40_000, result::isDone);
     return result;
+  }
+
+  private <T> void completeCall(
+      SimulatedCluster cluster, Function<Leader, CompletableFuture<T>> operation) {
+    assertThat(callLeader(cluster, operation)).as(cluster::describeProgress).isCompleted();
   }
 
   private void runFor(int durationMillis) {

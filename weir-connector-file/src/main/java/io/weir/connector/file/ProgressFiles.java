@@ -99,7 +99,8 @@ final class ProgressFiles {
     String metadata = claim.createMetadata();
     List<Entry> fenced = fenceOtherJobs(entries);
     if (!interrupted && last.isPresent() && hasInterruptedWrite(last.get(), claim)) {
-      throw new IOException("another writer has extended the segments of file=" + last.get().file());
+      throw new IOException(
+          "another writer has extended the segments of file=" + last.get().file());
     }
     Path file = createFile(submission, progress, metadata);
     try {

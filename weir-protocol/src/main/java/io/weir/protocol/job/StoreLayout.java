@@ -92,8 +92,8 @@ public final class StoreLayout {
   }
 
   /** Precedes the shard index in the name of the empty object that follows a shard's claim. */
-  public static String getClaimBarrierPrefix(String jobId, String sinkId, int attempt) {
-    return "%sclaim-barriers/%s@%s@".formatted(getJobPrefix(jobId), sinkId, attempt);
+  public static String getClaimBarrierPrefix(String jobId, String sinkId, String barrierName) {
+    return "%sclaim-barriers/%s@%s@".formatted(getJobPrefix(jobId), sinkId, barrierName);
   }
 
   /** Returns the empty object that precedes a shard's diversions. It outlasts the job. */

@@ -32,6 +32,7 @@ class CheckedClaim implements ShardClaim {
   private long publishedSequence = -1;
 
   private boolean followsOwnClaim;
+  private long displacedJobSequence = ProgressMetadata.NO_JOB;
 
   CheckedClaim(OperatorContext context, ProgressCheck check, long divertSequence) {
     this.context = context;
@@ -80,6 +81,9 @@ class CheckedClaim implements ShardClaim {
       publishedSequence = sequence;
       followsOwnClaim =
           current != null && check.isOwn(current) && current.attempt() == shard.attempt();
+      if (current != null) {
+        displacedJobSequence = check.findDisplacedJob(current);
+      }
     }
     return sequence;
   }
@@ -94,7 +98,8 @@ class CheckedClaim implements ShardClaim {
     }
     ChunkIds chunkIds = check.chunkIds();
     long lastSequence = chunkIds.findLastClaimedSequence(publishedSequence);
-    return new ProgressMetadata(diversion, chunkIds.selectRanges(publishedSequence, lastSequence))
+    return new ProgressMetadata(
+            diversion, displacedJobSequence, chunkIds.selectRanges(publishedSequence, lastSequence))
         .encodeText();
   }
 

@@ -19,7 +19,7 @@ record ChunkIds(long logId, List<Range> ranges) {
   private static final int EARLIER_RANGE_COUNT = 2;
 
   /** The ranges after that of the last published chunk that fit in {@link ProgressMetadata}. */
-  private static final int CLAIMED_RANGE_COUNT = 4;
+  private static final int CLAIMED_RANGE_COUNT = 3;
 
   record Range(long firstSequence, long id) {}
 

@@ -11,14 +11,11 @@ import java.util.List;
  * Keeps a shard from publishing until all shards of its sink have passed their {@link
  * ProgressCheck}, as their markers in the store show. Blocking.
  *
- * <p>A job from a savepoint passes it once, so that two such jobs never each continue some of the
- * shards. An unkeyed sink passes it in every attempt, since another shard's progress may be the
- * only evidence that this shard's next records are published.
+ * <p>A job from a savepoint passes it once, and so does a take-over, so that two jobs never each
+ * continue some of the shards. An unkeyed sink passes it in every attempt, since another shard's
+ * progress may be the only evidence that this shard's next records are published.
  */
 final class ClaimBarrier {
-  /** Stands for all attempts of a job. */
-  private static final int RESTORE_ATTEMPT = 0;
-
   private final OperatorContext context;
 
   /** Those of the barriers that the shard has not passed. */
@@ -29,12 +26,12 @@ final class ClaimBarrier {
 
   ClaimBarrier(OperatorContext context, boolean keyed, ShardOwnership ownership) {
     this.context = context;
-    if (ownership.awaitsShards()) {
-      addBarrier(RESTORE_ATTEMPT);
+    if (ownership.barrierName() != null) {
+      addBarrier(ownership.barrierName());
     }
     perAttempt = !keyed && context.vertex().parallelism() > 1;
     if (perAttempt) {
-      addBarrier(context.deployment().attempt());
+      addBarrier("attempt-" + context.deployment().attempt());
     }
   }
 
@@ -68,12 +65,12 @@ final class ClaimBarrier {
     }
   }
 
-  private void addBarrier(int attempt) {
+  private void addBarrier(String name) {
     Deployment deployment = context.deployment();
     if (context.vertex().parallelism() > 1) {
       prefixes.add(
           StoreLayout.getClaimBarrierPrefix(
-              deployment.job().getSubmissionId(), context.vertex().id(), attempt));
+              deployment.job().getSubmissionId(), context.vertex().id(), name));
     }
   }
 }

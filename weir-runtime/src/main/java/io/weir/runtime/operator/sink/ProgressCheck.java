@@ -7,6 +7,7 @@ import io.weir.runtime.operator.sink.ShardOwnership.Alias;
 import io.weir.runtime.operator.sink.ShardOwnership.Permission;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,8 @@ record ProgressCheck(
       return new Continuation(releasedSequence, null);
     }
     boolean foreign = current != null && !belongsToLog(current);
-    SinkProgress progress = current == null || foreign ? findFormerProgress(history) : current;
+    SinkProgress progress =
+        current == null || foreign ? findFormerProgress(current, history) : current;
     Result result = compareChunks(progress);
     if (current == null || (!foreign && current.jobSequence() <= shard.jobSequence())) {
       return result;
@@ -75,6 +77,14 @@ record ProgressCheck(
   /** Returns true if the shard may continue although {@code progress} is none of its chunks. */
   boolean mayDiscard(SinkProgress progress) {
     return isReset() || isReplaceable(progress);
+  }
+
+  /**
+   * Returns {@link ProgressMetadata#displacedJobSequence} for a claim that replaces {@code
+   * current}.
+   */
+  long findDisplacedJob(SinkProgress current) {
+    return belongsToLog(current) ? readDisplacedJob(current) : current.jobSequence();
   }
 
   boolean isReset() {
@@ -138,8 +148,26 @@ record ProgressCheck(
             .allMatch(jobSequence -> progress.jobSequence() < jobSequence);
   }
 
+  /**
+   * Returns the retained progress of the log's last owner before the unrelated {@code current}.
+   * That owner may be a job from this job's savepoint.
+   */
+  private @Nullable SinkProgress findFormerProgress(@Nullable SinkProgress current, History history)
+      throws IOException {
+    var visitedJobs = new HashSet<Long>();
+    SinkProgress progress = current;
+    while (progress != null && readDisplacedJob(progress) != ProgressMetadata.NO_JOB) {
+      long jobSequence = readDisplacedJob(progress);
+      progress = visitedJobs.add(jobSequence) ? history.findProgress(jobSequence) : null;
+      if (progress == null || belongsToLog(progress)) {
+        return progress;
+      }
+    }
+    return findOwnProgress(history);
+  }
+
   /** Returns the retained progress of this job, or else of the latest job that it continues. */
-  private @Nullable SinkProgress findFormerProgress(History history) throws IOException {
+  private @Nullable SinkProgress findOwnProgress(History history) throws IOException {
     var jobSequences = new ArrayList<>(ownership.inheritance().jobSequences());
     jobSequences.add(shard.jobSequence());
     for (long jobSequence : jobSequences.reversed()) {
@@ -174,6 +202,10 @@ record ProgressCheck(
             lastSequence > releasedSequence
                 ? " with the chunks up to " + chunkIds.formatPair(lastSequence)
                 : "");
+  }
+
+  private static long readDisplacedJob(SinkProgress progress) {
+    return ProgressMetadata.decodeProgress(progress).displacedJobSequence();
   }
 
   private static ChunkIds readChunkIds(SinkProgress progress) {

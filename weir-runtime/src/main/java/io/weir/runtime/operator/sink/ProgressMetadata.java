@@ -9,11 +9,21 @@ import java.util.stream.LongStream;
 
 /**
  * The content of {@link SinkProgress#metadata}. It is stored as the version and then unsigned
- * numbers in base 36, with commas between them: the diversion, the log id and the ranges.
+ * numbers in base 36, with commas between them: the diversion, the displaced job, the log id and
+ * the ranges.
+ *
+ * @param displacedJobSequence the last owner of the shard that belongs to another log, or {@link
+ *     #NO_JOB}
  */
-record ProgressMetadata(Diversion diversion, ChunkIds chunkIds) {
+record ProgressMetadata(Diversion diversion, long displacedJobSequence, ChunkIds chunkIds) {
+  static final long NO_JOB = 0;
+
   private static final String FORMAT_VERSION = "3";
-  private static final int FIRST_RANGE_INDEX = 6;
+  private static final int FIRST_RANGE_INDEX = 7;
+
+  ProgressMetadata(Diversion diversion, ChunkIds chunkIds) {
+    this(diversion, NO_JOB, chunkIds);
+  }
 
   static ProgressMetadata decodeProgress(SinkProgress progress) {
     String[] fields = progress.metadata().split(",", -1);
@@ -31,7 +41,8 @@ record ProgressMetadata(Diversion diversion, ChunkIds chunkIds) {
             .toList();
     return new ProgressMetadata(
         new Diversion(numbers[0], numbers[1], numbers[2], numbers[3], numbers[4]),
-        new ChunkIds(numbers[5], ranges));
+        numbers[5],
+        new ChunkIds(numbers[6], ranges));
   }
 
   String encodeText() {
@@ -42,6 +53,7 @@ record ProgressMetadata(Diversion diversion, ChunkIds chunkIds) {
                 diversion.earlierSequence(),
                 diversion.startSequence(),
                 diversion.lastSequence(),
+                displacedJobSequence,
                 chunkIds.logId()),
             chunkIds.ranges().stream()
                 .flatMapToLong(range -> LongStream.of(range.firstSequence(), range.id())))

@@ -99,7 +99,9 @@ final class ShardMigration {
   }
 
   /**
-   * Returns nothing if there is no earlier state, or that of a sink that was just added. Blocks.
+   * Returns nothing if there is no earlier state, or if the job continues a shard that it has just
+   * added. In a savepoint such a shard keeps its state, since the others wait for it at the {@link
+   * ClaimBarrier}. Blocks.
    */
   static Optional<ShardState> migrateState(OperatorContext context) {
     var migration = new ShardMigration(context);
@@ -111,7 +113,10 @@ final class ShardMigration {
                 migration
                     .readSection(VERSION_1_SECTION, Version1.class)
                     .map(migration::convertVersion1))
-        .filter(section -> section.value().ownership().status() != Status.ADDED)
+        .filter(
+            section ->
+                section.value().ownership().status() != Status.ADDED
+                    || context.deployment().startsFromSavepoint())
         .map(migration::convertVersion3);
   }
 
@@ -235,7 +240,7 @@ final class ShardMigration {
         stored.releasedSequence,
         packs,
         chunkIds,
-        new ShardOwnership(old.progressName, fresh, permission, inheritance, false),
+        new ShardOwnership(old.progressName, fresh, permission, inheritance, null),
         stored.divertSequence);
   }
 

@@ -2,6 +2,7 @@ package io.weir.runtime.operator.sink;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard needs for its next claim, besides its {@link ChunkIds}. Part of the stored format.
@@ -10,14 +11,15 @@ import java.util.List;
  *     starts from a savepoint keeps it, whatever its own name.
  * @param fresh true if the shard has started without state, and is not known to have claimed
  * @param inheritance {@link Inheritance#NONE} once the job has claimed the shard
- * @param awaitsShards true until a job from a savepoint has claimed all shards of the sink
+ * @param barrierName the {@link ClaimBarrier} of a restore or a take-over, until the shard has
+ *     passed it
  */
 record ShardOwnership(
     String progressName,
     boolean fresh,
     Permission permission,
     Inheritance inheritance,
-    boolean awaitsShards) {
+    @Nullable String barrierName) {
   /** What an operator has allowed for the next claim. */
   enum Permission {
     NONE,
@@ -50,16 +52,25 @@ record ShardOwnership(
   record Alias(long id, long sequenceOffset, long lastSequence) {}
 
   static ShardOwnership createFresh(String progressName) {
-    return new ShardOwnership(progressName, true, Permission.NONE, Inheritance.NONE, false);
+    return new ShardOwnership(progressName, true, Permission.NONE, Inheritance.NONE, null);
   }
 
-  ShardOwnership withPermission(Permission granted) {
-    return new ShardOwnership(progressName, fresh, granted, inheritance, awaitsShards);
+  boolean awaitsShards() {
+    return barrierName != null;
+  }
+
+  ShardOwnership withTakeOver(int repairId) {
+    return new ShardOwnership(
+        progressName, fresh, Permission.TAKE_OVER, inheritance, "repair-" + repairId);
+  }
+
+  ShardOwnership withReset() {
+    return new ShardOwnership(progressName, fresh, Permission.RESET, inheritance, barrierName);
   }
 
   /** Returns the ownership after a claim, which has {@code passedBarrier} or still waits there. */
   ShardOwnership withClaim(boolean passedBarrier) {
     return new ShardOwnership(
-        progressName, false, Permission.NONE, Inheritance.NONE, awaitsShards && !passedBarrier);
+        progressName, false, Permission.NONE, Inheritance.NONE, passedBarrier ? null : barrierName);
   }
 }

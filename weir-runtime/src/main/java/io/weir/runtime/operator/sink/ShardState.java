@@ -55,7 +55,7 @@ record ShardState(
   static ShardState restoreState(OperatorContext context) {
     ShardState state = readState(context);
     for (Repair repair : context.listRepairs()) {
-      state = state.applyRepair(repair.action());
+      state = state.applyRepair(repair);
     }
     return new ShardState(
         state.releasedSequence,
@@ -136,22 +136,21 @@ record ShardState(
             ownership.fresh() && ShardMigration.hasVersion1State(context),
             reset ? Permission.RESET : Permission.NONE,
             ownership.inheritance().addJob(origin.jobSequence(), getLastSequence()),
-            true),
+            "restore"),
         0);
   }
 
-  private ShardState applyRepair(Repair.Action action) {
-    return switch (action) {
-      case TAKE_OVER_SINK -> withPermission(Permission.TAKE_OVER);
-      case RESET_SINK -> withPermission(Permission.RESET);
+  private ShardState applyRepair(Repair repair) {
+    return switch (repair.action()) {
+      case TAKE_OVER_SINK -> withOwnership(ownership.withTakeOver(repair.id()));
+      case RESET_SINK -> withOwnership(ownership.withReset());
       case DIVERT_RECORD ->
           new ShardState(releasedSequence, packs, chunkIds, ownership, getLastSequence());
       default -> this;
     };
   }
 
-  private ShardState withPermission(Permission granted) {
-    return new ShardState(
-        releasedSequence, packs, chunkIds, ownership.withPermission(granted), divertSequence);
+  private ShardState withOwnership(ShardOwnership replacement) {
+    return new ShardState(releasedSequence, packs, chunkIds, replacement, divertSequence);
   }
 }

@@ -13,6 +13,7 @@ import io.weir.runtime.operator.sink.ShardOwnership.Permission;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.state.checkpoint.JobStorage;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,27 @@ final class ProgressCheckTest {
     assertOutcome(createClaim(check), current, null, expected);
   }
 
+  /** Job 25 continues a savepoint of job 20, and the unrelated jobs 30 and 40 then displace it. */
+  @ParameterizedTest
+  @CsvSource({"25/1/7/2/10, 7", "25/1/8/9/10, reset-sink"})
+  void takesOverOnlyFromTheLastOwnerOfItsLog(String successor, String expected) throws IOException {
+    var progressByJob = new HashMap<Long, SinkProgress>();
+    progressByJob.put(20L, parseProgress("20/2/6/1/10"));
+    SinkProgress current = parseProgress(successor);
+    // Each job claims in two attempts.
+    for (long job : new long[] {30, 30, 40, 40}) {
+      progressByJob.put(current.jobSequence(), current);
+      var shard = new ShardIdentity("job", job, 1, "sink", 0, Phase.EXECUTION);
+      var ownership = ShardOwnership.createFresh("job");
+      ShardClaim claim =
+          createClaim(new ProgressCheck(shard, ownership, ChunkIds.of(job, job), 0, 0, 0));
+      long sequence = claim.resolveSequence(current, progressByJob::get);
+      current = new SinkProgress(job, 0, sequence, claim.createMetadata());
+    }
+
+    assertResolution(createClaim(Permission.TAKE_OVER, 0), current, progressByJob::get, expected);
+  }
+
   @Test
   void namesBothPositionsInARefusal() throws IOException {
     assertOutcome(
@@ -130,11 +152,18 @@ final class ProgressCheckTest {
       ShardClaim claim, @Nullable String current, @Nullable String retained, String expected)
       throws IOException {
     SinkProgress former = retained == null ? null : parseProgress(retained);
+    assertResolution(
+        claim,
+        current == null ? null : parseProgress(current),
+        job -> former != null && former.jobSequence() == job ? former : null,
+        expected);
+  }
+
+  private static void assertResolution(
+      ShardClaim claim, @Nullable SinkProgress current, ShardClaim.History history, String expected)
+      throws IOException {
     try {
-      long sequence =
-          claim.resolveSequence(
-              current == null ? null : parseProgress(current),
-              job -> former != null && former.jobSequence() == job ? former : null);
+      long sequence = claim.resolveSequence(current, history);
       assertThat(Long.toString(sequence)).isEqualTo(expected);
     } catch (IllegalStateException refusal) {
       assertThat(expected).as(refusal.getMessage()).doesNotMatch("[0-9]+");
@@ -148,7 +177,7 @@ final class ProgressCheckTest {
 
   private static ShardClaim createClaim(Permission permission, long confirmedSequence) {
     var ownership =
-        new ShardOwnership("job", false, permission, Inheritance.NONE.addJob(10, 6), false);
+        new ShardOwnership("job", false, permission, Inheritance.NONE.addJob(10, 6), null);
     return createClaim(new ProgressCheck(createShard(), ownership, IDS, 5, confirmedSequence, 7));
   }
 

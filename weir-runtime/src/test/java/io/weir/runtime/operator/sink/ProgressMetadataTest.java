@@ -43,7 +43,8 @@ final class ProgressMetadataTest {
       ids = ids.startRange(sequence + index, -2 - index);
     }
     long lastSequence = ids.findLastClaimedSequence(sequence + 10);
-    var metadata = new ProgressMetadata(diversion, ids.selectRanges(sequence + 10, lastSequence));
+    var metadata =
+        new ProgressMetadata(diversion, 1L << 46, ids.selectRanges(sequence + 10, lastSequence));
 
     assertThat(metadata.chunkIds().findId(lastSequence)).isEqualTo(ids.findId(lastSequence));
     assertThat(metadata.encodeText()).hasSizeLessThanOrEqualTo(256);

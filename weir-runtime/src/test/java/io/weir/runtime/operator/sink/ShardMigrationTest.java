@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.api.connector.SinkProgress;
 import io.weir.codec.Codecs;
 import io.weir.protocol.concurrent.Scheduler;
+import io.weir.protocol.job.Deployment;
 import io.weir.runtime.TestTasks;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.sink.ProgressCheck.Continuation;
@@ -99,6 +100,33 @@ final class ShardMigrationTest {
         .isEqualTo(REFUSED);
   }
 
+  /** The sink's other shards may have claimed, and then wait for this one at their barrier. */
+  @Test
+  void checksAnAddedShardInASavepointWithTheOthers() {
+    OperatorContext context = createContext(createSnapshot(Status.ADDED, List.of(), ""));
+    Deployment deployment = context.deployment();
+    var origin = new Deployment.Origin("job", 0, 1, false);
+    var base =
+        new Deployment.Base(
+            1, deployment.plan(), deployment.placement(), true, origin, false, false, false);
+    var restoring =
+        new OperatorContext(
+            deployment.withBase(base),
+            context.vertex(),
+            context.record(),
+            context.signals(),
+            context.restored(),
+            context.storage(),
+            context.scheduler(),
+            context.taskExecutor(),
+            context.wakeUp(),
+            context.memoryLimit(),
+            context.leaderEpochMillis());
+
+    assertThat(ShardState.restoreState(context).ownership().fresh()).isTrue();
+    assertThat(ShardState.restoreState(restoring).ownership().awaitsShards()).isTrue();
+  }
+
   private long resolveSequence(TaskSnapshot snapshot, SinkProgress progress) throws IOException {
     OperatorContext context = createContext(snapshot);
     ShardState state = ShardState.restoreState(context);
@@ -145,8 +173,12 @@ final class ShardMigrationTest {
   }
 
   private static TaskSnapshot createSnapshot(List<Predecessor3> predecessors, String conflict) {
-    var ownership =
-        new Ownership3("job", Status.RECORDED, predecessors, Permission.NONE, conflict, 0, 0);
+    return createSnapshot(Status.RECORDED, predecessors, conflict);
+  }
+
+  private static TaskSnapshot createSnapshot(
+      Status status, List<Predecessor3> predecessors, String conflict) {
+    var ownership = new Ownership3("job", status, predecessors, Permission.NONE, conflict, 0, 0);
     List<Blob> blobs = List.of(createStub(Blob.class, Map.of("readBytes", PACK)));
     return addMissingSection(
         new TaskSnapshot(0, 0, SnapshotSections.encodeSections(Map.of()), blobs, null),

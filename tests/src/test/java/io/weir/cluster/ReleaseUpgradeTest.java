@@ -89,10 +89,6 @@ final class ReleaseUpgradeTest {
                   .formatted(directory)
               + previousCode;
       String restore = "job submit " + (usesRegions ? regionalJar : jar) + restoreOptions;
-      if (release.endsWith(ReleaseFixtureWriter.REGIONS_SUFFIX)) {
-        // The fixture lacks the directory of that sink, so it has a new destination.
-        restore += " --reset-sink costs";
-      }
       if (firstRelease) {
         assertThat(cluster.runWeir(restore).output()).contains(DECLARATION_ADVICE);
         assertUnidentifiedLog("saved", cluster.runWeir(restore + rules));

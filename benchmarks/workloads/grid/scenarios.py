@@ -175,8 +175,8 @@ def measure_backlog(runner):
     target_seconds = runner.seconds // 4
     run = runner.run_live(runner.seconds + target_seconds + 60, *S3, "--backlog", runner.seconds, "--warmup", runner.seconds, "--engine-cores", core_count)
     submit_ms = run.get_time(runner.seconds)
-    if (ack_delay_ms := run.find_max_delay("ack", submit_ms, submit_ms + 1000)) > CURRENT_ALERT_MILLIS:
-        raise InvalidRunError(f"the writer was ack_delay_ms={ack_delay_ms} behind at the submission: lower rate={runner.rate}")
+    if (ack_delay_ms := run.find_max_delay("ack", submit_ms - 1000, submit_ms)) > CURRENT_ALERT_MILLIS:
+        raise InvalidRunError(f"the writer was ack_delay_ms={ack_delay_ms} behind before the submission: lower rate={runner.rate}")
     return [Figure("catch_up_s", run.find_catch_up_seconds(submit_ms), target_seconds), Figure("live_cores", live_cores),
             Figure("core_count", core_count), Figure("steal_cores", run.compute_steal_cores())]
 

@@ -19,7 +19,7 @@ final class SeedRunner {
     String selection = System.getenv().getOrDefault("SIMULATION_JOB", "");
     List<CheckedJob.Factory> jobs =
         switch (selection) {
-          case "checkpoint-log", "wait-limit" -> List.of();
+          case "checkpoint-log", "wait-limit", "sink-matching" -> List.of();
           case "random" -> List.of(RandomJob::new, RandomJob::createWithDerivedVersions);
           case "versions" -> List.of(RandomJob::createWithDerivedVersions);
           case "order" -> List.of(RandomJob::createWithOrderMarks);
@@ -54,6 +54,9 @@ final class SeedRunner {
                     new Simulation(seed, directory, RandomJob::createWithDerivedVersions)
                         .runWithSmallWaitLimit());
               }
+              if (selection.equals("sink-matching")) {
+                runSinkMatching(seed, directory.resolve("seed-" + seed));
+              }
               passCount.incrementAndGet();
             } catch (AssertionError failure) {
               failureCount.incrementAndGet();
@@ -72,5 +75,17 @@ final class SeedRunner {
         "firstSeed=%d passCount=%s failureCount=%s eventCount=%s%n",
         firstSeed, passCount, failureCount, eventCount);
     System.exit(failureCount.get() == 0 ? 0 : 1);
+  }
+
+  private static void runSinkMatching(long seed, Path directory) {
+    var test = new SinkMatchingPropertyTest();
+    test.directory = directory;
+    try {
+      test.keepsAPrefixOfOneRunAndAcceptsEveryMatchingSavepoint(seed);
+    } catch (AssertionError | IOException | RuntimeException failure) {
+      throw new AssertionError("seed=%d: %s".formatted(seed, failure), failure);
+    } finally {
+      new SimulatedDisk(directory).deleteFiles();
+    }
   }
 }

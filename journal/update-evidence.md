@@ -18,6 +18,8 @@ The two overrides had the same form: `--allow-dropped-state` and `--allow-partia
 | the unit of an `interval` | Always refused. |
 
 An override is an operator id and the suffix of one `UpdateCheck`. `UpdateRefusals` collects all failed checks of a plan, so the user sees every loss that the printed options accept.
+An override that names no operator is refused, unless the last request had it: the leader repeats that request when it resumes a job by itself.
+`--allow-dropped-output` names no sink, since it covers only removed ones, each of which `--allow-dropped-state` must name.
 
 ## Options
 
@@ -27,7 +29,8 @@ An override is an operator id and the suffix of one `UpdateCheck`. `UpdateRefusa
 | operator ids without a suffix | One id would still cover several checks. A renamed component of an accumulator both erases values and starts at zero. |
 | a new window needs no option if the update drops another, as in 0.3.0 | That disabled the check for every new window. A renamed one now needs both options, which one refusal prints. |
 | the code digest as an entry of the plan | No format change, but each update would change the plan, which the leader compares to recognize a base. The current spec's digest suffices, since every accepted update was checked against the same waiting records. |
-| the code check for windows and timers too | They nearly always have state, so a union of their input and output would refuse every update. Their results are computed by the code that runs when they fire. The check covers temporal joins and input buffers. |
+| no code check for windows and timers | The first choice, since they nearly always have state, so a union of their input and output refuses every code change. But exchanged filters then lose and repeat their pending results as they do for a join, and the same structure shows it. Such a job now needs `ID:code` for each code change. So does a failing job with any bypassed keyed operator, whose channels hold records. |
+| accepting a window or timer without pending results | Only a scan of its keyed state shows that, and a job with input has no such moment. |
 | refusing each untagged number that looks like a date | No plan entry, but it stops an unchanged job whose `long` times are in the first 28 hours of 1970. |
 | the known job's JAR for any savepoint with an equal plan | That job may have been updated since. Its attempt or its base must now be the savepoint's. |
 
@@ -46,5 +49,4 @@ On 0.3.0, without the previous job and with its boolean options, 24 of the first
 
 - **Previous code with an equal plan, but another graph.** The two graphs of `findsEqualEarlierPlansOnBothSidesOfABroadcastJoin` store the same plan, and a savepoint holds no code. The same applies to a lateness under 0.1.0, or a sink's key, header and types.
 - **Another key function, or another meaning of a stored value.** Whether two functions are equal is undecidable, and refusing every new JAR would end updates. `declareStateSetting` makes it checkable.
-- **Functions that change around a window or a timer.** For the same reason, Weir cannot see that two branches of a union exchange their filters. Results that fire after the update take the new code.
 - **An untagged PostgreSQL row whose component had already changed its type under 0.2.0 or 0.3.0.** The `int` and the `long` 20270105 have the same bytes, and no stored plan has the first type.

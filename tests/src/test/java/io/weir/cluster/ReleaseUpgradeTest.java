@@ -73,12 +73,13 @@ final class ReleaseUpgradeTest {
                   .output())
           .contains("destination changed");
       if (firstRelease) {
-        continueRefusedJobs(cluster, "--allow-partial-results=join:code --jar " + jar + rules);
+        continueRefusedJobs(
+            cluster, "--allow-partial-results=join:code,sum:code,total:code --jar " + jar + rules);
       } else {
         cluster.runWeir("job resume stopped").requireSuccess();
       }
       String previousCode =
-          " --allow-partial-results=join:code --previous-jar %s --previous-param destination=saved --previous-param costs-directory=%s/costs"
+          " --allow-partial-results=join:code,sum:code,total:code --previous-jar %s --previous-param destination=saved --previous-param costs-directory=%s/costs"
               .formatted(
                   release.endsWith(ReleaseFixtureWriter.REGIONS_SUFFIX)
                       ? regionalJar
@@ -186,7 +187,7 @@ final class ReleaseUpgradeTest {
     for (String name : ReleaseWorkload.JOB_NAMES) {
       cluster
           .runWeir(
-              "job update %s %s --allow-partial-results=join:code --param costs-directory=%s/costs/%1$s"
+              "job update %s %s --allow-partial-results=join:code,sum:code,total:code --param costs-directory=%s/costs/%1$s"
                   .formatted(name, arguments, directory))
           .requireSuccess();
     }

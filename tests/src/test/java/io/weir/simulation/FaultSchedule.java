@@ -129,12 +129,11 @@ final class FaultSchedule {
 
   /** Returns the spec of a random release of the job, with a random parallelism. */
   JobSpec drawRelease(JobSpec spec) {
-    String overrides =
+    List<String> ids =
         cluster.listRecords().stream()
             .flatMap(record -> record.deployment().plan().listOperatorIds().stream())
             .distinct()
-            .map(id -> id + ":components," + id + ":code")
-            .collect(Collectors.joining(","));
+            .toList();
     return new JobSpec(
         spec.id(),
         spec.sequence(),
@@ -144,9 +143,11 @@ final class FaultSchedule {
             RandomJob.RELEASE_PARAMETER,
             Integer.toString(random.nextInt(4)),
             RuntimeParameters.ALLOW_DROPPED_STATE,
-            overrides,
+            ids.stream().map(id -> id + ":components").collect(Collectors.joining(",")),
             RuntimeParameters.ALLOW_PARTIAL_RESULTS,
-            overrides,
+            ids.stream()
+                .map(id -> id + ":components," + id + ":code")
+                .collect(Collectors.joining(",")),
             RuntimeParameters.CHECKPOINT_LOG,
             spec.parameters().getOrDefault(RuntimeParameters.CHECKPOINT_LOG, "none"),
             RuntimeParameters.MAX_WAITING_BYTES,

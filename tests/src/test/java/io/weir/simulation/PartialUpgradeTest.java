@@ -178,6 +178,7 @@ final class PartialUpgradeTest {
     }
     var parameters = new HashMap<>(createParameters("readings", 2));
     parameters.put(REGION_PARAMETER, "copied,joined-again");
+    parameters.remove(ALLOW_DROPPED_STATE);
     parameters.put(RuntimeParameters.ALLOW_UNEQUAL_OFFSETS, "true");
 
     assertThat(replaceJob(scenario, parameters, "").exceptionNow())

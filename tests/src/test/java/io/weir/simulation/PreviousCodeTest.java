@@ -12,6 +12,7 @@ import io.weir.protocol.job.Retention;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.update.PreviousCode;
 import io.weir.simulation.ScriptedLog.Item;
+import io.weir.simulation.UpdateScenario.Counted;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -112,9 +113,60 @@ final class PreviousCodeTest {
     scenario.callLeader(leader -> leader.cancelJob("job", false)).join();
 
     assertThat(restoreJob(scenario, store, Map.of("split", "1")).exceptionNow())
-        .hasMessageContaining("--allow-partial-results=join:code");
+        .hasMessageContainingAll("that wrote it", "--allow-partial-results=join:code");
+    assertThat(
+            restoreJob(scenario, store, Map.of("split", "0", "weir.allow-partial-results", "true"))
+                .exceptionNow())
+        .hasMessageContaining("--allow-partial-results=true is none of the operator ids");
     assertThat(restoreJob(scenario, store, Map.of("split", "0"))).isCompleted();
     checkRows(scenario);
+  }
+
+  @Test
+  void refusesAnUnknownOverrideUnlessTheLastRequestHadIt() {
+    UpdateScenario scenario = startJob(Map.of("count", "true"), false);
+    Map<String, String> removal = Map.of("weir.allow-dropped-state", "count,counted");
+
+    assertThat(scenario.updateJob(removal)).isCompleted();
+    scenario.advanceClock(2000);
+    assertThat(scenario.updateJob(removal)).isCompleted();
+    assertThat(scenario.updateJob(Map.of())).isCompleted();
+    assertThat(scenario.updateJob(removal).exceptionNow())
+        .hasMessageContaining("--allow-dropped-state=count is none of the operator ids");
+    checkRows(scenario);
+  }
+
+  @Test
+  void refusesOtherCodeWhileRecordsAreInTheChannelsOfABypassedFunction() {
+    var scenario =
+        new UpdateScenario(
+            1,
+            directory,
+            (_, graph) -> {
+              int remainder = graph.parameters.getInt("split", 0, 0);
+              DataStream<Item> readings = graph.getReadings();
+              DataStream<Item> rows =
+                  readings
+                      .keyBy(Integer.class, Item::id)
+                      .reduce("last", (_, next) -> next)
+                      .filter(item -> item.id() % 2 == remainder)
+                      .union(readings.filter(item -> item.id() % 2 != remainder));
+              graph.writeRows(rows, "rows", Item.class);
+            });
+    scenario.submitJob(Map.of());
+    scenario.appendReading(0);
+    assertThat(scenario.updateJob(Map.of("split", "1"))).isCompleted();
+    scenario.appendReading(0);
+
+    scenario.failingRegionName = "main";
+    scenario.cluster.workerIds.forEach(id -> scenario.cluster.restartNode(id, 100));
+    scenario.advanceClock(20_000);
+    assertThat(scenario.updateJob(Map.of("split", "0")).exceptionNow())
+        .hasMessageContaining("--allow-partial-results=last:code");
+    scenario.failingRegionName = "";
+    assertThat(scenario.updateJob(Map.of("split", "1"))).isCompleted();
+    scenario.advanceClock(2000);
+    scenario.checkReadings("rows");
   }
 
   private UpdateScenario startJob(Map<String, String> parameters, boolean omitsDescriptions) {
@@ -133,6 +185,9 @@ final class PreviousCodeTest {
     }
     DataStream<Item> joined = graph.joinReadings(true);
     graph.writeRows(joined, "joined", Item.class);
+    if (graph.isEnabled("count")) {
+      graph.writeRows(graph.countItems(graph.getReadings(), "count"), "counted", Counted.class);
+    }
     DataStream<Item> rows = graph.isEnabled("moved") ? graph.getReadings() : joined;
     int remainder = graph.parameters.getInt("split", -1, -1);
     if (remainder >= 0) {

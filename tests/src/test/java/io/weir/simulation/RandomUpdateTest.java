@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.weir.api.DataStream;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Repair;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
@@ -46,6 +47,9 @@ final class RandomUpdateTest {
       appendInput(scenario);
       scenario.cluster.planning.delayMillis = random.nextInt(4) == 0 ? random.nextInt(5000) : 0;
       Map<String, String> parameters = drawParameters(random, getParameters(scenario));
+      if (!"true".equals(parameters.get("counted")) && !hasOperator(scenario, "count2")) {
+        parameters.compute(ALLOW_DROPPED_STATE, (_, ids) -> ids.replace("count2,", ""));
+      }
       droppedCounter |=
           "true".equals(getParameters(scenario).get("counted"))
               && "false".equals(parameters.get("counted"))
@@ -125,6 +129,15 @@ final class RandomUpdateTest {
     } else {
       graph.writeRows(second, "second", Counted.class);
     }
+  }
+
+  private static boolean hasOperator(UpdateScenario scenario, String id) {
+    return scenario.cluster.listRecords().stream()
+        .map(RegionRecord::deployment)
+        .anyMatch(
+            deployment ->
+                deployment.plan().findVertex(id) >= 0
+                    || (deployment.base() != null && deployment.base().plan().findVertex(id) >= 0));
   }
 
   private static Map<String, String> getParameters(UpdateScenario scenario) {

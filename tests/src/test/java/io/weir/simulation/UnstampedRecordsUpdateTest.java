@@ -25,7 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Checks the emission order of a count whose input an update has left without stamps. */
 @Tag("simulation")
 final class UnstampedRecordsUpdateTest {
-  private static final Map<String, String> UPDATE =
+  private static final Map<String, String> UPDATE = Map.of("updated", "true");
+  private static final Map<String, String> LOOKUP_REMOVAL =
       Map.of("updated", "true", ALLOW_DROPPED_STATE, "lookup,lookups,versions");
 
   @TempDir Path directory;
@@ -46,17 +47,17 @@ final class UnstampedRecordsUpdateTest {
             });
     scenario.submitJob(Map.of());
     appendReadings(scenario);
-    checkUpdate(scenario);
+    checkUpdate(scenario, UPDATE);
   }
 
   @SeededTest(seedCount = 8)
   void ordersTheResultsOfAFunctionThatLosesItsSorter(long seed) {
-    checkUpdate(startJobWithSorter(seed, false));
+    checkUpdate(startJobWithSorter(seed, false), LOOKUP_REMOVAL);
   }
 
   @SeededTest(seedCount = 8)
   void ordersThoseResultsAfterEarlierOnesThatWaitInAJoin(long seed) {
-    checkUpdate(startJobWithSorter(seed, true));
+    checkUpdate(startJobWithSorter(seed, true), LOOKUP_REMOVAL);
   }
 
   @SeededTest(seedCount = 4)
@@ -178,8 +179,8 @@ final class UnstampedRecordsUpdateTest {
     }
   }
 
-  private static void checkUpdate(UpdateScenario scenario) {
-    assertThat(scenario.updateJob(UPDATE)).isCompleted();
+  private static void checkUpdate(UpdateScenario scenario, Map<String, String> parameters) {
+    assertThat(scenario.updateJob(parameters)).isCompleted();
     if (scenario.queue.random.nextBoolean()) {
       scenario.advanceClock(scenario.queue.random.nextInt(1000));
       scenario.cluster.workerIds.forEach(id -> scenario.cluster.restartNode(id, 100));

@@ -7,6 +7,7 @@ import io.weir.protocol.job.InitialIdentities;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.Retention;
+import io.weir.protocol.update.UpdateCheck;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -51,6 +52,21 @@ public final class RegionPlans {
 
   public @Nullable JobPlan findPlan(String regionName) {
     return plans.get(regionName);
+  }
+
+  /**
+   * Refuses the request that has planned {@code targets}; see {@link UpdateCheck#checkOverrides}.
+   */
+  public void checkOverrides(List<RegionChange> targets, Map<String, String> presentParameters) {
+    var allPlans = new ArrayList<>(plans.values());
+    allPlans.addAll(deployedPlans.values());
+    targets.forEach(target -> allPlans.add(target.plan()));
+    try {
+      UpdateCheck.checkOverrides(
+          targets.getFirst().spec().parameters(), presentParameters, allPlans);
+    } catch (IllegalArgumentException exception) {
+      throw new RefusalException(String.valueOf(exception.getMessage()));
+    }
   }
 
   /** See {@link InitialIdentities#keepIdentities}. */

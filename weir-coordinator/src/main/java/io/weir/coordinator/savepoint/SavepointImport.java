@@ -57,6 +57,7 @@ public final class SavepointImport {
 
   /** Refuses plans that would lose the savepoint's channel state, output or records. */
   public PlannedRegions adaptRegions(PlannedRegions planned) {
+    plans.checkOverrides(planned.regions(), Map.of());
     JobSpec spec = planned.regions().getFirst().spec();
     if (JobUpdate.selectCut(spec) == CutPolicy.REQUIRED
         && savedRegions.stream()

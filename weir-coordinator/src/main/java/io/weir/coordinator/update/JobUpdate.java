@@ -152,6 +152,7 @@ public final class JobUpdate {
         throw new RefusalException("job " + spec.name() + " was changed by another request");
       }
     }
+    previous.checkOverrides(planned.regions(), job.getSpec().parameters());
     previous.checkUnstartedRegions(planned.regions());
     return job.requestHalt(
         job.listRegions(),

@@ -3,8 +3,13 @@ package io.weir.protocol.update;
 import static io.weir.protocol.job.RuntimeParameters.ALLOW_DROPPED_STATE;
 import static io.weir.protocol.job.RuntimeParameters.ALLOW_PARTIAL_RESULTS;
 
+import io.weir.protocol.job.JobPlan;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 
 /**
  * A check of an update that the user can disable for one operator. The job parameter of each holds
@@ -41,9 +46,42 @@ public enum UpdateCheck {
     this.suffix = suffix;
   }
 
+  /**
+   * Throws an IllegalArgumentException for an override that names no check of an operator.
+   *
+   * @param presentParameters those of the job's last request, whose overrides can be repeated
+   * @param plans those before and after the request
+   */
+  public static void checkOverrides(
+      Map<String, String> jobParameters,
+      Map<String, String> presentParameters,
+      Collection<JobPlan> plans) {
+    var operatorIds = new TreeSet<String>();
+    plans.forEach(plan -> operatorIds.addAll(plan.listOperatorIds()));
+    for (UpdateCheck option : List.of(DROPPED_STATE, EARLIER_RECORDS)) {
+      List<String> suffixes =
+          Arrays.stream(values())
+              .filter(check -> check.parameterName.equals(option.parameterName))
+              .map(check -> check.suffix)
+              .toList();
+      var known = new HashSet<>(option.listOverrides(presentParameters));
+      operatorIds.forEach(id -> suffixes.forEach(suffix -> known.add(id + suffix)));
+      for (String override : option.listOverrides(jobParameters)) {
+        if (!known.contains(override)) {
+          throw new IllegalArgumentException(
+              "%s=%s is none of the operator ids %s, alone or with one of the suffixes %s: remove it. A refusal prints the values that the request needs"
+                  .formatted(
+                      option.getOptionName(),
+                      override,
+                      operatorIds,
+                      suffixes.stream().filter(suffix -> !suffix.isEmpty()).toList()));
+        }
+      }
+    }
+  }
+
   public boolean isDisabled(Map<String, String> jobParameters, String operatorId) {
-    return Arrays.stream(jobParameters.getOrDefault(parameterName, "").split(","))
-        .anyMatch(override -> override.strip().equals(formatOverride(operatorId)));
+    return listOverrides(jobParameters).contains(formatOverride(operatorId));
   }
 
   /** Returns the command line option that disables this check for {@code operatorId}. */
@@ -57,5 +95,12 @@ public enum UpdateCheck {
 
   String formatOverride(String operatorId) {
     return operatorId + suffix;
+  }
+
+  private List<String> listOverrides(Map<String, String> jobParameters) {
+    return Arrays.stream(jobParameters.getOrDefault(parameterName, "").split(","))
+        .map(String::strip)
+        .filter(override -> !override.isEmpty())
+        .toList();
   }
 }

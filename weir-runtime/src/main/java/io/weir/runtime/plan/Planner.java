@@ -76,7 +76,6 @@ public final class Planner {
       throws IOException {
     var _ = RuntimeParameters.readMaxWaitingBytes(job.parameters());
     var _ = StoreReadLimit.parseLimit(job);
-    var _ = UnknownLateness.parseDeclarations(job.parameters());
     List<PhysicalGraph> regions = graph.listRegionGraphs();
     GraphChecks.checkRegions(regions, previousPlan);
     List<OperatorDescription> jobOperators =
@@ -84,6 +83,7 @@ public final class Planner {
             .flatMap(region -> OperatorDescriptions.describeOperators(region).stream())
             .distinct()
             .toList();
+    UnknownLateness.checkDeclarations(job.parameters(), jobOperators, previousPlan);
     var operators = new ArrayList<>(OperatorDescriptions.describeOperators(graph));
     OperatorRules.continueOperators(
             jobOperators, listUntimedSources(regions), previousPlan, refusals)

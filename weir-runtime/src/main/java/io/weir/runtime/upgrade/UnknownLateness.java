@@ -2,10 +2,16 @@ package io.weir.runtime.upgrade;
 
 import static io.weir.protocol.job.RuntimeParameters.PREVIOUS_LATENESS;
 
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.OperatorDescription;
+import io.weir.protocol.job.OperatorDescription.RemovedSource;
+import io.weir.protocol.job.OperatorDescription.Source;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Marks a source whose state of 0.1.0 was restored by 0.2.0 or 0.3.0 without its lateness. A stored
@@ -32,6 +38,25 @@ public record UnknownLateness(long logTime, long maxClosedTime) {
       latenessById.put(matcher.group(1), Long.parseLong(matcher.group(2)));
     }
     return latenessById;
+  }
+
+  /** Throws an IllegalArgumentException for a declaration that names no source. */
+  public static void checkDeclarations(
+      Map<String, String> parameters,
+      List<OperatorDescription> operators,
+      @Nullable JobPlan previous) {
+    for (String id : parseDeclarations(parameters).keySet()) {
+      // The parameter outlasts the update that removes its source.
+      if (previous != null
+          && !(previous.findOperator(id) instanceof Source)
+          && !(previous.findOperator(id) instanceof RemovedSource)
+          && operators.stream()
+              .noneMatch(source -> source instanceof Source && source.id().equals(id))) {
+        throw new IllegalArgumentException(
+            "parameter %s names %s, which is no source of the job"
+                .formatted(PREVIOUS_LATENESS, id));
+      }
+    }
   }
 
   public static IllegalStateException createFailure(String sourceId, long timestamp) {

@@ -3,6 +3,7 @@ package io.weir.state.checkpoint;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.Retention;
 import io.weir.protocol.update.InputGraph;
 import io.weir.protocol.update.UpdateCheck;
@@ -16,7 +17,17 @@ import java.util.List;
  * checkpoint that the change starts from shows that.
  */
 public record WaitingRecordCheck(
-    UpdateCheck check, String operatorId, boolean isJoin, String cause) {
+    UpdateCheck check, String operatorId, Storage storage, String cause) {
+  /** Where an operator keeps the records whose results it has yet to emit. */
+  public enum Storage {
+    /** The blobs of a temporal join. */
+    JOIN_BLOBS,
+    /** A reorder buffer or a sorter, if it has one. */
+    INPUT_BUFFER,
+    /** Windows or timers. The checkpoint's index does not show whether any is pending. */
+    KEYED_STATE
+  }
+
   /**
    * Returns the checks for the stored {@code vertex}, which {@code plan} continues.
    *
@@ -35,14 +46,14 @@ public record WaitingRecordCheck(
           new WaitingRecordCheck(
               UpdateCheck.UNKNOWN_ORDER,
               vertex.id(),
-              true,
+              Storage.JOIN_BLOBS,
               "results of a stateful function wait in join %s without their emission order, so a new consumer would get those of different input partitions in any order"
                   .formatted(vertex.id())));
     }
     for (String id : vertex.listOperatorIds()) {
       // One function has already decided on such a record, and another will decide on its copy.
       List<String> consumerIds =
-          sameCode || !oldInputs.retainingIds().contains(id) || newInputs.listInputs(id).isEmpty()
+          sameCode || newInputs.listInputs(id).isEmpty()
               ? List.of()
               : newInputs.inputsById().keySet().stream()
                   .filter(oldInputs.inputsById()::containsKey)
@@ -56,8 +67,8 @@ public record WaitingRecordCheck(
             new WaitingRecordCheck(
                 UpdateCheck.CHANGED_CODE,
                 id,
-                oldInputs.isTemporalJoin(id),
-                "records wait in operator %s, and %s have paths both through and around it, so a JAR and parameters that are not known to be the former ones could lose or repeat them"
+                findStorage(id, previous, oldInputs),
+                "%2$s have paths both through and around operator %1$s, so another JAR or other parameters lose or repeat the records that wait there, unless they divide the records between the paths as before"
                     .formatted(id, consumerIds)));
       }
     }
@@ -72,14 +83,36 @@ public record WaitingRecordCheck(
     if (vertexIndex < 0) {
       return;
     }
+    // The records in a channel may be on their way into the operator.
+    if (base.unaligned() || storage == Storage.KEYED_STATE) {
+      refusals.addFailure(check, operatorId, cause + ": " + createAdvice(base, false));
+      return;
+    }
     var vertex = new CheckpointAssembler(store, jobId, 0);
     vertex.addVertex(store, jobId, base, vertexIndex);
-    // The records in a channel may be on their way into the join.
-    if (isJoin ? base.unaligned() || vertex.hasBlobs(0) : vertex.hasBufferedInput()) {
-      refusals.addFailure(
-          check,
-          operatorId,
-          cause + ": repeat the command once the versions have passed all records");
+    if (storage == Storage.JOIN_BLOBS ? vertex.hasBlobs(0) : vertex.hasBufferedInput()) {
+      refusals.addFailure(check, operatorId, cause + ": " + createAdvice(base, true));
     }
+  }
+
+  private static Storage findStorage(String id, JobPlan plan, InputGraph inputs) {
+    if (inputs.isTemporalJoin(id)) {
+      return Storage.JOIN_BLOBS;
+    }
+    return inputs.retainingIds().contains(id)
+            && plan.findOperator(id) instanceof OperatorDescription.Keyed keyed
+            && keyed.usesEventTime()
+        ? Storage.KEYED_STATE
+        : Storage.INPUT_BUFFER;
+  }
+
+  /** {@code awaitsVersions} is true if the job releases the records while it keeps running. */
+  private String createAdvice(Deployment.Base base, boolean awaitsVersions) {
+    if (base.savepoint()) {
+      return "restore the savepoint with the JAR and the parameters that wrote it, and for one of release 0.3.0 or earlier also pass them with --previous-jar and --previous-param";
+    }
+    return awaitsVersions || check == UpdateCheck.UNKNOWN_ORDER
+        ? "repeat the command once the versions have passed all records"
+        : "keep the JAR and the parameters";
   }
 }

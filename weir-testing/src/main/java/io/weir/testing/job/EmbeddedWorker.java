@@ -17,6 +17,7 @@ import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.protocol.update.PreviousCode;
+import io.weir.protocol.update.UpdateCheck;
 import io.weir.protocol.update.UpdateRefusals;
 import io.weir.runtime.worker.WorkerRuntime;
 import io.weir.state.checkpoint.StateBackend;
@@ -119,6 +120,7 @@ final class EmbeddedWorker implements CoordinatorClient {
     }
     Deployment.Base base = saved.createBase();
     JobPlan plan = planJob(base.plan());
+    UpdateCheck.checkOverrides(spec.parameters(), Map.of(), List.of(base.plan(), plan));
     checkWaitingRecords(base, plan, saved.hasCodeOf(spec));
     // A driver's sinks start without the savepoint's progress.
     var parameters = new HashMap<>(spec.parameters());
@@ -131,7 +133,10 @@ final class EmbeddedWorker implements CoordinatorClient {
 
   /** Continues from a last checkpoint of {@code previous}, which keeps running after a refusal. */
   void replaceWorker(EmbeddedWorker previous, boolean sameJob) throws IOException {
-    JobPlan plan = planJob(requireNonNull(previous.deployment).plan());
+    JobPlan previousPlan = requireNonNull(previous.deployment).plan();
+    JobPlan plan = planJob(previousPlan);
+    UpdateCheck.checkOverrides(
+        spec.parameters(), previous.spec.parameters(), List.of(previousPlan, plan));
     Deployment.Base base = previous.alignCheckpoint();
     try {
       checkWaitingRecords(

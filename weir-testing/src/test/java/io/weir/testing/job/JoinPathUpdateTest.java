@@ -7,15 +7,20 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.weir.api.DataStream;
 import io.weir.api.Job;
+import io.weir.api.Windows;
+import io.weir.api.function.ProcessContext;
+import io.weir.api.function.ProcessFunction;
 import io.weir.api.function.TemporalJoinFunction;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Updates that move a consumer from behind a temporal join to before it, or back. */
 final class JoinPathUpdateTest {
@@ -113,6 +118,57 @@ final class JoinPathUpdateTest {
       driver.finishInput();
       assertThat(driver.readOutput("output", String.class)).containsExactlyInAnyOrder("a", "b");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"window", "timer"})
+  void refusesToExchangeTheFiltersAroundKeyedState(String kind) {
+    Job original = createDelayingJob(kind, "a");
+    try (var driver = new JobTestDriver(original, Map.of())) {
+      driver.pipeInputAt("records", 0, 1000, "a");
+      driver.pipeInputAt("records", 0, 1000, "b");
+      driver.updateJob(original, Map.of("weir.max-waiting-bytes", "1000000"));
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> driver.updateJob(createDelayingJob(kind, "b"), Map.of()))
+          .withMessageContainingAll("through and around", "--allow-partial-results=delay:code");
+
+      driver.updateJob(
+          createDelayingJob(kind, "a"), OperatorUpdateTest.allowPartialResults("delay:code"));
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> driver.updateJob(createDelayingJob(kind, "b"), Map.of()));
+      driver.finishInput();
+      assertThat(driver.readOutput("output", String.class)).containsExactlyInAnyOrder("a", "b");
+    }
+  }
+
+  /** One value reaches the sink through a window or a timer, and the others directly. */
+  private static Job createDelayingJob(String kind, String delayedValue) {
+    var timerFunction =
+        new ProcessFunction<String, String, String>() {
+          @Override
+          public void processRecord(String value, ProcessContext<String, String> context) {
+            context.registerTimer(60_000);
+          }
+
+          @Override
+          public void handleTimer(long timestamp, ProcessContext<String, String> context) {
+            context.emit(context.getKey());
+          }
+        };
+    return OperatorUpdateTest.createJob(
+        graph -> {
+          DataStream<String> records = readSources(graph, "records");
+          DataStream<String> delayed =
+              kind.equals("timer")
+                  ? keyByValue(records).process("delay", String.class, timerFunction)
+                  : keyByValue(records)
+                      .window(Windows.tumbling(Duration.ofMinutes(1)))
+                      .process(
+                          "delay", String.class, (_, _, context) -> context.emit(context.getKey()));
+          return delayed
+              .filter(delayedValue::equals)
+              .union(records.filter(value -> !delayedValue.equals(value)));
+        });
   }
 
   private static Job createSplitJob(boolean broadcast, String joinedValue) {

@@ -22,6 +22,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Updates that change the inputs, event-time settings, destinations or ids of operators. */
 final class OperatorUpdateTest {
@@ -231,6 +232,17 @@ final class OperatorUpdateTest {
     try (var driver = new JobTestDriver(job, Map.of("topic", "new"), Map.of(), savepoint)) {
       driver.pipeInput("a", "record 1", "record 2");
       assertThat(driver.readOutput("output", String.class)).containsExactly("record 2");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "b", "a:unknown", "a:code", "a,b"})
+  void refusesAnOverrideThatNamesNoCheckOfAnOperator(String overrides) {
+    Job job = createJob(graph -> readSources(graph, "a"));
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> driver.updateJob(job, allowDroppedState(overrides)))
+          .withMessageContainingAll("--allow-dropped-state=", "operator ids [a, output]");
     }
   }
 

@@ -81,7 +81,7 @@ final class UnknownSettingsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"3000", "tumbling:-1", "tumbling:3s", "tumbling:1,"})
+  @ValueSource(strings = {"3000", "tumbling:-1", "tumbling:3s", "tumbling:1,", "absent:3000"})
   void refusesAnInvalidDeclaration(String value) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> restoreJob(Map.of("weir.previous-lateness-ms", value)))

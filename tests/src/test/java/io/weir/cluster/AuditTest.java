@@ -86,7 +86,7 @@ final class AuditTest {
         List.of(
             "JobStore.findBase",
             "JobStore.putRecord",
-            "Attempt.startTasks",
+            "worker.Attempt.startTasks",
             "BaseCheckpoint.readState",
             "ProgressLog.findProgress")) {
       Debugger.Breakpoint second = debugger.setBreakpoint(MAIN_REGION, step);

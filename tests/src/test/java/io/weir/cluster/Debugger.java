@@ -60,7 +60,7 @@ final class Debugger {
 
   /** Sets a breakpoint at {@code SIMPLE_CLASS_NAME.METHOD} in all nodes, which must be running. */
   Breakpoint setBreakpoint(String regionName, String step) throws IOException {
-    int dotIndex = step.indexOf('.');
+    int dotIndex = step.lastIndexOf('.');
     var breakpoint =
         new Breakpoint(
             regionName,

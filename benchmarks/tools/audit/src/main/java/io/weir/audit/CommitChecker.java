@@ -79,7 +79,7 @@ final class CommitChecker {
     }
   }
 
-  /** One heartbeat follows each partition's records. */
+  /** The final heartbeats follow each partition's records. */
   private void checkAcknowledgment(
       Rows.Acknowledged row, long observedMillis, long[] latestReadMillis) {
     int lastOffset = (int) Math.min(row.nextOffset(), latestReadMillis.length) - 1;
@@ -87,7 +87,7 @@ final class CommitChecker {
       long readMillis = latestReadMillis[lastOffset];
       report.checkRule(
           "P1 an acknowledged record is never read again",
-          row.nextOffset() <= latestReadMillis.length + 1
+          row.nextOffset() <= latestReadMillis.length + LoadGenerator.FINAL_HEARTBEAT_COUNT
               && readMillis <= observedMillis + clockErrorMillis,
           () -> row + " at millis=" + observedMillis + " has readMillis=" + readMillis);
       checkConfirmation(

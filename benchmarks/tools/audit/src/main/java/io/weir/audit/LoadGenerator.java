@@ -18,6 +18,9 @@ final class LoadGenerator {
   /** Phases with few and with many groups alternate, so that combining starts and stops. */
   private static final long PHASE_MILLIS = 15_000;
 
+  /** The first final heartbeat of a partition is a time jump, which the second confirms. */
+  static final int FINAL_HEARTBEAT_COUNT = 2;
+
   private static final int HOT_GROUP_COUNT = 8;
 
   /** Counts distinct pairs of key and window, given that only two windows are open at a time. */
@@ -77,11 +80,13 @@ final class LoadGenerator {
     }
   }
 
-  /** Ends each partition with a heartbeat that closes all windows, and waits for the broker. */
+  /** Ends each partition with heartbeats that close all windows, and waits for the broker. */
   void finishInput() {
     timestamp += TimeUnit.MINUTES.toMillis(1);
-    sendHeartbeats(AuditJob.INPUT_TOPIC, AuditJob.PARTITION_COUNT);
-    sendHeartbeats(AuditJob.VERSION_TOPIC, AuditJob.VERSION_PARTITION_COUNT);
+    for (int index = 0; index < FINAL_HEARTBEAT_COUNT; index++) {
+      sendHeartbeats(AuditJob.INPUT_TOPIC, AuditJob.PARTITION_COUNT);
+      sendHeartbeats(AuditJob.VERSION_TOPIC, AuditJob.VERSION_PARTITION_COUNT);
+    }
     producer.close();
     if (failure.get() != null) {
       throw new IllegalStateException("the broker refused an input record", failure.get());
@@ -94,7 +99,7 @@ final class LoadGenerator {
 
   /** Returns the number of input offsets after {@link #finishInput}. */
   long getOffsetCount() {
-    return recordCount + AuditJob.PARTITION_COUNT;
+    return recordCount + (long) FINAL_HEARTBEAT_COUNT * AuditJob.PARTITION_COUNT;
   }
 
   long getExpectedOutputCount() {

@@ -28,7 +28,7 @@ public final class AlertRules {
   private String lastScrape = "";
 
   public AlertRules() throws IOException {
-    manual = Files.readString(Path.of("..", "docs", "monitoring.md"));
+    manual = Files.readString(Path.of("..", "docs", "operations", "monitoring.md"));
   }
 
   public Set<String> getFiredNames() {

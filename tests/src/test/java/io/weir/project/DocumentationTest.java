@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -16,10 +17,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Compiles the Java samples of the documentation, each as the body of a method. */
+/** Follows the links of the documentation, and compiles each Java sample as a method body. */
 class DocumentationTest {
   private static final Path ROOT = Path.of("").toAbsolutePath().getParent();
   private static final Pattern SAMPLE = Pattern.compile("(?ms)^ *```java\n(.*?)^ *```");
+  private static final Pattern LINK = Pattern.compile("]\\(([^)#:\\s]*)(?:#([^)]*))?\\)");
   private static final String PACKAGES =
       """
       java.io java.net java.nio java.nio.file java.time java.util org.jspecify.annotations
@@ -28,9 +30,29 @@ class DocumentationTest {
       io.weir.connector.kafka io.weir.connector.postgres io.weir.testing.job""";
 
   static List<Path> listPages() throws IOException {
-    try (Stream<Path> pages = Stream.concat(Files.list(ROOT), Files.list(ROOT.resolve("docs")))) {
+    try (Stream<Path> pages = Stream.concat(Files.list(ROOT), Files.walk(ROOT.resolve("docs")))) {
       return pages.filter(page -> page.toString().endsWith(".md")).sorted().toList();
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listPages")
+  void hasNoDeadLink(Path page) throws IOException {
+    for (var link : LINK.matcher(Files.readString(page)).results().toList()) {
+      Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
+      assertThat(target).exists();
+      if (link.group(2) != null) {
+        assertThat(listAnchors(target)).as("%s", target).contains(link.group(2));
+      }
+    }
+  }
+
+  private static List<String> listAnchors(Path page) throws IOException {
+    return Files.readAllLines(page).stream()
+        .filter(line -> line.startsWith("#"))
+        .map(line -> line.replaceAll("[^\\w -]", "").strip().replace(' ', '-'))
+        .map(anchor -> anchor.toLowerCase(Locale.ROOT))
+        .toList();
   }
 
   @ParameterizedTest

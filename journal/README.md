@@ -12,6 +12,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The durable write path](write-path.md)
 - [Recovery](recovery.md)
 - [The coordinator and operations on a running job](coordinator.md)
+- [The structure of the leader](leader-structure.md)
 - [Operations on a job that makes no progress](job-operations.md)
 - [Cluster identity](cluster-identity.md)
 - [Pinning a savepoint of the full history](pinned-savepoints.md)
@@ -73,4 +74,5 @@ Each file records one design decision: the problem, the options with their numbe
 ## Testing
 
 - [Fault testing](fault-testing.md)
+- [The method of the failure scenarios](failure-benchmarks.md)
 - [Review of the boundary fixes](boundary-review.md)

@@ -19,7 +19,7 @@ The close lasts about a tenth of the time, so it alone decides p99.
 | publish | 2 | 4 to 5 | 30 |
 | total | about 25 | 53 | 150 to 220 |
 
-**Steps**, as alert delay p99 of three runs of about a minute. Short runs weigh the warm-up more than the runs in `docs/performance.md`.
+**Steps**, as alert delay p99 of three runs of about a minute. Short runs weigh the warm-up more than the runs in `docs/benchmarks/performance.md`.
 
 | change | p99, ms |
 | --- | --- |

@@ -48,6 +48,6 @@ range deletions and an import where a run needs only a narrower key range in the
 - `savepoint build` ran with the command line's C1-only options: 500,000 lines took 20 s. With C2, 400,000 took 9 s and 40 million (21 GB) 10 minutes.
 - A changed schedule in the simulator exposed a timer that fired twice: a rescaling took the highest watermark of the merged tasks, while the slowest still had records in its reorder buffer.
 - With 3 million open windows on four workers of 512m, which spills them, a worker peaked at 500 MiB. The JVM's reserve in the memory plan rose from 192 to 224 MiB.
-- The machine's load average was between 20 and 1,100 during the benchmark runs. All had exact output, but `docs/state.md` gives only the pairs of delays that ran under similar load. The others, with the load at their end:
+- The machine's load average was between 20 and 1,100 during the benchmark runs. All had exact output, but `docs/guide/state.md` gives only the pairs of delays that ran under similar load. The others, with the load at their end:
   kill delays of 1,848 (354), 551 (223) and 377 ms (81) at 0.2 GB, and of 95,215 (1,118) and 5,362 ms (200) at 21 GB; alert delay p99 of 29 s (195) at 0.2 GB and 5.4 s (155) at 21 GB.
   In the three slow runs at 21 GB, whose timelines were examined, the load generator and the broker were themselves seconds behind.

@@ -9,7 +9,7 @@ and kept the apostrophe that its own sink had added. The sample depended on what
 ## Decision
 
 A row's result is a function of the declarations, the header, the row, and one of five `DecimalSeparator` states, which is a function of the preceding rows. Appends, restores and regions therefore cannot change it.
-Where that function has two plausible values, Weir reports the row and names a declaration. [The manual](../docs/connectors.md#csv) has the rules.
+Where that function has two plausible values, Weir reports the row and names a declaration. [The manual](../docs/reference/connectors.md#csv) has the rules.
 
 A doubt about one row is a reject. A doubt about other rows stops the job: a further header changes the later ones, and a decimal comma after an assumed point changes the earlier ones.
 

@@ -2,7 +2,7 @@
 
 Release 0.1.0 met its delay targets only on one machine. This entry follows the bottleneck on the small shape: 5 worker machines of 8 cores, 6 brokers with 3 replicas, SeaweedFS,
 and 2 million readings/s. Each row is one run on virtual machines whose hosts withheld up to 2 cores from a broker, so small differences mean nothing. Delays are in ms.
-[Performance](../docs/performance.md) has the final runs.
+[Performance](../docs/benchmarks/performance.md) has the final runs.
 
 ## The floor
 

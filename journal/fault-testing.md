@@ -149,7 +149,7 @@ These runs preceded those in [the manual](../docs/guarantees.md#results). The au
 | --- | --- |
 | `audit local --faults 50 --seed 72 --rate 5000`: 3 rescalings, 9 moves of sinks between regions, 2.0 million input records | no violation; P5 was checked in 2 outages, and its flow and adoption in one of them |
 | `audit local --faults 35 --seed 73 --rate 2000`, modified to inject only broker kills: 5 rescalings, 8 moves, 1.0 million input records | no violation; P5 was not checked |
-| `audit local --faults 36 --seed 74 --rate 2000`, modified to inject only broker and worker kills: 4 [partial commits](../docs/kafka.md#partial-commits), 0.6 million input records | no violation; P5 was not checked |
+| `audit local --faults 36 --seed 74 --rate 2000`, modified to inject only broker and worker kills: 4 [partial commits](../docs/reference/kafka.md#partial-commits), 0.6 million input records | no violation; P5 was not checked |
 | `audit local --faults 50 --seed 81 --rate 5000`: 52 faults, 3 rescalings, 8 moves, 3.0 million input records | no violation; P5 was checked in 4 outages, and its flow and adoption in one of them |
 
 A recovery reads a checkpoint log without appending to it, so the stale high watermark that once [blocked a sink](deployment.md) might block it too. That did not reproduce.
@@ -172,7 +172,7 @@ Each figure is the peak resident memory of one run with seed 84 on a busy machin
 
 ## Network partitions on one machine
 
-The audit had missed [the markers that a returning rack forged](bug-rack-partition-loses-output.md), because it cut no link on one machine. `audit partitions` gives each process a network namespace.
+The audit had missed [the markers that a returning rack forged](bugs/rack-partition-loses-output.md), because it cut no link on one machine. `audit partitions` gives each process a network namespace.
 A cut points a permanent neighbor entry at an unused MAC address, which drops packets silently and needs only `ip`.
 
 With 50 transaction log partitions, one `RACK` fault against release 0.2.0 gave 178 duplicates in one run and no violation in another. A replaced shard probably reaches a current coordinator soon, and is then fenced.

@@ -1,7 +1,7 @@
 # Kafka: the clients, the sink's transaction and the transport
 
 All figures here come from a virtual machine of 32 cores that other jobs overloaded (load average 50 to 140), with one broker on loopback.
-They show proportions. The current figures are in `docs/kafka.md`.
+They show proportions. The current figures are in `docs/reference/kafka.md`.
 
 ## Requests instead of KafkaConsumer and KafkaProducer
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-[Versions of 10 MB ended a `512m` worker](bug-large-version-copies-exhaust-heap.md), against P4. Each layer of the state copied a version whole, and each task kept its last decoded one outside its budget.
+[Versions of 10 MB ended a `512m` worker](bugs/large-version-copies-exhaust-heap.md), against P4. Each layer of the state copied a version whole, and each task kept its last decoded one outside its budget.
 
 ## Options
 

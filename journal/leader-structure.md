@@ -8,7 +8,7 @@ It was named `JobSupervisor`, and the job `RegionGroup`. A load controller, a st
 
 ## Packages
 
-[Architecture](../docs/architecture.md#the-leader) lists the result. Each dependency that pointed upwards needed one of these changes:
+[Architecture](../docs/internals/architecture.md#the-leader) lists the result. Each dependency that pointed upwards needed one of these changes:
 
 | dependency | change |
 | --- | --- |

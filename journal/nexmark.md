@@ -1,6 +1,6 @@
 # Nexmark
 
-The aim was to find slow paths that the grid job does not take. The method is in [docs/nexmark.md](../docs/nexmark.md).
+The aim was to find slow paths that the grid job does not take. The method is in [docs/benchmarks/nexmark.md](../docs/benchmarks/nexmark.md).
 
 ## What the profiles showed
 

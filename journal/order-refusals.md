@@ -3,7 +3,7 @@
 ## Problem
 
 A function that emits versions sorts its input by log time, and so do the operators around it. Three rounds of patches each fixed one graph and left another that answered wrongly
-without an error ([stale versions](bug-flat-map-versions-stale.md), [reordered pairs](bug-sorter-reorders-interval-join.md), [overtaken results](bug-results-overtake-held-records.md)).
+without an error ([stale versions](bugs/flat-map-versions-stale.md), [reordered pairs](bugs/sorter-reorders-interval-join.md), [overtaken results](bugs/results-overtake-held-records.md)).
 There are two causes. The log times of an interval join's results do not ascend. And the results of one stateless call share a stamp, which is all that orders records without an origin wherever result paths do not compare.
 
 ## Options

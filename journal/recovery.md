@@ -4,7 +4,7 @@
 
 Unless a figure says otherwise, it is from the grid job at 500,000 readings/s on four workers, on a machine that other jobs kept at a load average of 50 to 400 on 24 cores.
 The end-to-end delays of those runs were useless (in one the load generator itself was 45 s late), so the gains below are phases from the nodes' logs, from single runs.
-`benchmarks/recovery-phases` prints them. The end-to-end figures of one quieter run are in `docs/recovery.md`.
+`benchmarks/recovery-phases` prints them. The end-to-end figures of one quieter run are in `docs/internals/recovery.md`.
 
 ## Rollback in place
 

@@ -84,7 +84,7 @@ R is in million readings/s, and W counts workers. The terms are fitted to these 
 
 ## Cost model of release 0.1.0
 
-For W workers on H hosts, T wide tasks, N narrow tasks, f checkpoints/s and R readings/s. The middle column checks each term against the run in `docs/scaling.md`; the last extrapolates it.
+For W workers on H hosts, T wide tasks, N narrow tasks, f checkpoints/s and R readings/s. The middle column checks each term against the run in `docs/operations/scaling.md`; the last extrapolates it.
 
 | term | 2 million/s, 400 workers | 20 million/s, 4,000 workers, 28,000 tasks, 20 TB |
 | --- | --- | --- |

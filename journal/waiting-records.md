@@ -2,7 +2,7 @@
 
 ## Problem
 
-P4 promises that every buffer is bounded. Three were not: the [sorter](bug-sorter-never-pauses.md), a [join whose pause would stop its own versions](bug-self-join-deadlock.md), and a reorder buffer behind a join,
+P4 promises that every buffer is bounded. Three were not: the [sorter](bugs/sorter-never-pauses.md), a [join whose pause would stop its own versions](bugs/self-join-deadlock.md), and a reorder buffer behind a join,
 which accepted the channel that held its frontier back without a limit. A sorter was seen at 5.1 GiB while its source still read. All wait for the log time of some partition, and one channel can carry both that partition and those that lead it.
 
 ## Options

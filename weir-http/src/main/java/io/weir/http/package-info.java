@@ -1,5 +1,5 @@
 /**
  * The HTTP API's server and client, the Prometheus metrics and the UI's resources. See
- * docs/http-api.md.
+ * docs/reference/http-api.md.
  */
 package io.weir.http;

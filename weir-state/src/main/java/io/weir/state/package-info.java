@@ -1,5 +1,5 @@
 /**
  * The keys, blobs and snapshots that the state packages and the runtime exchange. See
- * docs/state.md.
+ * docs/guide/state.md.
  */
 package io.weir.state;

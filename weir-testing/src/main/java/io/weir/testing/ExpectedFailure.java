@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-  /** The name: {@code NAME} in {@code journal/bug-NAME.md}. */
+  /** The name: {@code NAME} in {@code journal/bugs/NAME.md}. */
   String value();
 
   /**

@@ -1,2 +1,2 @@
-/** Helpers for tests of jobs and extensions. See docs/testing.md. */
+/** Helpers for tests of jobs and extensions. See docs/guide/testing.md. */
 package io.weir.testing;

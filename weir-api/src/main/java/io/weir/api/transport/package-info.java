@@ -1,2 +1,4 @@
-/** The interfaces of byte stream transports and log transports. See docs/transports.md. */
+/**
+ * The interfaces of byte stream transports and log transports. See docs/internals/transports.md.
+ */
 package io.weir.api.transport;

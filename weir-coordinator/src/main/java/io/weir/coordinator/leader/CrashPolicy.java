@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Stops a job that keeps ending workers. See journal/bug-faulty-job-ends-all-workers.md. */
+/** Stops a job that keeps ending workers. See journal/bugs/faulty-job-ends-all-workers.md. */
 final class CrashPolicy {
   private static final Logger LOGGER = LoggerFactory.getLogger(CrashPolicy.class);
 

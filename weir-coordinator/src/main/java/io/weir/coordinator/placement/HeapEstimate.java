@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that tasks need however small their share of a worker's buffers is. See
- * journal/bug-rescale-typo-ends-all-workers.md and journal/bug-small-workers-end-one-by-one.md.
+ * journal/bugs/rescale-typo-ends-all-workers.md and journal/bugs/small-workers-end-one-by-one.md.
  */
 public final class HeapEstimate {
   private static final long IDLE_TASK_BYTES = 32 << 10;

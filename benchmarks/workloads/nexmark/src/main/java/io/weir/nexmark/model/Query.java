@@ -3,7 +3,7 @@ package io.weir.nexmark.model;
 import java.time.Duration;
 import java.util.Set;
 
-/** The queries and their parameters. docs/nexmark.md defines them. */
+/** The queries and their parameters. docs/benchmarks/nexmark.md defines them. */
 public enum Query {
   Q0(Bid.class),
   Q1(Bid.class),

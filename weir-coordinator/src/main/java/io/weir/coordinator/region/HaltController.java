@@ -241,7 +241,7 @@ final class HaltController implements HaltState {
       boolean stopped = region.record().getTargetState() == RegionRecord.State.STOPPED;
       if ((!stopped || (state == RegionRecord.State.CANCELLED && !region.isStoppedAfterCrashes()))
           && region.hasWorkers()
-          && !progress.hasPublicationFailed(region)) {
+          && (!progress.hasPublicationFailed(region) || region.hasFailedProcessing())) {
         return Successor.keepRegion(region.record(), () -> enterPhase(Phase.PUBLISHING))
             .withState(RegionRecord.State.RUNNING)
             .withMode(stopped ? Deployment.Mode.PUBLISH_STOPPED : Deployment.Mode.PUBLISH);

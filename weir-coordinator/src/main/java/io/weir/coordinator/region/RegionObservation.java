@@ -44,6 +44,13 @@ record RegionObservation(
     return record.deployment().mode().isPublishing() && started;
   }
 
+  /** Returns true if the job's error may lie in a task that a publishing attempt does not run. */
+  boolean hasFailedProcessing() {
+    return record.deployment().mode() == Deployment.Mode.PROCESS
+        && error != null
+        && error.causedByJob();
+  }
+
   String describePublicationFailure() {
     if (isStopped() && hasWorkers) {
       return "job resume publishes it";

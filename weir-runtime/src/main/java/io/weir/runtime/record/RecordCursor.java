@@ -145,6 +145,36 @@ public final class RecordCursor {
     return count;
   }
 
+  /** Fills {@code batch} with the next records, without advancing, and returns their number. */
+  public int peekBatch(RecordBatch batch) {
+    int count = 0;
+    int next = position;
+    for (; next < end && count < batch.hashes.length; next += Records.getLength(array, next)) {
+      if (Records.getTimestamp(array, next) < minTimestamp
+          || Records.getLogTime(array, next) < minLogTime) {
+        Records.readMetadata(array, next, record);
+        throw createWatermarkFailure();
+      }
+      batch.starts[count] = next;
+      batch.setRecord(count++, array, next);
+    }
+    batch.starts[count] = next;
+    return count;
+  }
+
+  /**
+   * Moves past the first {@code count} records of the latest {@link #peekBatch}, and loads the
+   * metadata of the last one, whose position a failure report then names.
+   */
+  public void skipRecords(RecordBatch batch, int count) {
+    if (count > 0) {
+      start = batch.starts[count - 1];
+      position = batch.starts[count];
+      visitedCount += count;
+      Records.readMetadata(array, start, record);
+    }
+  }
+
   private IllegalStateException createWatermarkFailure() {
     return new IllegalStateException(
         "a record with timestamp=%d and logTime=%d is behind watermark=%d, up to which the operator has emitted its results"

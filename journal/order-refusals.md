@@ -39,6 +39,15 @@ And a function with two states never ran if their prefetches evicted each other 
 Seed 393 stopped reading without a majority. A task above its budget of state memory takes no record until two or three snapshots have flushed its tables, and an outage limited checkpoints to one a second.
 The first guess, that the timeout was too short for such a graph, was wrong: the outage itself had slowed the job, against P5. `IntervalRule` now keeps the normal interval while a task lacks memory.
 
+## Ties between two operators
+
+Seed 114600 of the order job reported a wrong join result without faults. A timer's result (timestamp 5000, log time 5300) and an interval join's (both 5300) reached one version function, in an order that the manual leaves open.
+A version never precedes its key's previous one, so the timer's took effect at 5292 in one order and at 5300 in the other, and a record at 5292 looked it up. The batch computation knew only one of these two valid outputs.
+It now computes both extreme orders, and a job whose lookups differ between them is drawn again: 1 of 1,001 accepted jobs in seeds 114000 to 114999.
+
+Sorting such ties by timestamp would make the output unique. Ascending order contradicts the emission order of a function with timers, whose timer runs after the records of its log time and has the lowest timestamp.
+Descending order contradicts it for a timer that is set behind the watermark. Either would exchange a choice between two valid outputs for a violation of the order of emission, so neither was built.
+
 ## What cannot be detected
 
 The `reduce` behind a multiplying operator must have the key of the preceding stateful operator. The planner sees two key functions, usually of different record types, and their equivalence is undecidable.

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -31,6 +32,9 @@ final class DerivedVersions {
       Comparator.comparingLong(Row::logTime)
           .thenComparingLong(DerivedVersions::getOrigin)
           .thenComparingLong(Row::offset);
+
+  private static final Comparator<Row> TIMESTAMP_ORDER =
+      Comparator.comparingLong(row -> row.event().timestamp());
 
   /** Records with one position, and those without any, are summed in whichever order. */
   record Digest(String position, long value) {
@@ -116,18 +120,37 @@ final class DerivedVersions {
 
   /** Returns each group's versions by the log time from which they are in effect. */
   Map<Integer, TreeMap<Long, Version>> computeVersions() {
+    return computeVersions(TIMESTAMP_ORDER);
+  }
+
+  /**
+   * Returns true if the version of a row of {@code lookups} depends on the order of two results
+   * with one log time, which Weir leaves open. A timer's result has a lower timestamp than that of
+   * a window or an interval join, and its version cannot precede that of a record before it.
+   */
+  boolean dependsOnTieOrder(Flow lookups) {
+    var earliest = computeVersions(TIMESTAMP_ORDER);
+    var latest = computeVersions(TIMESTAMP_ORDER.reversed());
+    return lookups.rows().stream()
+        .anyMatch(
+            row ->
+                !Objects.equals(
+                    Operators.findVersion(earliest, row), Operators.findVersion(latest, row)));
+  }
+
+  private Map<Integer, TreeMap<Long, Version>> computeVersions(Comparator<Row> tieOrder) {
     var versionsByGroup = new HashMap<Integer, TreeMap<Long, Version>>();
     for (int group = 0; group < Operators.GROUP_COUNT; group++) {
-      versionsByGroup.put(group, computeVersions(group));
+      versionsByGroup.put(group, computeVersions(group, tieOrder));
     }
     return versionsByGroup;
   }
 
-  private TreeMap<Long, Version> computeVersions(int group) {
+  private TreeMap<Long, Version> computeVersions(int group, Comparator<Row> tieOrder) {
     List<Row> rows =
         input.rows().stream()
             .filter(row -> row.event().group() == group)
-            .sorted(LOG_TIME_ORDER)
+            .sorted(LOG_TIME_ORDER.thenComparing(tieOrder))
             .toList();
     var versions = new TreeMap<Long, Version>();
     var timers = new TreeSet<Long>();

@@ -130,14 +130,7 @@ final class Operators {
     TemporalJoinFunction<Event, Version, Event> scale =
         (event, version, output) -> output.emit(scaleEvent(event, version));
     Function<Row, Row> join =
-        row -> {
-          Map.Entry<Long, Version> version =
-              versionsByGroup
-                  .getOrDefault(row.event().group(), new TreeMap<>())
-                  .floorEntry(Math.min(row.logTime(), row.event().timestamp()));
-          return row.withEvent(
-              scaleEvent(row.event(), version == null ? null : version.getValue()));
-        };
+        row -> row.withEvent(scaleEvent(row.event(), findVersion(versionsByGroup, row)));
     return new Flow(
         (broadcast ? "broadcastJoin" : "join")
             + id
@@ -157,6 +150,15 @@ final class Operators {
         input.rows().stream().map(join).toList(),
         false,
         false);
+  }
+
+  /** Returns the version in effect for {@code row}, or null. */
+  static Version findVersion(Map<Integer, TreeMap<Long, Version>> versionsByGroup, Row row) {
+    Map.Entry<Long, Version> version =
+        versionsByGroup
+            .getOrDefault(row.event().group(), new TreeMap<>())
+            .floorEntry(Math.min(row.logTime(), row.event().timestamp()));
+    return version == null ? null : version.getValue();
   }
 
   /** Emits each window's total, mixed with the key's history in every second window. */

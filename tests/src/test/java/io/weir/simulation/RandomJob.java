@@ -55,6 +55,7 @@ final class RandomJob extends CheckedJob {
   private final Map<Flow, Long> latenessByFlow = new IdentityHashMap<>();
   private final OrderMarks marks;
   private boolean hasBroadcastJoin;
+  private boolean hasSeveralValidOutputs;
 
   RandomJob(EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector sinkFaults) {
     this(queue, commits, sinkFaults, OperatorSet.BASIC);
@@ -121,6 +122,7 @@ final class RandomJob extends CheckedJob {
     return Stream.generate(jobs)
         .limit(MAX_DRAW_COUNT)
         .filter(RandomJob::passesOrderCheck)
+        .filter(job -> !job.hasSeveralValidOutputs)
         .findFirst()
         .orElseThrow();
   }
@@ -201,6 +203,7 @@ final class RandomJob extends CheckedJob {
     Flow changes = consumeFlow();
     var versions =
         new DerivedVersions(id, changes, latenessByFlow.get(changes), random.nextBoolean(), marks);
+    hasSeveralValidOutputs |= versions.dependsOnTieOrder(input);
     addFlow(versions.getPassedEvents(), latenessByFlow.get(changes));
     consumedFlows.add(versions.getPassedEvents());
     addFlow(Operators.addJoin(id, input, versions), latenessByFlow.get(input));

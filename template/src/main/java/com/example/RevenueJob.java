@@ -15,13 +15,9 @@ import java.time.Instant;
 
 /** Sums each shop's orders per minute. */
 public final class RevenueJob implements Job {
-  /**
-   * A long reads a date, or any integer as epoch milliseconds. If the file can have epoch seconds or
-   * a spreadsheet's day numbers, use Instant, for which a number is malformed.
-   */
-  record Order(long time, String shop, long cents) {}
+  record Order(Instant time, String shop, long cents) {}
 
-  record Revenue(String minute, String shop, long cents) {}
+  record Revenue(Instant minute, String shop, long cents) {}
 
   record Reject(String reason, String detail) {}
 
@@ -34,7 +30,8 @@ public final class RevenueJob implements Job {
         graph.readFrom(
             "orders",
             FileSource.followFiles(input, FileFormat.ofCsv(Order.class)),
-            EventTime.withBoundedDisorder(Order::time, Duration.ofSeconds(5)));
+            EventTime.withBoundedDisorder(
+                order -> order.time().toEpochMilli(), Duration.ofSeconds(5)));
     orders
         .getRejects()
         .map(Reject.class, reject -> new Reject(reject.reason().name(), reject.detail()))
@@ -47,7 +44,7 @@ public final class RevenueJob implements Job {
             "sum",
             Revenue.class,
             (window, cents, context) -> {
-              String minute = Instant.ofEpochMilli(window.start()).toString();
+              Instant minute = Instant.ofEpochMilli(window.start());
               context.emit(new Revenue(minute, context.getKey(), cents));
             })
         .writeTo("revenue", FileSink.of(output, FileFormat.ofCsv(Revenue.class)));

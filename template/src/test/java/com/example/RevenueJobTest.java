@@ -6,6 +6,7 @@ import com.example.RevenueJob.Order;
 import com.example.RevenueJob.Reject;
 import com.example.RevenueJob.Revenue;
 import io.weir.testing.job.JobTestDriver;
+import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -15,16 +16,20 @@ class RevenueJobTest {
   @Test
   void sumsAMinuteOnceItHasPassed() {
     try (var driver = new JobTestDriver(new RevenueJob(), PARAMETERS)) {
-      driver.pipeInput("orders", new Order(1_000, "Oslo", 250), new Order(59_000, "Oslo", 100));
+      driver.pipeInput("orders", createOrder("09:00:01", 250), createOrder("09:00:59", 100));
       assertThat(driver.readOutput("revenue", Revenue.class)).isEmpty();
 
       driver.updateJob(new RevenueJob(), PARAMETERS);
-      driver.pipeInput("orders", new Order(65_000, "Oslo", 1), new Order(2_000, "Oslo", 1));
+      driver.pipeInput("orders", createOrder("09:01:05", 1), createOrder("09:00:02", 1));
       assertThat(driver.readOutput("revenue", Revenue.class))
-          .containsExactly(new Revenue("1970-01-01T00:00:00Z", "Oslo", 350));
+          .containsExactly(new Revenue(Instant.parse("2027-01-04T09:00:00Z"), "Oslo", 350));
       assertThat(driver.readOutput("rejects", Reject.class))
           .extracting(Reject::reason)
           .containsExactly("LATE");
     }
+  }
+
+  private static Order createOrder(String timeOfDay, long cents) {
+    return new Order(Instant.parse("2027-01-04T" + timeOfDay + "Z"), "Oslo", cents);
   }
 }

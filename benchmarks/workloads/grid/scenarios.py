@@ -138,7 +138,7 @@ def define_fault(description, fault, target_ms):
 
 def define_zone_fault(description, kind):
     def measure_zone_fault(runner):
-        run = runner.run_live(130, *S3, *STORM, "--brokers", 3, "--cluster", "--workers 6 --hosts 3", "--faults", f"{kind}:zone:{UNTIL_END}@70")
+        run = runner.run_live(130, *S3, *STORM, "--brokers", 3, "--cluster", "--workers 6 --zones 3", "--faults", f"{kind}:zone:{UNTIL_END}@70")
         return [Figure("above_ack_ms", run.find_max_delay("alert") - run.find_max_delay("ack"), 2000), *list_fault_figures(run, 10_000)]
 
     return Scenario(description, measure_zone_fault)

@@ -44,7 +44,39 @@ final class RegionPlacementTest {
   /** Gives the TCP host of each host label. */
   private UnaryOperator<String> tcpHosts = UnaryOperator.identity();
 
+  /** Gives the zone of each host label. */
+  private UnaryOperator<String> zones = _ -> NodeAddress.NO_ZONE;
+
   private long heapBytes = 1L << 30;
+
+  @Test
+  void spreadsAWideRegionOverTheZonesAndKeepsASmallOneInOne() {
+    assignZones(4);
+    submitJob(12, 1, 3, Map.of(ScriptedWorker.REGION_PARAMETER, "8"));
+
+    assertThat(listZones(false)).containsExactlyInAnyOrder("zone-0", "zone-1", "zone-2");
+    assertThat(listZones(true)).hasSize(2).containsOnly(listZones(true).getFirst());
+  }
+
+  @Test
+  void movesASmallRegionOutOfTheZoneOfItsLostWorker() {
+    assignZones(3);
+    startJob(9, 1, 60, 2);
+    for (int count = 0; count < 4; count++) {
+      NodeAddress lost = getSmallWorker();
+      nodes.get(lost.id()).killNode();
+      advanceClock(40_000);
+      assertThat(getSmallWorker().zone()).isNotEqualTo(lost.zone());
+    }
+  }
+
+  private void assignZones(int hostsPerZone) {
+    zones = host -> "zone-" + Integer.parseInt(host.substring("host-".length())) / hostsPerZone;
+  }
+
+  private List<String> listZones(boolean declared) {
+    return getDeployment(declared).placement().workers().stream().map(NodeAddress::zone).toList();
+  }
 
   @ParameterizedTest
   @CsvSource({"1024, 2", "32, 2", "24, 4", "16, 8"})
@@ -398,6 +430,7 @@ final class RegionPlacementTest {
                 new CreditLedger(queue),
                 id,
                 hostLabel,
+                zones.apply(hostLabel),
                 Map.of("tcp", tcpHosts.apply(hostLabel) + ":" + (7000 + workers.size()))),
             SimulatedCluster.COORDINATOR_IDS));
     workers.get(id).heapBytes = heapBytes;

@@ -56,7 +56,7 @@ final class SimulatedNode implements Scheduler, Network {
       CreditLedger credits,
       String id,
       String hostLabel) {
-    this(queue, nodesById, credits, id, hostLabel, Map.of());
+    this(queue, nodesById, credits, id, hostLabel, NodeAddress.NO_ZONE, Map.of());
   }
 
   SimulatedNode(
@@ -65,11 +65,12 @@ final class SimulatedNode implements Scheduler, Network {
       CreditLedger credits,
       String id,
       String hostLabel,
+      String zone,
       Map<String, String> endpoints) {
     this.credits = credits;
     this.queue = queue;
     this.nodesById = nodesById;
-    this.address = new NodeAddress(id, queue.getEventCount() + 1, hostLabel, endpoints);
+    this.address = new NodeAddress(id, queue.getEventCount() + 1, hostLabel, zone, endpoints);
     nodesById.put(id, this);
     probeLinks();
   }

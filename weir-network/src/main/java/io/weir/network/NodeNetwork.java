@@ -85,13 +85,14 @@ public final class NodeNetwork implements Network, Closeable {
       ClusterSecret secret,
       boolean worker)
       throws IOException {
-    this(nodeId, hostLabel, tcpAddress, secret, worker, null);
+    this(nodeId, hostLabel, NodeAddress.NO_ZONE, tcpAddress, secret, worker, null);
   }
 
   /** Creates a network that uses mutual TLS between machines, unless {@code tls} is null. */
   public NodeNetwork(
       String nodeId,
       String hostLabel,
+      String zone,
       InetSocketAddress tcpAddress,
       ClusterSecret secret,
       boolean worker,
@@ -132,7 +133,7 @@ public final class NodeNetwork implements Network, Closeable {
     }
     localAddress =
         new NodeAddress(
-            nodeId, new SecureRandom().nextLong(1, Long.MAX_VALUE), hostLabel, endpoints);
+            nodeId, new SecureRandom().nextLong(1, Long.MAX_VALUE), hostLabel, zone, endpoints);
   }
 
   /** Starts sending and delivering, once the receivers are set. */

@@ -44,6 +44,7 @@ final class TestNode implements AutoCloseable, PeerListener {
         new NodeNetwork(
             nodeId,
             "host",
+            NodeAddress.NO_ZONE,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
             secret,
             true,

@@ -30,6 +30,7 @@ public final class ClusterCommand {
       int rolledBackTaskCount,
       long storeReadBytes,
       String dataDirectory,
+      @Nullable String zone,
       @Nullable String httpUrl) {}
 
   @Command(
@@ -109,6 +110,7 @@ public final class ClusterCommand {
                       worker.map(WorkerStatus::rolledBackTaskCount).orElse(0),
                       worker.map(WorkerStatus::storeReadBytes).orElse(0L),
                       node.getDataDirectory().toString(),
+                      node.zone(),
                       node.getHttpUrl());
                 })
             .toList();

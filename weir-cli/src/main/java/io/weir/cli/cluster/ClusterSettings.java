@@ -3,12 +3,17 @@ package io.weir.cli.cluster;
 import io.weir.cli.process.MemoryPlan;
 import java.util.List;
 
-/** The stored settings of a cluster on one machine. */
+/**
+ * The stored settings of a cluster on one machine.
+ *
+ * @param zones 0 if the nodes declare no zone
+ */
 record ClusterSettings(
     int formatVersion,
     int workers,
     int coordinators,
     int hosts,
+    int zones,
     int threads,
     String workerMemory,
     int basePort,
@@ -30,6 +35,11 @@ record ClusterSettings(
       throw new IllegalArgumentException(
           "--workers=%d, --hosts=%d and --threads=%d must be at least 1, and --coordinators=%d must be 1, 3 or 5"
               .formatted(workers, hosts, threads, coordinators));
+    }
+    if (zones < 0 || zones > hosts) {
+      throw new IllegalArgumentException(
+          "--zones=%d must be from 0 to --hosts=%d, since a host lies in one zone"
+              .formatted(zones, hosts));
     }
     if (basePort < 1 || (long) basePort + COORDINATOR_PORT_COUNT + workers > 65_536) {
       throw new IllegalArgumentException(

@@ -1,5 +1,6 @@
 package io.weir.cli.cluster;
 
+import org.jspecify.annotations.Nullable;
 import io.weir.api.store.ObjectStore;
 import io.weir.cli.process.MemoryPlan;
 import io.weir.coordinator.membership.ClusterIdentity;
@@ -148,6 +149,8 @@ public final class LocalCluster {
               root,
               "coordinator-" + (index + 1),
               "coordinator",
+              getZone(index),
+              getHostAddress(0),
               settings.basePort() + 2 * index,
               MemoryPlan.getCoordinatorOptions(),
               common));
@@ -164,21 +167,32 @@ public final class LocalCluster {
     }
     for (int index = 0; index < settings.workers(); index++) {
       int port = settings.basePort() + ClusterSettings.COORDINATOR_PORT_COUNT + index;
+      int hostIndex = index % settings.hosts();
+      InetAddress host = getHostAddress(hostIndex);
       var arguments = new ArrayList<>(common);
       arguments.addAll(
           List.of(
               "--listen",
-              "127.0.0.1:" + port,
+              host.getHostAddress() + ":" + port,
               "--host-label",
-              "host-" + (index % settings.hosts() + 1),
+              "host-" + (hostIndex + 1),
               "--threads",
               Integer.toString(settings.threads()),
               "--worker-memory",
               settings.workerMemory()));
       nodes.add(
-          new LocalNode(root, "worker-" + (index + 1), "worker", port, workerOptions, arguments));
+          new LocalNode(root, "worker-" + (index + 1), "worker", getZone(hostIndex), host, port, workerOptions, arguments));
     }
     return nodes;
+  }
+
+  private @Nullable String getZone(int index) {
+    return settings.zones() == 0 ? null : "zone-" + (index % settings.zones() + 1);
+  }
+
+  /** Each host label has its own loopback address, so that the leader counts it as a machine. */
+  private static InetAddress getHostAddress(int hostIndex) {
+    return InetAddress.ofLiteral("127.0.%d.%d".formatted(hostIndex / 254, hostIndex % 254 + 1));
   }
 
   /**
@@ -223,7 +237,7 @@ public final class LocalCluster {
             starting.removeIf(
                 node ->
                     node.getHttpUrl() == null
-                        ? isListening(node.port())
+                        ? isListening(node)
                         : client.isHealthy(node.getHttpUrl()));
             return starting.isEmpty() && ready.check();
           });
@@ -258,9 +272,9 @@ public final class LocalCluster {
     }
     for (LocalNode node : nodes) {
       // The files are named after the port, which another cluster may be using.
-      if (stopped.contains(node) || isPortFree(node.port())) {
+      if (stopped.contains(node) || isPortFree(node.host(), node.port())) {
         ShmTransport.deleteFiles(
-            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), node.port()));
+            new InetSocketAddress(node.host(), node.port()));
       }
     }
   }
@@ -338,20 +352,20 @@ public final class LocalCluster {
       Polling.waitUntil(
           STOP_TIMEOUT,
           "port=" + port + " of " + node.id() + " is in use: choose another --base-port",
-          () -> isPortFree(port));
+          () -> isPortFree(node.host(), port));
     }
   }
 
-  private static boolean isPortFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+  private static boolean isPortFree(InetAddress host, int port) {
+    try (var _ = new ServerSocket(port, 1, host)) {
       return true;
     } catch (IOException _) {
       return false;
     }
   }
 
-  private static boolean isListening(int port) {
-    try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+  private static boolean isListening(LocalNode node) {
+    try (var _ = new Socket(node.host(), node.port())) {
       return true;
     } catch (IOException _) {
       return false;

@@ -1,5 +1,6 @@
 package io.weir.cli.cluster;
 
+import java.net.InetAddress;
 import io.weir.cli.Main;
 import io.weir.cli.process.ErrorFile;
 import io.weir.cli.process.LogRotation;
@@ -13,9 +14,13 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** One node's process on this machine. */
+/**
+ * One node's process on this machine.
+ *
+ * @param zone null if the cluster has no zones
+ */
 record LocalNode(
-    Path root, String id, String role, int port, List<String> jvmOptions, List<String> arguments) {
+    Path root, String id, String role, @Nullable String zone, InetAddress host, int port, List<String> jvmOptions, List<String> arguments) {
   /** The kernel's autogroups schedule each session as a unit, with a nice value of its own. */
   private static final List<String> LOW_PRIORITY_PREFIX =
       List.of(
@@ -84,6 +89,9 @@ record LocalNode(
             id,
             "--data-directory",
             getDataDirectory().toString()));
+    if (zone != null) {
+      command.addAll(List.of("--zone", zone));
+    }
     command.addAll(arguments);
     var builder =
         new ProcessBuilder(command)

@@ -20,8 +20,14 @@ final class SettingsOptions {
   @Option(
       names = "--hosts",
       paramLabel = "H",
-      description = "Host labels to spread the workers over. Default: 1.")
+      description = "Host labels to spread the workers over. Default: --zones, or 1.")
   @Nullable Integer hosts;
+
+  @Option(
+      names = "--zones",
+      paramLabel = "Z",
+      description = "Zones to spread the hosts and the coordinators over. Default: none.")
+  @Nullable Integer zones;
 
   @Option(
       names = "--threads",
@@ -53,15 +59,17 @@ final class SettingsOptions {
     int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / workerCount);
     return overrideSettings(
         new ClusterSettings(
-            ClusterSettings.FORMAT_VERSION, workerCount, 3, 1, threadCount, "2g", 7400, "store"));
+            ClusterSettings.FORMAT_VERSION, workerCount, 3, 1, 0, threadCount, "2g", 7400, "store"));
   }
 
   ClusterSettings overrideSettings(ClusterSettings old) {
+    int zoneCount = requireNonNullElse(zones, old.zones());
     return new ClusterSettings(
         ClusterSettings.FORMAT_VERSION,
         requireNonNullElse(workers, old.workers()),
         requireNonNullElse(coordinators, old.coordinators()),
-        requireNonNullElse(hosts, old.hosts()),
+        requireNonNullElse(hosts, Math.max(old.hosts(), zoneCount)),
+        zoneCount,
         requireNonNullElse(threads, old.threads()),
         requireNonNullElse(memory, old.workerMemory()),
         requireNonNullElse(basePort, old.basePort()),

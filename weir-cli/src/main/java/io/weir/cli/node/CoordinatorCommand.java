@@ -61,6 +61,7 @@ public final class CoordinatorCommand {
         new NodeNetwork(
             options.id,
             options.id,
+            options.getZone(),
             address,
             clusterStore.deriveNodeSecret(secret),
             false,

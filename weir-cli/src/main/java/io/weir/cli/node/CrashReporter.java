@@ -142,6 +142,7 @@ public final class CrashReporter {
         new NodeNetwork(
             id,
             id,
+            options.getZone(),
             new InetSocketAddress(options.parseListenAddress(listen).getAddress(), 0),
             store.deriveNodeSecret(options.readSecret()),
             false,

@@ -49,6 +49,12 @@ final class NodeOptions {
   Path dataDirectory;
 
   @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "Equal for nodes that can fail together, such as an availability zone's.")
+  private @Nullable String zone;
+
+  @Option(
       names = "--tls-key-store",
       paramLabel = "FILE",
       description =
@@ -84,6 +90,14 @@ final class NodeOptions {
         address.getHostString(),
         address.getPort(),
         tlsKeyStore != null);
+  }
+
+  String getZone() {
+    if (zone != null && !zone.matches("[A-Za-z0-9._-]{1,63}")) {
+      throw new IllegalArgumentException(
+          "--zone=" + zone + " must have 1 to 63 letters, digits, dots, hyphens or underscores");
+    }
+    return zone == null ? NodeAddress.NO_ZONE : zone;
   }
 
   ClusterSecret readSecret() throws IOException {

@@ -100,6 +100,7 @@ public final class WorkerCommand {
         new NodeNetwork(
             options.id,
             hostLabel == null ? address.getHostString() : hostLabel,
+            options.getZone(),
             address,
             clusterStore.deriveNodeSecret(secret),
             true,

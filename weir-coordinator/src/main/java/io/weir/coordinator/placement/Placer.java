@@ -152,11 +152,12 @@ public final class Placer {
 
   /**
    * Gives each unplaced task of one vertex to the worker with the fewest of them, preferring idle
-   * workers and hosts with few.
+   * workers, and then zones and hosts with few.
    */
   private static void assignTasks(int[] tasks, int[] totalCounts, WorkerPool pool) {
     List<NodeAddress> workers = pool.listWorkers();
     var counts = new int[workers.size()];
+    var zoneCounts = new HashMap<String, Integer>();
     var hostCounts = new HashMap<String, Integer>();
     Arrays.stream(tasks).filter(position -> position >= 0).forEach(position -> counts[position]++);
     Comparator<Integer> byLoad =
@@ -164,6 +165,7 @@ public final class Placer {
                 position -> position >= pool.unrestricted().size() && totalCounts[position] > 0)
             .thenComparingInt(position -> counts[position])
             .thenComparingInt(position -> totalCounts[position])
+            .thenComparingInt(position -> zoneCounts.getOrDefault(workers.get(position).zone(), 0))
             .thenComparingInt(
                 position -> hostCounts.getOrDefault(workers.get(position).hostLabel(), 0));
     for (int task = 0; task < tasks.length; task++) {
@@ -171,6 +173,7 @@ public final class Placer {
         tasks[task] = IntStream.range(0, counts.length).boxed().min(byLoad).orElseThrow();
         counts[tasks[task]]++;
         totalCounts[tasks[task]]++;
+        zoneCounts.merge(workers.get(tasks[task]).zone(), 1, Integer::sum);
         hostCounts.merge(workers.get(tasks[task]).hostLabel(), 1, Integer::sum);
       }
     }

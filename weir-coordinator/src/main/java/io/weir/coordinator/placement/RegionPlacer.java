@@ -195,7 +195,8 @@ public final class RegionPlacer {
   /**
    * Keeps the available {@code members}. A further worker is on another host than theirs, which has
    * failed or is saturated. A running region prefers one that runs a copy of its sources, whose
-   * code is then compiled, unless its heap has no room for both.
+   * code is then compiled, unless its heap has no room for both. All lie in one zone where possible,
+   * and a region that has lost every member leaves their zone, which may be failing.
    */
   private List<NodeAddress> selectFewWorkers(
       JobSpec spec,
@@ -212,9 +213,16 @@ public final class RegionPlacer {
         workerTable.listStable(WARM_UP_MILLIS).stream()
             .map(worker -> worker.address)
             .collect(Collectors.toSet());
+    Set<String> memberZones = members.stream().map(NodeAddress::zone).collect(Collectors.toSet());
+    var selected = new ArrayList<NodeAddress>();
     Comparator<NodeAddress> preference =
         Comparator.<NodeAddress, Boolean>comparing(members::contains)
             .thenComparing(worker -> !workerTable.isStarved(worker))
+            .thenComparing(
+                worker ->
+                    selected.isEmpty()
+                        ? !memberZones.contains(worker.zone())
+                        : worker.zone().equals(selected.getFirst().zone()))
             .thenComparing(worker -> !usedHosts.contains(worker.hostLabel()))
             .thenComparing(reserved::contains)
             .thenComparing(warmedUp::contains)
@@ -230,7 +238,6 @@ public final class RegionPlacer {
             plan,
             Objects.requireNonNullElse(requestedWorkerCounts.remove(spec.id()), members.size()),
             Collections.max(candidates, preference));
-    var selected = new ArrayList<NodeAddress>();
     while (selected.size() < workerCount && !candidates.isEmpty()) {
       NodeAddress best = Collections.max(candidates, preference);
       candidates.remove(best);

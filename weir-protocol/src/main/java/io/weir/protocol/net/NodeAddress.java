@@ -1,5 +1,6 @@
 package io.weir.protocol.net;
 
+import io.weir.codec.DefaultFor;
 import java.util.Map;
 
 /**
@@ -8,10 +9,19 @@ import java.util.Map;
  * @param incarnation distinguishes the processes that have used {@code id}; 0 addresses whichever
  *     is running
  * @param hostLabel equal for nodes that share a machine
+ * @param zone equal for nodes that can fail together, such as those of one data centre
  * @param endpoints by transport name; {@code tcp} is {@code host:port}
  */
 public record NodeAddress(
-    String id, long incarnation, String hostLabel, Map<String, String> endpoints) {
+    String id, long incarnation, String hostLabel, String zone, Map<String, String> endpoints) {
+  /** The zone of a node that declares none. */
+  @DefaultFor("zone")
+  public static final String NO_ZONE = "";
+
+  public NodeAddress(String id, long incarnation, String hostLabel, Map<String, String> endpoints) {
+    this(id, incarnation, hostLabel, NO_ZONE, endpoints);
+  }
+
   /** Returns true if the nodes have the same host label or the same TCP host. */
   public boolean sharesMachineWith(NodeAddress other) {
     return hostLabel.equals(other.hostLabel)

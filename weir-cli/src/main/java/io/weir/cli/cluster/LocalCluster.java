@@ -1,6 +1,5 @@
 package io.weir.cli.cluster;
 
-import org.jspecify.annotations.Nullable;
 import io.weir.api.store.ObjectStore;
 import io.weir.cli.process.MemoryPlan;
 import io.weir.coordinator.membership.ClusterIdentity;
@@ -34,6 +33,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster directory and the processes that it describes. */
 public final class LocalCluster {
@@ -181,7 +181,15 @@ public final class LocalCluster {
               "--worker-memory",
               settings.workerMemory()));
       nodes.add(
-          new LocalNode(root, "worker-" + (index + 1), "worker", getZone(hostIndex), host, port, workerOptions, arguments));
+          new LocalNode(
+              root,
+              "worker-" + (index + 1),
+              "worker",
+              getZone(hostIndex),
+              host,
+              port,
+              workerOptions,
+              arguments));
     }
     return nodes;
   }
@@ -273,8 +281,7 @@ public final class LocalCluster {
     for (LocalNode node : nodes) {
       // The files are named after the port, which another cluster may be using.
       if (stopped.contains(node) || isPortFree(node.host(), node.port())) {
-        ShmTransport.deleteFiles(
-            new InetSocketAddress(node.host(), node.port()));
+        ShmTransport.deleteFiles(new InetSocketAddress(node.host(), node.port()));
       }
     }
   }

@@ -1,11 +1,11 @@
 package io.weir.cli.cluster;
 
-import java.net.InetAddress;
 import io.weir.cli.Main;
 import io.weir.cli.process.ErrorFile;
 import io.weir.cli.process.LogRotation;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,7 +20,14 @@ import org.jspecify.annotations.Nullable;
  * @param zone null if the cluster has no zones
  */
 record LocalNode(
-    Path root, String id, String role, @Nullable String zone, InetAddress host, int port, List<String> jvmOptions, List<String> arguments) {
+    Path root,
+    String id,
+    String role,
+    @Nullable String zone,
+    InetAddress host,
+    int port,
+    List<String> jvmOptions,
+    List<String> arguments) {
   /** The kernel's autogroups schedule each session as a unit, with a nice value of its own. */
   private static final List<String> LOW_PRIORITY_PREFIX =
       List.of(

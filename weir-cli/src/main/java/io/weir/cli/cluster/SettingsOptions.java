@@ -59,7 +59,15 @@ final class SettingsOptions {
     int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / workerCount);
     return overrideSettings(
         new ClusterSettings(
-            ClusterSettings.FORMAT_VERSION, workerCount, 3, 1, 0, threadCount, "2g", 7400, "store"));
+            ClusterSettings.FORMAT_VERSION,
+            workerCount,
+            3,
+            1,
+            0,
+            threadCount,
+            "2g",
+            7400,
+            "store"));
   }
 
   ClusterSettings overrideSettings(ClusterSettings old) {

@@ -195,8 +195,8 @@ public final class RegionPlacer {
   /**
    * Keeps the available {@code members}. A further worker is on another host than theirs, which has
    * failed or is saturated. A running region prefers one that runs a copy of its sources, whose
-   * code is then compiled, unless its heap has no room for both. All lie in one zone where possible,
-   * and a region that has lost every member leaves their zone, which may be failing.
+   * code is then compiled, unless its heap has no room for both. All lie in one zone where
+   * possible, and a region that has lost every member leaves their zone, which may be failing.
    */
   private List<NodeAddress> selectFewWorkers(
       JobSpec spec,

@@ -32,8 +32,16 @@ One check in `SourceEmitter` enforces the rule for held records: one whose time 
 | files of one row each | let a later file confirm an earlier one; a declaration | `withoutJumpConfirmation()`. The inference needed 140 lines and had three known issues. |
 | regions that an earlier release left at unequal offsets | read the stored decisions and refuse only if one lies ahead; refuse all with a source that confirms jumps | All. A refutation before a sorted function stored no decision, and yet was a substitution then and is a reject now. `--allow-unequal-offsets` continues. |
 
-A version still takes effect at its log time, and so up to the lateness after its own time. That is the declared meaning of a version: the log's order decides between those of one key.
-Joining by own times would delay every join by the versions' lateness, and change the results of stored jobs. It was not built.
+### Versions out of order
+
+A version takes effect at its log time, which is up to the lateness after its own. This first remained as a documented exception, but no user had declared it.
+
+| option | result |
+| --- | --- |
+| join by own times | Not built. It delays every join by the versions' lateness, changes the results of stored jobs, and is wrong for a running total, which also reflects later records. |
+| reject the version | A source that also feeds a window would lose records within its lateness, silently where a job discards its rejects. |
+| refuse a version source with a lateness at submission | It gives the earliest notice, but also stops every job whose versions are in order, and whose results are right. |
+| fail at the first version that would move, unless the source declares `withVersionsAtLogTime()` (chosen) | One comparison in the source. The record stays unread, so the job continues exactly after the update. |
 
 ## What cannot be detected
 

@@ -55,9 +55,10 @@ final class CorrectInputTest {
         };
     long maxDelay = eventTime.timestampFunction() == null ? 0 : lateness;
     long[][] times = {generateTimes(random, maxDelay), generateTimes(random, maxDelay)};
-    EventTime<Event> trusting = eventTime.withoutJumpConfirmation();
+    EventTime<Event> confirming = eventTime.withVersionsAtLogTime();
+    EventTime<Event> trusting = confirming.withoutJumpConfirmation();
     boolean broadcast = seed % 3 == 0;
-    assertThat(runJoin(TimeJobs.createJoinJob(broadcast, TimeJobs.SOURCE, eventTime), times))
+    assertThat(runJoin(TimeJobs.createJoinJob(broadcast, TimeJobs.SOURCE, confirming), times))
         .isEqualTo(runJoin(TimeJobs.createJoinJob(broadcast, TimeJobs.SOURCE, trusting), times));
     assertThat(runCount(eventTime, times[0])).isEqualTo(runCount(trusting, times[0]));
   }

@@ -27,7 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The results of functions, timers and windows take the positions of a batch computation. */
 final class DerivedVersionsTest {
   private static final EventTime<Event> EVENT_TIME =
-      EventTime.withBoundedDisorder(Event::time, Duration.ofSeconds(5)).withoutJumpConfirmation();
+      EventTime.withBoundedDisorder(Event::time, Duration.ofSeconds(5))
+          .withoutJumpConfirmation()
+          .withVersionsAtLogTime();
   private static final ValueSpec<Long> FIRST_TIME = new ValueSpec<>("first-time", Long.class);
 
   /** Emits FAULT for each record, and CLEAR a minute after the first. */

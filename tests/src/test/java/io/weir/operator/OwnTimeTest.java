@@ -85,7 +85,8 @@ final class OwnTimeTest {
   void appliesNoTombstoneFarAfterItsTime() {
     for (EventTime<Event> time :
         List.<EventTime<Event>>of(
-            EventTime.ofLogTime(), EventTime.ofRecordTimestamp(Duration.ofMinutes(5)))) {
+            EventTime.ofLogTime(),
+            EventTime.<Event>ofRecordTimestamp(Duration.ofMinutes(5)).withVersionsAtLogTime())) {
       try (var driver =
           new JobTestDriver(
               TimeJobs.createJoinJob(false, TimeJobs.SOURCE_WITH_KEYS, time), Map.of())) {

@@ -263,10 +263,11 @@ final class RandomJob extends CheckedJob {
                       "source" + id,
                       source,
                       EventTime.withinLogTime(
-                          Event::timestamp,
-                          Duration.ofMillis(
-                              raisesLateness ? 10 * LATENESS_MILLIS : LATENESS_MILLIS),
-                          Duration.ofSeconds(1)));
+                              Event::timestamp,
+                              Duration.ofMillis(
+                                  raisesLateness ? 10 * LATENESS_MILLIS : LATENESS_MILLIS),
+                              Duration.ofSeconds(1))
+                          .withVersionsAtLogTime());
           if (publishesRejects) {
             stream
                 .getRejects()

@@ -125,7 +125,9 @@ final class SortedSinkTest {
         graph.readLog(
             "readings",
             scenario.readings,
-            EventTime.withBoundedDisorder(Item::timestamp, lateness).withoutJumpConfirmation());
+            EventTime.withBoundedDisorder(Item::timestamp, lateness)
+                .withoutJumpConfirmation()
+                .withVersionsAtLogTime());
     var first = readings.filter(item -> item.id() == 0).keyBy(Integer.class, _ -> 0);
     DataStream<Counted> results =
         graph.isEnabled("window")

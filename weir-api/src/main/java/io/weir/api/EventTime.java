@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * than the lateness behind it is rejected. The watermark is the lowest log time of all partitions
  * minus the lateness, so an accepted record is never behind the watermark.
  *
- * <p>A version of a temporal join takes effect at its log time, so in the order of its log.
+ * <p>A version of a temporal join takes effect in the order of its log. One whose timestamp differs
+ * from its log time fails the job, unless the source declares {@link #withVersionsAtLogTime}.
  *
  * <p>A time that is unusually far ahead of the log time is a <em>jump</em>, and advances it only
  * once the following records of the partition confirm it. See {@link #withMaxJump}.
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxJumpMillis 0 for a limit that follows the partition's recent gaps
  * @param tombstonesAsHeartbeats true if a null or empty value is a heartbeat even in a record with
  *     a key
+ * @param versionsAtLogTime true if a version may take effect at a log time that is not its
+ *     timestamp
  */
 public record EventTime<T>(
     Kind kind,
@@ -33,7 +36,8 @@ public record EventTime<T>(
     long idleTimeoutMillis,
     boolean fixedPartitions,
     long maxJumpMillis,
-    boolean tombstonesAsHeartbeats) {
+    boolean tombstonesAsHeartbeats,
+    boolean versionsAtLogTime) {
   /**
    * The largest advance of a log time that needs no confirmation, unless the source sets another.
    */
@@ -71,6 +75,7 @@ public record EventTime<T>(
         0,
         false,
         0,
+        false,
         false);
   }
 
@@ -79,7 +84,8 @@ public record EventTime<T>(
    * most {@code lateness} behind the largest in their partition. Heartbeats advance the watermark.
    */
   public static <T> EventTime<T> ofRecordTimestamp(Duration lateness) {
-    return new EventTime<>(Kind.RECORD_TIMESTAMP, null, lateness.toMillis(), 0, 0, false, 0, false);
+    return new EventTime<>(
+        Kind.RECORD_TIMESTAMP, null, lateness.toMillis(), 0, 0, false, 0, false, false);
   }
 
   /**
@@ -96,6 +102,7 @@ public record EventTime<T>(
         0,
         false,
         0,
+        false,
         false);
   }
 
@@ -106,11 +113,11 @@ public record EventTime<T>(
    * partition's discovery or a repair has set.
    */
   public static <T> EventTime<T> ofLogTime() {
-    return new EventTime<>(Kind.LOG_TIME, null, 0, 0, 0, false, 0, false);
+    return new EventTime<>(Kind.LOG_TIME, null, 0, 0, 0, false, 0, false, false);
   }
 
   static <T> EventTime<T> createUndeclared() {
-    return new EventTime<>(Kind.UNDECLARED, null, 0, 0, 0, false, 0, false);
+    return new EventTime<>(Kind.UNDECLARED, null, 0, 0, 0, false, 0, false, false);
   }
 
   /**
@@ -135,7 +142,8 @@ public record EventTime<T>(
         timeout.toMillis(),
         fixedPartitions,
         maxJumpMillis,
-        tombstonesAsHeartbeats);
+        tombstonesAsHeartbeats,
+        versionsAtLogTime);
   }
 
   /**
@@ -152,7 +160,8 @@ public record EventTime<T>(
         idleTimeoutMillis,
         true,
         maxJumpMillis,
-        tombstonesAsHeartbeats);
+        tombstonesAsHeartbeats,
+        versionsAtLogTime);
   }
 
   /**
@@ -173,7 +182,8 @@ public record EventTime<T>(
         idleTimeoutMillis,
         fixedPartitions,
         maxJump.toMillis(),
-        tombstonesAsHeartbeats);
+        tombstonesAsHeartbeats,
+        versionsAtLogTime);
   }
 
   /**
@@ -196,6 +206,25 @@ public record EventTime<T>(
         idleTimeoutMillis,
         fixedPartitions,
         maxJumpMillis,
+        true,
+        versionsAtLogTime);
+  }
+
+  /**
+   * Declares that the order of the log, and not the timestamps, defines when the source's records
+   * take effect as versions of a temporal join: each does so at its log time. All other operators
+   * still use its timestamp. {@link #ofLogTime} needs no such declaration.
+   */
+  public EventTime<T> withVersionsAtLogTime() {
+    return new EventTime<>(
+        kind,
+        timestampFunction,
+        latenessMillis,
+        maxSkewMillis,
+        idleTimeoutMillis,
+        fixedPartitions,
+        maxJumpMillis,
+        tombstonesAsHeartbeats,
         true);
   }
 }

@@ -124,6 +124,7 @@ final class InlinedSourceEmitter extends SourceEmitter {
         : timestampFunction != null && timestamp - Math.max(0, logTime) > maxSkewMillis) {
       rejectTimestamp(record, timestamp, logTime);
     } else {
+      checkVersionTime(timestamp, logTime);
       current.timestamp = timestamp;
       current.logTime = logTime;
       next.accept(value);

@@ -38,6 +38,9 @@ abstract class SourceEmitter {
   private final Emitter output;
   private final SourceSetup setup;
 
+  /** True if the records become versions, which must take effect at their own timestamps. */
+  private final boolean checksVersionTimes;
+
   final SpilledHeldRecords spilled;
   final HeldRecordBudget budget;
 
@@ -57,6 +60,8 @@ abstract class SourceEmitter {
   SourceEmitter(SourceSetup setup) {
     this.setup = setup;
     this.context = setup.context();
+    this.checksVersionTimes =
+        setup.rules().feedsVersions() && !setup.read().eventTime().versionsAtLogTime();
     this.output = new Emitter(context.record(), setup.targets());
     this.spilled = new SpilledHeldRecords(context, setup.read().source().getRecordType());
     this.budget = new HeldRecordBudget(context::memoryBytes, spilled::spillRecords);
@@ -310,10 +315,23 @@ abstract class SourceEmitter {
     } catch (MalformedRecordException exception) {
       return "key of a tombstone: " + exception.getMessage();
     }
+    EventTime.Kind kind = setup.read().eventTime().kind();
+    if (kind == EventTime.Kind.RECORD_TIMESTAMP || kind == EventTime.Kind.WITHIN_LOG_TIME) {
+      checkVersionTime(record.timestamp, logTime);
+    }
     context.record().timestamp = logTime;
     context.record().logTime = logTime;
     setup.deletionOutput().accept(requireNonNull(key, "key is null"));
     return null;
+  }
+
+  /** Fails the job before a version would take effect at another time than {@code timestamp}. */
+  final void checkVersionTime(long timestamp, long logTime) {
+    if (checksVersionTimes && timestamp != logTime) {
+      throw new IllegalStateException(
+          "the record becomes a version of a temporal join, which takes effect at logTime=%d and not at its timestamp=%d. To accept that, add withVersionsAtLogTime() to the source's EventTime. To reject such versions, give it a lateness and a maxSkew of 0. A failing job accepts an update"
+              .formatted(logTime, timestamp));
+    }
   }
 
   private Codec<Object> getValueCodec() {

@@ -26,7 +26,9 @@ The refusal is not stored: a stored stop error means that the job's code must no
 - **A file may gain an `EventTime`.** The update rules refused any change to `withBoundedDisorder`, which left a file of versions without a correction that keeps its state. Its stored log time is 0.
 - **A position without a log identity stays without one.** Each checkpoint stores the identity that the reader reports, so the attempt that empties the channels would have adopted the present log for a position of 0.1.0.
   The source omits those identities until `accept-log`. The rule also covers files and custom readers.
-  It first applied to every missing identity, and stopped a new job after an update: a copy of a shared source that has read past a cut within one poll reports none. So it needs a plan with the input rules of 0.1.0.
+  It first applied to every missing identity, and stopped a new job after an update: a copy of a shared source that has read past a cut within one poll reports none.
+  It was then limited to plans of 0.1.0, which let such a position of 0.2.0 or 0.3.0 adopt any log. `LimitedReader` now keeps an identity at a cut, so the rule applies to every plan of an earlier release.
+  The plan's initial identity is no substitute: 0.2.0 has none, and a repair may have moved the source to another log since.
 - **The stop keeps the evidence of the earlier release.** Regions that it left at unequal offsets cannot repeat its decisions on jumps, which a source notices by a missing section. A source that reads nothing writes none, and leaves that check to the corrected job.
 - **An unknown `delete.retention.ms` is 0.** A key decoder is refused without `DescribeConfigs`. Another source records each gap as a possibly expired tombstone, for an update that adds a decoder.
 

@@ -41,7 +41,7 @@ final class PositionErrors {
 
   static IllegalStateException createUnidentifiedFailure(OperatorContext context, int partition) {
     return new IllegalStateException(
-        "source=%s: the position of partition=%d was stored without an identity of its log, as by release 0.1.0. If the source's logs have not been replaced or truncated since, run `%s`. Otherwise choose their offsets with set-position"
+        "source=%s: the position of partition=%d was stored without an identity of its log, by release 0.1.0 or for a shared source of 0.2.0 or 0.3.0. If the source's logs have not been replaced or truncated since, run `%s`. Otherwise choose their offsets with set-position"
             .formatted(
                 context.vertex().id(),
                 partition,

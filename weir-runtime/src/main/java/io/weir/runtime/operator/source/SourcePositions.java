@@ -50,8 +50,8 @@ final class SourcePositions {
   private final Map<Integer, String> finishedIdentities = new HashMap<>();
 
   /**
-   * The partitions whose stored position lacks the log identity that their reader has, as in
-   * release 0.1.0. Only a repair gives them one.
+   * The partitions whose stored position lacks the log identity that their reader has. Only a
+   * repair gives them one.
    */
   private final NavigableSet<Integer> unidentifiedPartitions = new TreeSet<>();
 
@@ -131,7 +131,7 @@ final class SourcePositions {
             identity = FinishedPartitions.checkLog(reader, index, identity);
           }
           finishedIdentities.put(index, identity);
-        } else if (mayPrecedeIdentities()
+        } else if (mayHaveDroppedIdentities()
             && partition.nextOffset > 0
             && !logIdentities.containsKey(partition.index)
             && !repairs.acceptsOtherLog(partition.index)
@@ -159,10 +159,13 @@ final class SourcePositions {
     return repairs.hasRewound() ? Times.UNKNOWN : time;
   }
 
-  /** Later releases store no identity only where the reader has reported none, as at a cut. */
-  private boolean mayPrecedeIdentities() {
+  /**
+   * Returns true for a base of release 0.1.0, which stored no identities, or of 0.2.0 or 0.3.0,
+   * which dropped that of a shared source whose reader had passed its limit.
+   */
+  private boolean mayHaveDroppedIdentities() {
     return context.deployment().base() instanceof Deployment.Base base
-        && base.plan().hasFirstReleaseRules();
+        && base.plan().isOfEarlierRelease();
   }
 
   /** Throws unless each restored position can be compared with its log. */

@@ -2,16 +2,19 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.DataStream;
 import io.weir.api.EventTime;
 import io.weir.api.Graph;
 import io.weir.api.KeyedStream;
 import io.weir.api.Parameters;
+import io.weir.api.Windows;
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -19,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Source tasks pause while they are ahead of a backlog that is being read, and only then. */
+/** Source tasks pause while their records would wait for a backlog that is being read. */
 @Tag("simulation")
 final class InputAlignmentTest {
   private static final int RECORD_COUNT = 10_000;
@@ -33,6 +36,8 @@ final class InputAlignmentTest {
   private final Partition fast = new Partition(10);
   private final Partition versions = new Partition(10);
   private final Partition unrelated = new Partition(10);
+
+  private boolean windowed = true;
 
   @TempDir private Path directory;
 
@@ -58,6 +63,43 @@ final class InputAlignmentTest {
     }
     assertThat(slow.offset).isGreaterThan(FAST_READ_MILLIS / POLL_INTERVAL_MILLIS * 9 / 10);
     assertThat(unrelated.offset).isEqualTo(RECORD_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delaysNoOtherPartitionOfAJoinWithoutAWindow(boolean broadcast) {
+    windowed = false;
+    startJob(broadcast);
+    queue.runUntil(FAST_READ_MILLIS, () -> false);
+    assertThat(slow.offset).isLessThan(RECORD_COUNT / 2);
+    assertThat(fast.offset).isEqualTo(RECORD_COUNT);
+    assertThat(versions.offset).isEqualTo(RECORD_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void boundsTheLeadOfVersionsOverTheFastestRecords(boolean broadcast) {
+    windowed = false;
+    fast.recordsPerPoll = 2;
+    startJob(broadcast);
+    for (int second = 0; second < FAST_READ_MILLIS / 1000; second++) {
+      queue.runUntil(1000, () -> false);
+      // The lead follows the checkpoint interval one checkpoint late, while that rises to 700 ms.
+      assertThat(versions.offset - fast.offset).isBetween(-70L, 1000L);
+    }
+    assertThat(fast.offset).isGreaterThan(2 * FAST_READ_MILLIS / POLL_INTERVAL_MILLIS * 9 / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void boundsTheLeadOfRecordsOverTheirVersions(boolean broadcast) {
+    windowed = false;
+    versions.recordsPerPoll = 1;
+    startJob(broadcast);
+    for (int second = 0; second < FAST_READ_MILLIS / 1000; second++) {
+      queue.runUntil(1000, () -> false);
+      assertThat(fast.offset - versions.offset).isBetween(0L, 1000L);
+    }
   }
 
   @Test
@@ -100,9 +142,11 @@ final class InputAlignmentTest {
             graph
                 .readFrom("right", createSource(versions), EventTime.ofLogTime())
                 .keyBy(Long.class, value -> value % 8);
-        (broadcast
+        DataStream<String> joined =
+            broadcast
                 ? left.<Long, String>joinBroadcast("join", right, String.class, (_, _, _) -> {})
-                : left.<Long, String>joinTemporal("join", right, String.class, (_, _, _) -> {}))
+                : left.<Long, String>joinTemporal("join", right, String.class, (_, _, _) -> {});
+        (windowed ? addWindow(joined) : joined)
             .union(
                 graph
                     .readFrom("unrelated", createSource(unrelated), EventTime.ofLogTime())
@@ -111,6 +155,14 @@ final class InputAlignmentTest {
             .writeTo("sink", sink);
       }
     };
+  }
+
+  private static DataStream<String> addWindow(DataStream<String> input) {
+    return input
+        .keyBy(String.class, value -> value)
+        .window(Windows.tumbling(Duration.ofMinutes(1)))
+        .aggregate(String.class, (value, _) -> value, (first, _) -> first)
+        .process("window", String.class, (_, _, _) -> {});
   }
 
   private Source<Long> createSource(Partition... partitions) {

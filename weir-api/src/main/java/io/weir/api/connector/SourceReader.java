@@ -111,6 +111,13 @@ public interface SourceReader<T> extends AutoCloseable {
   default void setFetchInterval(Duration interval) {}
 
   /**
+   * Advises, before the first poll, that no record waits for the time of another partition. One
+   * partition's backlog should then not delay the others. Without this call, reading the oldest
+   * backlog first keeps the job's state smallest.
+   */
+  default void requestFairReads() {}
+
+  /**
    * Returns the number of offsets between the read position and the end of the log, or 0 if
    * unknown.
    */
@@ -127,8 +134,8 @@ public interface SourceReader<T> extends AutoCloseable {
   }
 
   /**
-   * Returns true if {@code partition} is known to have unread records. Tasks that are far ahead of
-   * it in log time then pause.
+   * Returns true if {@code partition} is known to have unread records. Tasks whose records would
+   * wait for it then pause while they are far ahead in log time.
    */
   default boolean hasUnreadRecords(int partition) {
     return getLag() > 0;

@@ -75,6 +75,10 @@ public final class IntervalRule {
         load.isReplay()
             ? backlogNanos
             : Math.min(backlogNanos / CHECKPOINTS_PER_BACKLOG, 2 * minIntervalNanos);
+    if (load.live()) {
+      // The output of a live partition is recent, whatever the backlog of the others.
+      backlogIntervalNanos = 0;
+    }
     // Only snapshots free state memory, so a longer interval would stop the records of such a task.
     minIntervalNanos =
         Math.max(

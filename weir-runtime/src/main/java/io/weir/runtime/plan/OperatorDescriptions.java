@@ -39,6 +39,16 @@ public final class OperatorDescriptions {
         .toList();
   }
 
+  /** Returns true if {@code node}, or an operator behind it, uses event time. */
+  public static boolean usesEventTime(PhysicalGraph graph, Node node) {
+    return describeOperators(graph).stream()
+        .anyMatch(
+            operator ->
+                operator instanceof OperatorDescription.Keyed keyed
+                    && keyed.usesEventTime()
+                    && keyed.id().equals(node.name()));
+  }
+
   private OperatorDescription describeOperator(Node node, String vertexId) {
     return switch (node.operation()) {
       case Operation.Read<?> read ->

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * @param feedsVersions true if its records become versions, which take effect at their log time
  * @param deletionEdges the indexes of the edges into temporal joins that tombstones travel on
  * @param deletesKeys true if some region has such edges
- * @param alignmentGroup see {@link SourceGroups}
  */
 public record SourceRules(
     long maxJumpMillis,
@@ -33,7 +32,7 @@ public record SourceRules(
     boolean detectsTombstones,
     List<Integer> deletionEdges,
     boolean deletesKeys,
-    int alignmentGroup) {
+    SourceAlignment alignment) {
 
   /** Throws an IllegalArgumentException if {@code source} cannot follow the rules. */
   public static SourceRules deriveRules(PhysicalGraph graph, Node source) {
@@ -61,7 +60,7 @@ public record SourceRules(
         keyDecoder != null
             && regions.stream()
                 .anyMatch(region -> !findDeletionEdges(region, source, keyDecoder).isEmpty()),
-        SourceGroups.findGroup(graph, source));
+        SourceAlignment.deriveAlignment(graph, source));
   }
 
   /** Refuses a source whose records a checkpoint would have to store, and cannot. */

@@ -8,8 +8,8 @@ import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RepairException;
 import io.weir.runtime.operator.TimeResets;
+import io.weir.runtime.plan.OperatorDescriptions;
 import io.weir.runtime.plan.PhysicalGraph;
-import io.weir.runtime.plan.SourceGroups;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.DownstreamWatermarks;
@@ -67,8 +67,7 @@ public final class StoredWatermarks {
         .filter(edge -> edge.targetVertex() == setup.vertexIndex())
         .map(PhysicalGraph.Edge::consumer)
         .findFirst()
-        .filter(
-            consumer -> SourceGroups.listEventTimeUsers(setup.graph()).contains(consumer.name()))
+        .filter(consumer -> OperatorDescriptions.usesEventTime(setup.graph(), consumer))
         .map(consumer -> new StoredWatermarks(setup, consumer))
         .orElse(null);
   }

@@ -242,6 +242,7 @@ final class TaskPacer {
             offsetCount,
             source.getReadableLag(),
             source.getMaxLogTime(),
+            source.findLiveLogTime(),
             scheduler.getEpochMillis());
     replaying = load.replayingTaskCount() > 0;
     return load;

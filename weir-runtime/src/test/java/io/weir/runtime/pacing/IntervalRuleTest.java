@@ -85,6 +85,15 @@ final class IntervalRuleTest {
   }
 
   @Test
+  void keepsTheIntervalOfALivePartitionBesideABacklog() {
+    SourceLoad backlog = SourceLoad.describeTask(10_000, 10_000_000, 0, Long.MIN_VALUE, 600_000);
+    SourceLoad live = SourceLoad.describeTask(1, 0, 600_000, 600_000, 600_000);
+    var workload = new Workload(backlog.mergeWith(live), true, false, false, Transfer.NONE);
+    rule.recordCheckpoint(workload, MILLISECONDS.toNanos(25), 0, 0);
+    assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(25));
+  }
+
+  @Test
   void waitsOneSecondWhileNoCoordinatorAnswers() {
     rule.recordCheckpoint(Workload.NONE, 1, 0, SECONDS.toNanos(4));
     assertThat(rule.getMinIntervalNanos()).isEqualTo(SECONDS.toNanos(1));
@@ -99,7 +108,7 @@ final class IntervalRuleTest {
 
   private static Workload createWorkload(
       long offsetCount, long lag, long replayedCount, int taskCount) {
-    var load = new SourceLoad(offsetCount, lag, replayedCount, taskCount);
+    var load = new SourceLoad(offsetCount, lag, replayedCount, taskCount, false);
     return new Workload(load, false, false, false, Transfer.NONE);
   }
 

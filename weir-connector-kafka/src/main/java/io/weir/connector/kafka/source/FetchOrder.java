@@ -8,10 +8,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the partitions to fetch. A partition waits while it is more than one fetch ahead of
- * another's backlog, because its records would only wait in the job's state.
+ * another's backlog, because its records would only wait in the job's state. If they would not,
+ * {@link FetchShare} orders the partitions instead.
  */
 final class FetchOrder {
   /** A backlog whose fetch has had no response for this long holds back no other partition. */
@@ -28,6 +30,16 @@ final class FetchOrder {
   private long maxTime = Long.MAX_VALUE;
   private boolean hasCapacity;
   private int rotation;
+  private volatile @Nullable FetchShare share;
+
+  void requestFairReads() {
+    share = new FetchShare();
+  }
+
+  /** Returns the part of {@code maxBytes} that a backlog may occupy. Thread-safe. */
+  long limitBytes(long maxBytes) {
+    return share instanceof FetchShare fair ? Math.min(maxBytes, fair.getLimitBytes()) : maxBytes;
+  }
 
   /**
    * Returns those {@code readable} partitions that are due. One that has failed is retried even
@@ -37,13 +49,10 @@ final class FetchOrder {
   List<PartitionCursor> selectCursors(
       List<PartitionCursor> readable, boolean hasCapacity, long nowNanos) {
     this.hasCapacity = hasCapacity;
-    maxTime = Long.MAX_VALUE;
-    for (PartitionCursor cursor : readable) {
-      if (cursor.failure == null
-          && !cursor.paused
-          && !(cursor.fetching && isLate(cursor, nowNanos))) {
-        maxTime = Math.min(maxTime, cursor.estimateNextTime());
-      }
+    if (share instanceof FetchShare fair) {
+      fair.updateState(readable, hasCapacity, nowNanos);
+    } else {
+      maxTime = computeMaxTime(readable, nowNanos);
     }
     var selected = new ArrayList<PartitionCursor>();
     for (PartitionCursor cursor : readable) {
@@ -91,13 +100,35 @@ final class FetchOrder {
    * The broker fills the response in this order, so a backlog is read oldest first, in long runs.
    */
   void sortCursors(List<PartitionCursor> selected) {
+    if (share instanceof FetchShare fair) {
+      fair.sortCursors(selected);
+      return;
+    }
     Collections.rotate(selected, rotation++);
     selected.sort(
         Comparator.comparingLong(cursor -> isAhead(cursor) ? Long.MIN_VALUE : cursor.getTime()));
   }
 
   int getPartitionBytes(PartitionCursor cursor, int maxBytes) {
-    return !cursor.isScanning() && (isAhead(cursor) || !hasCapacity) ? SAMPLE_BYTES : maxBytes;
+    if (cursor.isScanning()) {
+      return maxBytes;
+    }
+    if (isAhead(cursor) || !hasCapacity) {
+      return SAMPLE_BYTES;
+    }
+    return cursor.isInBacklog() ? (int) limitBytes(maxBytes) : maxBytes;
+  }
+
+  private static long computeMaxTime(List<PartitionCursor> readable, long nowNanos) {
+    long time = Long.MAX_VALUE;
+    for (PartitionCursor cursor : readable) {
+      if (cursor.failure == null
+          && !cursor.paused
+          && !(cursor.fetching && isLate(cursor, nowNanos))) {
+        time = Math.min(time, cursor.estimateNextTime());
+      }
+    }
+    return time;
   }
 
   private boolean isAhead(PartitionCursor cursor) {

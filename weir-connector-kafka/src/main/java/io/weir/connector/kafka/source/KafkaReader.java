@@ -161,6 +161,11 @@ public final class KafkaReader<T> implements SourceReader<T> {
   }
 
   @Override
+  public void requestFairReads() {
+    fetcher.requestFairReads();
+  }
+
+  @Override
   public boolean hasUnreadRecords(int partition) {
     return requireNonNull(cursors.get(partition)).isInBacklog();
   }

@@ -179,6 +179,10 @@ public final class TopicFetcher {
     return committer.createCommitCallback();
   }
 
+  void requestFairReads() {
+    order.requestFairReads();
+  }
+
   void setFetchInterval(Duration interval) {
     pacingNanos = Math.max(MIN_PACING_NANOS, interval.toNanos());
   }
@@ -195,7 +199,8 @@ public final class TopicFetcher {
           ? wrapper.getCause()
           : new IOException(permanent.getMessage(), permanent);
     }
-    if (fetched != null && queuedBytes.getAndAdd(-fetched.sizeBytes()) >= maxQueuedBytes) {
+    if (fetched != null
+        && queuedBytes.getAndAdd(-fetched.sizeBytes()) >= order.limitBytes(maxQueuedBytes)) {
       thread.wakeUp();
     }
     if (fetched != null && !fetched.batches().isEmpty()) {
@@ -327,7 +332,7 @@ public final class TopicFetcher {
       }
     }
     var cursorsByTarget = new HashMap<FetchTarget, List<PartitionCursor>>();
-    boolean hasCapacity = queuedBytes.get() < maxQueuedBytes;
+    boolean hasCapacity = queuedBytes.get() < order.limitBytes(maxQueuedBytes);
     for (PartitionCursor cursor : order.selectCursors(readable, hasCapacity, System.nanoTime())) {
       FetchTarget target = cursor.selectTarget(layout);
       if (!fetchingTargets.contains(target)) {

@@ -3,6 +3,7 @@ package io.weir.connector.kafka.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.connector.kafka.FakeBroker;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -25,6 +26,38 @@ final class FetchOrderTest {
     assertThat(selected).containsExactly(ahead, behind);
     assertThat(order.getPartitionBytes(ahead, 1 << 20)).isLessThan(1 << 16);
     assertThat(order.getPartitionBytes(behind, 1 << 20)).isEqualTo(1 << 20);
+  }
+
+  @Test
+  void fetchesALivePartitionFirstAndBacklogsInTurnIfNoneWaitsForAnother() {
+    order.requestFairReads();
+    PartitionCursor live = createBacklog(2, 2_000_000_000);
+    live.unfetchedCount = 0;
+    var firstBacklogs = new ArrayList<PartitionCursor>();
+    for (int fetch = 0; fetch < 6; fetch++) {
+      List<PartitionCursor> selected = order.selectCursors(List.of(behind, ahead, live), true, 0);
+      order.sortCursors(selected);
+      assertThat(selected).hasSize(3).startsWith(live);
+      assertThat(order.getPartitionBytes(live, 1 << 20)).isEqualTo(1 << 20);
+      firstBacklogs.add(selected.get(1));
+    }
+    assertThat(firstBacklogs).filteredOn(behind::equals).hasSize(3);
+  }
+
+  @Test
+  void limitsABacklogBesideALivePartitionToWhatTheTaskProcessesQuickly() {
+    order.requestFairReads();
+    ahead.unfetchedCount = 0;
+    List<PartitionCursor> cursors = List.of(behind, ahead);
+    for (int bytesPerMillisecond : new int[] {100_000, 2_000}) {
+      long nowNanos = 0;
+      for (int fetch = 0; fetch < 20; fetch++) {
+        var _ = order.selectCursors(cursors, false, nowNanos);
+        nowNanos += TimeUnit.MILLISECONDS.toNanos(order.limitBytes(1 << 22) / bytesPerMillisecond);
+        order.sortCursors(order.selectCursors(cursors, true, nowNanos));
+      }
+      assertThat(order.getPartitionBytes(behind, 1 << 22) / bytesPerMillisecond).isBetween(25, 50);
+    }
   }
 
   private static PartitionCursor createBacklog(int partition, long timestamp) {

@@ -1,13 +1,14 @@
 package io.weir.runtime.operator.source;
 
 import io.weir.protocol.concurrent.Scheduler;
-import io.weir.runtime.plan.SourceGroups;
+import io.weir.runtime.operator.source.BacklogLimits.Limit;
+import io.weir.runtime.plan.SourceAlignment;
 import io.weir.runtime.record.Times;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Pauses a source task while it is far ahead of another task's backlog in log time.
+ * Pauses a source task while it is far ahead of a backlog that its {@link SourceAlignment} names.
  *
  * <p>A task that holds the watermark below the limit never pauses, nor does the one that sets the
  * limit. If that task stops reading, its limit lapses. So no cycle of waits lasts. See
@@ -30,11 +31,12 @@ final class BacklogAlignment {
   /** Ends a pause when checkpoints, which deliver the limits, have stopped. */
   private static final long PAUSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private final int group;
+  private final SourceAlignment rule;
   private final Scheduler scheduler;
   private final Runnable wakeUp;
 
   private long previousBacklogTime = Times.END;
+  private long previousMaxTime = Times.UNKNOWN;
   private long previousRecordCount;
   private long caughtUpNanos;
   private long progressNanos;
@@ -45,8 +47,8 @@ final class BacklogAlignment {
   private boolean paused;
   private boolean pausedSinceReport;
 
-  BacklogAlignment(int group, Scheduler scheduler, Runnable wakeUp) {
-    this.group = group;
+  BacklogAlignment(SourceAlignment rule, Scheduler scheduler, Runnable wakeUp) {
+    this.rule = rule;
     this.scheduler = scheduler;
     this.wakeUp = wakeUp;
     progressNanos = scheduler.getNanoTime();
@@ -64,8 +66,9 @@ final class BacklogAlignment {
    * @param backlogTime the lowest log time of the partitions with unread records, or {@link
    *     Times#END}
    * @param outputTime the lowest log time of all partitions
+   * @param maxTime the highest log time of all partitions
    */
-  BacklogLimits reportLimit(long backlogTime, long outputTime, long recordCount) {
+  BacklogLimits reportLimit(long backlogTime, long outputTime, long maxTime, long recordCount) {
     long nowNanos = scheduler.getNanoTime();
     if (mustPause(outputTime) || recordCount != previousRecordCount) {
       progressNanos = nowNanos;
@@ -83,22 +86,36 @@ final class BacklogAlignment {
     previousRecordCount = recordCount;
     previousBacklogTime = backlogTime;
 
-    reportedLimit = Times.END;
-    if (group == SourceGroups.NONE
-        || backlogTime == Times.END
-        || nowNanos - caughtUpNanos < MIN_BACKLOG_NANOS
-        || nowNanos - progressNanos > PROGRESS_TIMEOUT_NANOS) {
+    long maxTimeProgressMillis = previousMaxTime == Times.UNKNOWN ? 0 : maxTime - previousMaxTime;
+    previousMaxTime = maxTime;
+
+    boolean hasBacklog =
+        backlogTime != Times.END
+            && nowNanos - caughtUpNanos >= MIN_BACKLOG_NANOS
+            && nowNanos - progressNanos <= PROGRESS_TIMEOUT_NANOS;
+    reportedLimit = hasBacklog ? addLead(backlogTime, minLeadMillis, progressMillis) : Times.END;
+    if (rule.awaitedIds().isEmpty()) {
+      // A source that awaits none feeds no operator in which another source could await it.
       return BacklogLimits.NONE;
     }
-    long leadMillis =
-        Math.max(minLeadMillis, (long) ((double) LEAD_INTERVAL_COUNT * progressMillis));
-    reportedLimit = Times.addMillis(backlogTime, leadMillis);
-    return new BacklogLimits(Map.of(group, reportedLimit));
+    long fastestTime =
+        maxTime == Times.UNKNOWN
+            ? Times.UNKNOWN
+            : addLead(maxTime, MIN_LEAD_MILLIS, maxTimeProgressMillis);
+    return new BacklogLimits(Map.of(rule.sourceId(), new Limit(reportedLimit, fastestTime)));
   }
 
   /** Takes the merged result of the latest {@link #reportLimit} of all tasks. */
   void applyLimits(BacklogLimits limits) {
-    limit = limits.getLimit(group) == reportedLimit ? Times.END : limits.getLimit(group);
+    Limit lookups =
+        rule.lookupIds().stream().map(limits::getLimit).reduce(Limit.NONE, Limit::mergeWith);
+    limit = Math.max(lookups.slowestTime(), lookups.fastestTime());
+    for (String sourceId : rule.awaitedIds()) {
+      long slowestTime = limits.getLimit(sourceId).slowestTime();
+      if (!sourceId.equals(rule.sourceId()) || slowestTime != reportedLimit) {
+        limit = Math.min(limit, slowestTime);
+      }
+    }
     limitNanos = scheduler.getNanoTime();
     paused = false;
   }
@@ -115,5 +132,10 @@ final class BacklogAlignment {
       scheduler.scheduleAction(PAUSE_TIMEOUT_NANOS, wakeUp);
     }
     return paused;
+  }
+
+  private static long addLead(long time, long minLeadMillis, long progressMillis) {
+    return Times.addMillis(
+        time, Math.max(minLeadMillis, (long) ((double) LEAD_INTERVAL_COUNT * progressMillis)));
   }
 }

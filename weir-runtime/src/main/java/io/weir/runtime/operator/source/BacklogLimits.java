@@ -5,35 +5,50 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * For each group of connected sources, the log time beyond which a task pauses for another's
- * backlog. It merges up the checkpoint tree, and returns with the next trigger.
+ * For each source, the log times beyond which other tasks pause for its backlog. They merge up the
+ * checkpoint tree, and return with the next trigger.
  *
  * @param maxTimeBySource the highest log time of each source with {@link SequentialPartitions}
  * @param waits the further limits for full buffers
  */
 public record BacklogLimits(
-    Map<Integer, Long> limitByGroup, Map<String, Long> maxTimeBySource, BufferWaits waits) {
+    Map<String, Limit> limitBySource, Map<String, Long> maxTimeBySource, BufferWaits waits) {
   /** The identity of {@link #mergeWith}. */
   public static final BacklogLimits NONE = new BacklogLimits(Map.of());
 
-  public BacklogLimits(Map<Integer, Long> limitByGroup) {
-    this(limitByGroup, Map.of(), BufferWaits.NONE);
+  /**
+   * Two log times of a source, each with its lead added.
+   *
+   * @param slowestTime that of the oldest backlog, or {@link Times#END} without a backlog
+   * @param fastestTime that of the partition that is furthest ahead
+   */
+  public record Limit(long slowestTime, long fastestTime) {
+    static final Limit NONE = new Limit(Times.END, Times.UNKNOWN);
+
+    Limit mergeWith(Limit other) {
+      return new Limit(
+          Math.min(slowestTime, other.slowestTime), Math.max(fastestTime, other.fastestTime));
+    }
+  }
+
+  public BacklogLimits(Map<String, Limit> limitBySource) {
+    this(limitBySource, Map.of(), BufferWaits.NONE);
   }
 
   public BacklogLimits withWaits(BufferWaits newWaits) {
-    return new BacklogLimits(limitByGroup, maxTimeBySource, newWaits);
+    return new BacklogLimits(limitBySource, maxTimeBySource, newWaits);
   }
 
-  public long getLimit(int group) {
-    return limitByGroup.getOrDefault(group, Times.END);
+  Limit getLimit(String sourceId) {
+    return limitBySource.getOrDefault(sourceId, Limit.NONE);
   }
 
   public BacklogLimits mergeWith(BacklogLimits other) {
     if (other.equals(NONE)) {
       return this;
     }
-    var merged = new TreeMap<>(limitByGroup);
-    other.limitByGroup.forEach((group, limit) -> merged.merge(group, limit, Math::min));
+    var merged = new TreeMap<>(limitBySource);
+    other.limitBySource.forEach((id, limit) -> merged.merge(id, limit, Limit::mergeWith));
     var maxTimes = new TreeMap<>(maxTimeBySource);
     other.maxTimeBySource.forEach((id, time) -> maxTimes.merge(id, time, Math::max));
     return new BacklogLimits(merged, maxTimes, waits.mergeWith(other.waits));

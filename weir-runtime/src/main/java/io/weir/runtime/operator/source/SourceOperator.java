@@ -48,6 +48,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final RecordDeferral deferral;
   private final int parallelism;
   private final boolean readsInput;
+  private final boolean alignsPartitions;
 
   /**
    * True if the snapshots must remain those of an earlier release, so that the first attempt that
@@ -84,11 +85,11 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
             context.vertex().id(),
             context.deployment().job().parameters());
     this.alignment =
-        new BacklogAlignment(setup.rules().alignmentGroup(), context.scheduler(), context.wakeUp());
+        new BacklogAlignment(setup.rules().alignment(), context.scheduler(), context.wakeUp());
     this.deferral = new RecordDeferral(context.scheduler(), context.wakeUp());
     this.parallelism = context.vertex().parallelism();
-    Supplier<SourceReader<Object>> readerFactory =
-        () -> read.source().createReader(context.createConnectorContext(), context.wakeUp());
+    this.alignsPartitions = setup.rules().alignment().alignsPartitions();
+    Supplier<SourceReader<Object>> readerFactory = () -> createReader(read);
     this.shared =
         context.isSharedSource() ? new SharedSource(context, readerFactory, partitions) : null;
     this.reader = shared == null ? readerFactory.get() : shared.reader;
@@ -327,11 +328,12 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
         backlogTime = partition.logTime;
       }
     }
-    BacklogLimits limits = alignment.reportLimit(backlogTime, time, getRecordCount());
+    BacklogLimits limits =
+        alignment.reportLimit(backlogTime, time, getMaxLogTime(), getRecordCount());
     return sequential == null
         ? limits
         : new BacklogLimits(
-            limits.limitByGroup(),
+            limits.limitBySource(),
             Map.of(context.vertex().id(), sequential.getOwnTime()),
             BufferWaits.NONE);
   }
@@ -369,6 +371,24 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     return partitions.stream().mapToLong(partition -> partition.logTime).max().orElseThrow();
   }
 
+  /**
+   * Returns the highest log time of a partition that is being read at its end and waits for no
+   * other, or {@link Times#UNKNOWN}.
+   */
+  public long findLiveLogTime() {
+    long liveTime = Times.UNKNOWN;
+    long nowNanos = context.scheduler().getNanoTime();
+    for (SourcePartition partition : partitions) {
+      if (!alignsPartitions
+          && !partition.finished
+          && !reader.hasUnreadRecords(partition.index)
+          && BacklogAlignment.isProgressing(partition.measureSilenceMillis(nowNanos))) {
+        liveTime = Math.max(liveTime, partition.logTime);
+      }
+    }
+    return liveTime;
+  }
+
   public long getLag() {
     return reader.getLag();
   }
@@ -401,6 +421,15 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
       minimum = partition.finished ? minimum : Math.min(minimum, partition.logTime);
     }
     return minimum;
+  }
+
+  private SourceReader<Object> createReader(Operation.Read<Object> read) {
+    SourceReader<Object> created =
+        read.source().createReader(context.createConnectorContext(), context.wakeUp());
+    if (!alignsPartitions) {
+      created.requestFairReads();
+    }
+    return created;
   }
 
   private void updateTime() {

@@ -4,24 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.TestTasks;
+import io.weir.runtime.plan.SourceAlignment;
 import io.weir.runtime.record.Times;
 import java.lang.reflect.InvocationHandler;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 final class BacklogAlignmentTest {
-  private static final BacklogLimits LIMITS = new BacklogLimits(Map.of(0, 100_000L));
+  private static final BacklogLimits LIMITS =
+      new BacklogLimits(Map.of("source", new BacklogLimits.Limit(100_000, 100_000)));
 
   private long nowNanos;
   private final InvocationHandler clock = (_, _, _) -> nowNanos;
   private final BacklogAlignment alignment =
       new BacklogAlignment(
-          0, TestTasks.createStub(Scheduler.class, Map.of("getNanoTime", clock)), () -> {});
+          new SourceAlignment("source", Set.of("source"), Set.of()),
+          TestTasks.createStub(Scheduler.class, Map.of("getNanoTime", clock)),
+          () -> {});
 
   @Test
   void continuesWhileOneOfItsPartitionsHoldsTheWatermark() {
-    var _ = alignment.reportLimit(900_000, Times.UNKNOWN, 1);
+    var _ = alignment.reportLimit(900_000, Times.UNKNOWN, 900_000, 1);
     alignment.applyLimits(LIMITS);
     assertThat(alignment.mustPause(Times.UNKNOWN)).isFalse();
     assertThat(alignment.mustPause(100_000)).isFalse();
@@ -30,9 +35,9 @@ final class BacklogAlignmentTest {
 
   @Test
   void allowsLongLeadUntilItHasMeasuredItsRate() {
-    assertThat(alignment.reportLimit(1_000, 1_000, 1).getLimit(0)).isEqualTo(601_000);
-    assertThat(alignment.reportLimit(2_000, 2_000, 2).getLimit(0)).isEqualTo(32_000);
-    assertThat(alignment.reportLimit(72_000, 72_000, 3).getLimit(0)).isEqualTo(352_000);
+    assertThat(reportSlowestTime(1_000, 1)).isEqualTo(601_000);
+    assertThat(reportSlowestTime(2_000, 2)).isEqualTo(32_000);
+    assertThat(reportSlowestTime(72_000, 3)).isEqualTo(352_000);
   }
 
   @Test
@@ -41,5 +46,9 @@ final class BacklogAlignmentTest {
     assertThat(alignment.mustPause(900_000)).isTrue();
     nowNanos += TimeUnit.SECONDS.toNanos(10);
     assertThat(alignment.mustPause(900_000)).isFalse();
+  }
+
+  private long reportSlowestTime(long time, long recordCount) {
+    return alignment.reportLimit(time, time, time, recordCount).getLimit("source").slowestTime();
   }
 }

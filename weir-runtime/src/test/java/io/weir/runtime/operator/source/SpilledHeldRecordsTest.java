@@ -14,6 +14,7 @@ import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.TestTasks;
 import io.weir.runtime.operator.Emitter;
 import io.weir.runtime.operator.source.SpilledHeldRecords.RecordId;
+import io.weir.runtime.plan.SourceAlignment;
 import io.weir.runtime.plan.SourceRules;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,7 +103,15 @@ final class SpilledHeldRecordsTest {
             context,
             new Operation.Read<>(
                 source, EventTime.withBoundedDisorder(value -> (Long) value, Duration.ZERO)),
-            new SourceRules(300_000, true, false, false, true, List.of(), true, 0),
+            new SourceRules(
+                300_000,
+                true,
+                false,
+                false,
+                true,
+                List.of(),
+                true,
+                new SourceAlignment("source", Set.of(), Set.of())),
             new Emitter.Targets("source", values::add, Map.of(RejectedRecord.TAG, rejects::add)),
             _ -> deletionTimes.add(context.record().logTime));
     SourceEmitter emitter = SourceEmitter.createEmitter(setup);
@@ -187,7 +197,15 @@ final class SpilledHeldRecordsTest {
             MEMORY_BYTES),
         new Operation.Read<>(
             (Source<Object>) (Source<?>) TestTasks.createSource(), EventTime.ofLogTime()),
-        new SourceRules(300_000, true, false, false, false, List.of(), false, 0),
+        new SourceRules(
+            300_000,
+            true,
+            false,
+            false,
+            false,
+            List.of(),
+            false,
+            new SourceAlignment("source", Set.of(), Set.of())),
         new Emitter.Targets("source", values::add, Map.of()),
         _ -> {});
   }

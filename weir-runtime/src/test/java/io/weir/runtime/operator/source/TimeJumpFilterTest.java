@@ -2,9 +2,11 @@ package io.weir.runtime.operator.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.runtime.plan.SourceAlignment;
 import io.weir.runtime.plan.SourceRules;
 import io.weir.runtime.record.Times;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +22,15 @@ final class TimeJumpFilterTest {
                   "",
                   OffsetAdjustment.NONE),
               new JumpSettings(
-                  new SourceRules(300_000, true, false, false, false, List.of(), false, 0),
+                  new SourceRules(
+                      300_000,
+                      true,
+                      false,
+                      false,
+                      false,
+                      List.of(),
+                      false,
+                      new SourceAlignment("source", Set.of(), Set.of())),
                   5_000,
                   5_000,
                   5_000,

@@ -1,5 +1,6 @@
 package io.weir.cli;
 
+import io.weir.cli.job.ZoneCommand;
 import io.weir.cli.cluster.ClusterCommand;
 import io.weir.cli.cluster.NodeCommand;
 import io.weir.cli.job.JobCommand;
@@ -36,7 +37,8 @@ import picocli.CommandLine.ScopeType;
       CertificateCommand.class,
       StoreCommand.class,
       CoordinatorCommand.class,
-      WorkerCommand.class
+      WorkerCommand.class,
+      ZoneCommand.class
     })
 public final class Main {
   @Option(

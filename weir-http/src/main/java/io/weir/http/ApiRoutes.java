@@ -1,5 +1,7 @@
 package io.weir.http;
 
+import io.weir.http.status.ZoneStatus;
+import io.weir.http.status.WorkerStatus;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 
 import com.fasterxml.jackson.core.JacksonException;
@@ -83,14 +85,11 @@ final class ApiRoutes {
       case "GET /api/leader" -> Response.createJson(Map.of("leader", true));
       case "GET /api/workers" ->
           Response.createJson(
-              monitor.listWorkers(
-                  control.listKnownWorkers(),
-                  control.listWorkers(),
-                  control.listExclusions(),
-                  control.listJobs()));
+              listWorkers(control.listJobs()));
       case "POST /api/workers/drain" -> setDrained(body, true);
       case "POST /api/workers/undrain" -> setDrained(body, false);
       case "GET /api/coordinators" -> Response.createJson(control.listReplicas());
+      case "GET /api/zones" -> Response.createJson(ZoneStatus.listZones(control.listReplicas(), listWorkers(control.listJobs())));
       case "GET /api/jobs" ->
           Response.createJson(
               control.listJobs().stream()
@@ -231,17 +230,18 @@ final class ApiRoutes {
     }
   }
 
+  private List<WorkerStatus> listWorkers(List<JobView> views) {
+    return monitor.listWorkers(control.listKnownWorkers(), control.countThreads(), control.listExclusions(), views);
+  }
+
   private Response createMetrics() throws IOException {
     var metrics = new PrometheusMetrics();
     Optional<List<JobView>> views = listJobsIfLeader();
     metrics.addCoordinator(views.isPresent());
     if (views.isPresent()) {
-      metrics.addWorkers(
-          monitor.listWorkers(
-              control.listKnownWorkers(),
-              control.listWorkers(),
-              control.listExclusions(),
-              views.get()));
+      List<WorkerStatus> workers = listWorkers(views.get());
+      metrics.addWorkers(workers);
+      metrics.addZones(ZoneStatus.listZones(control.listReplicas(), workers));
       metrics.addJobs(
           views.get().stream()
               .filter(view -> view.record().isActive())

@@ -27,6 +27,9 @@ public interface ClusterControl {
 
   List<NodeAddress> listWorkers();
 
+  /** Returns the event-loop threads of each available worker. */
+  Map<NodeAddress, Integer> countThreads();
+
   List<NodeAddress> listKnownWorkers();
 
   JobView getJob(String nameOrId);

@@ -70,6 +70,11 @@ public final class LeaderControl implements ClusterControl {
   }
 
   @Override
+  public Map<NodeAddress, Integer> countThreads() {
+    return queryLeader(Leader::countThreads);
+  }
+
+  @Override
   public JobView getJob(String nameOrId) {
     return queryLeader(leader -> leader.getJob(nameOrId));
   }

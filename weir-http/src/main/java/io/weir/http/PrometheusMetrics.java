@@ -1,5 +1,6 @@
 package io.weir.http;
 
+import io.weir.http.status.ZoneStatus;
 import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -59,6 +60,16 @@ final class PrometheusMetrics {
           "What the tasks of the current attempts have read from the store.",
           labels,
           worker.storeReadBytes());
+    }
+  }
+
+  void addZones(List<ZoneStatus> zones) {
+    for (ZoneStatus zone : zones) {
+      addSample(
+          "zone_survivable",
+          "1 if the other zones have a majority of coordinators, and threads for the current load.",
+          Labels.of("zone", zone.name()),
+          zone.survivable() ? 1 : 0);
     }
   }
 

@@ -198,8 +198,8 @@ class BrowserTest {
     control.idleWorkers = List.of();
     control.replicas =
         List.of(
-            new ReplicaStatus("c1", true, true, true),
-            new ReplicaStatus("c2", false, false, false));
+            new ReplicaStatus("c1", "", true, true, true),
+            new ReplicaStatus("c2", "", false, false, false));
 
     waitForText("#page", "spareunavailable");
     waitForText("#page", "c1leaderc2unavailable");

@@ -1,5 +1,6 @@
 package io.weir.http;
 
+import java.util.stream.Collectors;
 import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.state.RefusalException;
@@ -52,6 +53,11 @@ final class FakeControl implements ClusterControl {
   @Override
   public List<JobView> listJobs() {
     return List.of(getJob("sample"));
+  }
+
+  @Override
+  public Map<NodeAddress, Integer> countThreads() {
+    return listWorkers().stream().collect(Collectors.toMap(worker -> worker, _ -> 4));
   }
 
   @Override

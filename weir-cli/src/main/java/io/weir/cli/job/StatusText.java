@@ -1,5 +1,6 @@
 package io.weir.cli.job;
 
+import io.weir.http.status.ZoneStatus;
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.http.status.JobStatus;
 import io.weir.http.status.Units;
@@ -91,7 +92,7 @@ final class StatusText {
 
   static String formatWorkers(List<WorkerStatus> workers) {
     return formatTable(
-        List.of("ID", "HOST", "STATE", "TASKS", "BUSY THREADS", "STATE BYTES"),
+        List.of("ID", "HOST", "STATE", "TASKS", "BUSY THREADS", "STATE BYTES", "ZONE"),
         workers.stream()
             .map(
                 worker ->
@@ -103,12 +104,12 @@ final class StatusText {
                             : worker.available() ? "AVAILABLE" : "UNAVAILABLE",
                         Integer.toString(worker.taskCount()),
                         Double.toString(worker.busyThreads()),
-                        formatBytes((double) worker.stateBytes()))));
+                        formatBytes((double) worker.stateBytes()), worker.zone())));
   }
 
   static String formatReplicas(List<ReplicaStatus> replicas) {
     return formatTable(
-        List.of("ID", "STATE"),
+        List.of("ID", "STATE", "ZONE"),
         replicas.stream()
             .map(
                 replica ->
@@ -118,7 +119,25 @@ final class StatusText {
                             ? "LEADER"
                             : replica.caughtUp()
                                 ? "FOLLOWER"
-                                : replica.responsive() ? "BEHIND" : "UNAVAILABLE")));
+                                : replica.responsive() ? "BEHIND" : "UNAVAILABLE", replica.zone())));
+  }
+
+  static String formatZones(List<ZoneStatus> zones) {
+    return formatTable(
+        List.of("ZONE", "COORDINATORS", "WORKERS", "WITHOUT IT"),
+        zones.stream()
+            .map(
+                zone ->
+                    List.of(
+                        zone.name(),
+                        Integer.toString(zone.coordinatorCount()),
+                        Integer.toString(zone.workerCount()),
+                        "%s: %s majority, and %d threads for a load of %s"
+                            .formatted(
+                                zone.survivable() ? "OK" : "AT RISK",
+                                zone.keepsMajority() ? "a" : "no",
+                                zone.remainingThreads(),
+                                zone.requiredThreads()))));
   }
 
   static String formatFailure(JobStatus.Failure failure) {

@@ -112,6 +112,11 @@ public final class Leader {
     return workers.listAvailableAddresses();
   }
 
+  /** Returns the event-loop threads of each available worker. */
+  public Map<NodeAddress, Integer> countThreads() {
+    return listWorkers().stream().collect(Collectors.toMap(worker -> worker, workers::getThreadCount));
+  }
+
   /** Returns the workers that have sent a heartbeat in the last hour, except drained ones. */
   public List<NodeAddress> listKnownWorkers() {
     return workers.listKnown();

@@ -53,6 +53,7 @@ final class PeerCalls {
   private final Scheduler scheduler;
   private final Network network;
   private final Map<String, NodeAddress> peers;
+  private final Map<String, String> zonesById = new ConcurrentHashMap<>();
   private final Mailbox requests;
   private final SilentPeers silentPeers;
   private final AtomicLong callCount = new AtomicLong(System.nanoTime());
@@ -65,6 +66,13 @@ final class PeerCalls {
     this.requests = new Mailbox(scheduler::executeBlocking);
     silentPeers = new SilentPeers(scheduler::getNanoTime);
     network.addPeerListener(silentPeers);
+  }
+
+  /** Returns the zone of this replica, or that in the last message of another. */
+  String getZone(String replicaId) {
+    return replicaId.equals(getLocalId())
+        ? network.getLocalAddress().zone()
+        : zonesById.getOrDefault(replicaId, NodeAddress.NO_ZONE);
   }
 
   String getLocalId() {
@@ -84,6 +92,7 @@ final class PeerCalls {
     network.setReceiver(
         Network.RAFT_PROTOCOL,
         (sender, message) -> {
+          zonesById.put(sender.id(), sender.zone());
           Envelope envelope =
               CODEC.readValue(new ByteReader().wrapRange(message, 1, message.length - 1));
           if (envelope.kind() == Kind.REPLY || envelope.kind() == Kind.ERROR) {

@@ -184,8 +184,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   /** Returns all replicas by id. Only the leader's answer is current. */
   public List<ReplicaStatus> listReplicas() {
+    String localId = calls.getLocalId();
     return Stream.concat(
-            Stream.of(new ReplicaStatus(calls.getLocalId(), true, true, true)),
+            Stream.of(new ReplicaStatus(localId, calls.getZone(localId), true, true, true)),
             calls.listPeerIds().stream().map(rpc::getFollowerStatus))
         .sorted(Comparator.comparing(ReplicaStatus::id))
         .toList();

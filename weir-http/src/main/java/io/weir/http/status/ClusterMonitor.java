@@ -42,10 +42,14 @@ public final class ClusterMonitor {
         .orElseThrow();
   }
 
-  /** Returns the responsive workers, the missing ones and all others that have tasks, by id. */
+  /**
+   * Returns the responsive workers, the missing ones and all others that have tasks, by id.
+   *
+   * @param available the thread count of each available worker
+   */
   public synchronized List<WorkerStatus> listWorkers(
       List<NodeAddress> known,
-      List<NodeAddress> available,
+      Map<NodeAddress, Integer> available,
       Map<NodeAddress, Exclusion> exclusions,
       List<JobView> views) {
     var addresses = new TreeMap<String, NodeAddress>();
@@ -63,13 +67,12 @@ public final class ClusterMonitor {
                 .workers()
                 .forEach(address -> addresses.put(address.id(), address)));
     exclusions.keySet().forEach(address -> addresses.put(address.id(), address));
-    available.forEach(address -> addresses.put(address.id(), address));
+    available.keySet().forEach(address -> addresses.put(address.id(), address));
     Map<String, List<TaskStatus>> tasksByWorker =
         running.stream()
             .flatMap(view -> createSnapshot(view).tasks().stream())
             .flatMap(List::stream)
             .collect(Collectors.groupingBy(TaskStatus::worker));
-    var availableSet = new HashSet<>(available);
     return addresses.values().stream()
         .map(
             address -> {
@@ -78,9 +81,11 @@ public final class ClusterMonitor {
               return new WorkerStatus(
                   address.id(),
                   address.hostLabel(),
-                  availableSet.contains(address),
+                  address.zone(),
+available.containsKey(address),
                   exclusions.getOrDefault(address, Exclusion.NONE),
                   tasks.size(),
+available.getOrDefault(address, 0),
                   Math.rint(tasks.stream().mapToDouble(TaskStatus::busyRatio).sum() * 100) / 100,
                   tasks.stream().mapToLong(TaskStatus::stateBytes).sum(),
                   reports.stream().mapToInt(AttemptReport::rolledBackTaskCount).sum(),

@@ -5,7 +5,9 @@ import io.weir.protocol.control.Exclusion;
 /**
  * One worker and its tasks in all running jobs.
  *
+ * @param zone empty if it declares none
  * @param available false for a worker that is silent, quarantined or excluded
+ * @param threadCount its event-loop threads, or 0 if it is not available
  * @param busyThreads the sum of its tasks' busy ratios
  * @param rolledBackTaskCount tasks that started their attempt from memory instead of the store
  * @param storeReadBytes what the tasks of the current attempts have read from the store
@@ -13,9 +15,11 @@ import io.weir.protocol.control.Exclusion;
 public record WorkerStatus(
     String id,
     String hostLabel,
+    String zone,
     boolean available,
     Exclusion exclusion,
     int taskCount,
+    int threadCount,
     double busyThreads,
     long stateBytes,
     int rolledBackTaskCount,

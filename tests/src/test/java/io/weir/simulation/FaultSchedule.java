@@ -9,6 +9,7 @@ import io.weir.store.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -117,6 +118,31 @@ final class FaultSchedule {
       history.add(Kind.LOSE_MAJORITY.toString());
       loseMajority(random.nextInt(15_000));
     }
+  }
+
+  /**
+   * Loses a random zone, and returns for how long. Only a zone that others can replace stays lost.
+   */
+  int loseZone(boolean mayStayLost) {
+    String zone = cluster.nodes.get(drawElement(COORDINATOR_IDS)).getLocalAddress().zone();
+    boolean staysLost =
+        mayStayLost
+            && cluster.workerIds.stream()
+                .anyMatch(id -> !ZoneLoss.isIn(cluster.nodes.get(id), zone));
+    int durationMillis =
+        staysLost ? Integer.MAX_VALUE : random.nextInt(random.nextBoolean() ? 1000 : 8000);
+    ZoneLoss loss = drawElement(List.of(ZoneLoss.values()));
+    history.add(loss + "(" + zone + ", " + queue.getMillis() + "+" + durationMillis + " ms)");
+    loss.applyTo(cluster, zone, queue.getNanos(), durationMillis);
+    List<String> otherIds =
+        COORDINATOR_IDS.stream().filter(id -> !ZoneLoss.isIn(cluster.nodes.get(id), zone)).toList();
+    if (!otherIds.contains(Objects.toString(cluster.raft.getLeaderId()))) {
+      cluster.raft.loseMajority();
+      queue.scheduleAfterMillis(
+          Math.min(random.nextInt(1500), durationMillis),
+          () -> cluster.raft.electLeaderAmong(otherIds));
+    }
+    return durationMillis;
   }
 
   void killLeaderOrWorker() {

@@ -26,6 +26,11 @@ final class RegionSimulationTest {
   }
 
   @SeededTest(seedCount = 30)
+  void keepsPromisesWhileZonesAreLost(long seed) {
+    Simulation.runWithZoneLosses(seed, directory);
+  }
+
+  @SeededTest(seedCount = 30)
   void movesSinksWhileTheTimesOfSourcesLagTheirOffsets(long seed) {
     runUpdates(seed, RegionJob::createWithDelayedCounts);
   }

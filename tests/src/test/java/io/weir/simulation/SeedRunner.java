@@ -19,7 +19,7 @@ final class SeedRunner {
     String selection = System.getenv().getOrDefault("SIMULATION_JOB", "");
     List<CheckedJob.Factory> jobs =
         switch (selection) {
-          case "checkpoint-log", "wait-limit", "sink-matching" -> List.of();
+          case "checkpoint-log", "wait-limit", "zones", "sink-matching" -> List.of();
           case "random" -> List.of(RandomJob::new, RandomJob::createWithDerivedVersions);
           case "versions" -> List.of(RandomJob::createWithDerivedVersions);
           case "order" -> List.of(RandomJob::createWithOrderMarks);
@@ -53,6 +53,9 @@ final class SeedRunner {
                 eventCount.addAndGet(
                     new Simulation(seed, directory, RandomJob::createWithDerivedVersions)
                         .runWithSmallWaitLimit());
+              }
+              if (selection.isEmpty() || selection.equals("zones")) {
+                eventCount.addAndGet(Simulation.runWithZoneLosses(seed, directory));
               }
               if (selection.equals("sink-matching")) {
                 runSinkMatching(seed, directory.resolve("seed-" + seed));

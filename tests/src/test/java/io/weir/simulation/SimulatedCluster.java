@@ -60,6 +60,7 @@ final class SimulatedCluster {
   private final EventQueue queue;
   private final Random random;
   private final Path directory;
+  private final boolean hasZones;
   private final CommitHistory commits;
   private final CreditLedger credits;
   private final Map<String, Coordinator> coordinators = new TreeMap<>();
@@ -68,6 +69,13 @@ final class SimulatedCluster {
   private RegionRecord lastRecord;
 
   SimulatedCluster(EventQueue queue, Path directory, CheckedJob.Factory jobFactory) {
+    this(queue, directory, jobFactory, false);
+  }
+
+  /** If it {@code hasZones}, it has three, with one coordinator and up to three workers each. */
+  SimulatedCluster(
+      EventQueue queue, Path directory, CheckedJob.Factory jobFactory, boolean hasZones) {
+    this.hasZones = hasZones;
     this.queue = queue;
     this.random = queue.random;
     this.directory = directory;
@@ -78,7 +86,7 @@ final class SimulatedCluster {
     raft = new SimulatedRaft(queue, COORDINATOR_IDS, this::checkEntry);
     job = jobFactory.createJob(queue, commits, this::injectSinkError);
     workerIds =
-        IntStream.rangeClosed(1, 1 + random.nextInt(4))
+        IntStream.rangeClosed(1, 1 + random.nextInt(hasZones ? 9 : 4))
             .mapToObj(index -> "worker-" + index)
             .toList();
     COORDINATOR_IDS.forEach(this::startNode);
@@ -168,7 +176,10 @@ final class SimulatedCluster {
   }
 
   private void startNode(String id) {
-    var node = new SimulatedNode(queue, nodes, credits, id, "host-" + random.nextInt(2));
+    String zone = hasZones ? "zone-" + id.charAt(id.length() - 1) % 3 : NodeAddress.NO_ZONE;
+    var node =
+        new SimulatedNode(
+            queue, nodes, credits, id, zone + "host-" + random.nextInt(2), zone, Map.of());
     var nodeStore = new NodeStore(store, node);
     List<LogTransportProvider> logProviders =
         List.of(

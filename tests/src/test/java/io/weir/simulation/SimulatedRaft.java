@@ -44,7 +44,11 @@ final class SimulatedRaft {
   }
 
   void electLeader() {
-    leaderId = replicaIds.get(queue.random.nextInt(replicaIds.size()));
+    electLeaderAmong(replicaIds);
+  }
+
+  void electLeaderAmong(List<String> candidateIds) {
+    leaderId = candidateIds.get(queue.random.nextInt(candidateIds.size()));
     term++;
   }
 

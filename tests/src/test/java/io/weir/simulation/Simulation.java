@@ -35,16 +35,40 @@ final class Simulation {
   }
 
   Simulation(long seed, Path parentDirectory, CheckedJob.Factory jobFactory) {
+    this(seed, parentDirectory, jobFactory, false);
+  }
+
+  private Simulation(
+      long seed, Path parentDirectory, CheckedJob.Factory jobFactory, boolean hasZones) {
     this.seed = seed;
     this.directory = parentDirectory.resolve("seed-" + seed);
     this.queue = new EventQueue(seed);
-    this.cluster = new SimulatedCluster(queue, directory, jobFactory);
+    this.cluster = new SimulatedCluster(queue, directory, jobFactory, hasZones);
     this.faults = new FaultSchedule(queue, cluster);
   }
 
   /** Returns the number of events, which is the same for every run of a seed. */
   long runSimulation() {
     return runScenario(this::runDrawnScenario);
+  }
+
+  /** Runs a job with regions in three zones, which are lost one at a time. */
+  static long runWithZoneLosses(long seed, Path parentDirectory) {
+    var simulation = new Simulation(seed, parentDirectory, RegionJob::new, true);
+    if (seed % 2 == 0) {
+      simulation.parameters.put(RuntimeParameters.CHECKPOINT_LOG, SimulatedLogTransport.NAME);
+    }
+    return simulation.runScenario(simulation::loseZones);
+  }
+
+  private void loseZones() {
+    for (int count = queue.random.nextInt(3); count > 0; count--) {
+      queue.runUntil(queue.random.nextInt(1500), () -> false);
+      queue.runUntil(faults.loseZone(false) + 1, () -> false);
+    }
+    queue.runUntil(queue.random.nextInt(1500), () -> false);
+    faults.loseZone(queue.random.nextBoolean());
+    finishJob();
   }
 
   /** Requires that pauses alone never stall the job: it finishes, or asks for a higher limit. */

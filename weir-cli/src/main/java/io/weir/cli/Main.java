@@ -1,11 +1,11 @@
 package io.weir.cli;
 
-import io.weir.cli.job.ZoneCommand;
 import io.weir.cli.cluster.ClusterCommand;
 import io.weir.cli.cluster.NodeCommand;
 import io.weir.cli.job.JobCommand;
 import io.weir.cli.job.SavepointCommand;
 import io.weir.cli.job.UiCommand;
+import io.weir.cli.job.ZoneCommand;
 import io.weir.cli.node.CertificateCommand;
 import io.weir.cli.node.CoordinatorCommand;
 import io.weir.cli.node.StoreCommand;

@@ -1,7 +1,5 @@
 package io.weir.http;
 
-import io.weir.http.status.ZoneStatus;
-import io.weir.http.status.WorkerStatus;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 
 import com.fasterxml.jackson.core.JacksonException;
@@ -13,6 +11,8 @@ import io.weir.http.status.ClusterMonitor;
 import io.weir.http.status.JobSnapshot;
 import io.weir.http.status.JobStatus;
 import io.weir.http.status.TaskStatus;
+import io.weir.http.status.WorkerStatus;
+import io.weir.http.status.ZoneStatus;
 import io.weir.protocol.job.JarObjects;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
@@ -83,13 +83,13 @@ final class ApiRoutes {
     return switch (method + " " + path) {
       case "GET /metrics" -> createMetrics();
       case "GET /api/leader" -> Response.createJson(Map.of("leader", true));
-      case "GET /api/workers" ->
-          Response.createJson(
-              listWorkers(control.listJobs()));
+      case "GET /api/workers" -> Response.createJson(listWorkers(control.listJobs()));
       case "POST /api/workers/drain" -> setDrained(body, true);
       case "POST /api/workers/undrain" -> setDrained(body, false);
       case "GET /api/coordinators" -> Response.createJson(control.listReplicas());
-      case "GET /api/zones" -> Response.createJson(ZoneStatus.listZones(control.listReplicas(), listWorkers(control.listJobs())));
+      case "GET /api/zones" ->
+          Response.createJson(
+              ZoneStatus.listZones(control.listReplicas(), listWorkers(control.listJobs())));
       case "GET /api/jobs" ->
           Response.createJson(
               control.listJobs().stream()
@@ -231,7 +231,8 @@ final class ApiRoutes {
   }
 
   private List<WorkerStatus> listWorkers(List<JobView> views) {
-    return monitor.listWorkers(control.listKnownWorkers(), control.countThreads(), control.listExclusions(), views);
+    return monitor.listWorkers(
+        control.listKnownWorkers(), control.countThreads(), control.listExclusions(), views);
   }
 
   private Response createMetrics() throws IOException {

@@ -25,8 +25,6 @@ public interface ClusterControl {
 
   List<JobView> listJobs();
 
-  List<NodeAddress> listWorkers();
-
   /** Returns the event-loop threads of each available worker. */
   Map<NodeAddress, Integer> countThreads();
 

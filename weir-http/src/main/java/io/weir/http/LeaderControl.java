@@ -65,11 +65,6 @@ public final class LeaderControl implements ClusterControl {
   }
 
   @Override
-  public List<NodeAddress> listWorkers() {
-    return queryLeader(Leader::listWorkers);
-  }
-
-  @Override
   public Map<NodeAddress, Integer> countThreads() {
     return queryLeader(Leader::countThreads);
   }

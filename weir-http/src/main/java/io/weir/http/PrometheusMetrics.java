@@ -1,6 +1,5 @@
 package io.weir.http;
 
-import io.weir.http.status.ZoneStatus;
 import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -10,6 +9,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.weir.http.status.JobSnapshot;
 import io.weir.http.status.JobStatus;
 import io.weir.http.status.WorkerStatus;
+import io.weir.http.status.ZoneStatus;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.RegionRole;
 import java.io.ByteArrayOutputStream;

@@ -1,6 +1,5 @@
 package io.weir.http;
 
-import java.util.stream.Collectors;
 import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.state.RefusalException;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,8 +65,7 @@ final class FakeControl implements ClusterControl {
     return knownWorkers;
   }
 
-  @Override
-  public List<NodeAddress> listWorkers() {
+  private List<NodeAddress> listWorkers() {
     return Stream.concat(
             getJob("sample").record().deployment().placement().workers().stream(),
             idleWorkers.stream())

@@ -1,10 +1,10 @@
 package io.weir.cli.job;
 
-import io.weir.http.status.ZoneStatus;
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.http.status.JobStatus;
 import io.weir.http.status.Units;
 import io.weir.http.status.WorkerStatus;
+import io.weir.http.status.ZoneStatus;
 import io.weir.protocol.control.Exclusion;
 import io.weir.protocol.job.JobPlan;
 import java.time.Instant;
@@ -104,7 +104,8 @@ final class StatusText {
                             : worker.available() ? "AVAILABLE" : "UNAVAILABLE",
                         Integer.toString(worker.taskCount()),
                         Double.toString(worker.busyThreads()),
-                        formatBytes((double) worker.stateBytes()), worker.zone())));
+                        formatBytes((double) worker.stateBytes()),
+                        worker.zone())));
   }
 
   static String formatReplicas(List<ReplicaStatus> replicas) {
@@ -119,7 +120,8 @@ final class StatusText {
                             ? "LEADER"
                             : replica.caughtUp()
                                 ? "FOLLOWER"
-                                : replica.responsive() ? "BEHIND" : "UNAVAILABLE", replica.zone())));
+                                : replica.responsive() ? "BEHIND" : "UNAVAILABLE",
+                        replica.zone())));
   }
 
   static String formatZones(List<ZoneStatus> zones) {

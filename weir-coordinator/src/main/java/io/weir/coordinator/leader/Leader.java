@@ -114,7 +114,8 @@ public final class Leader {
 
   /** Returns the event-loop threads of each available worker. */
   public Map<NodeAddress, Integer> countThreads() {
-    return listWorkers().stream().collect(Collectors.toMap(worker -> worker, workers::getThreadCount));
+    return listWorkers().stream()
+        .collect(Collectors.toMap(worker -> worker, workers::getThreadCount));
   }
 
   /** Returns the workers that have sent a heartbeat in the last hour, except drained ones. */

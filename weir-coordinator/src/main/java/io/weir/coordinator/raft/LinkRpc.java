@@ -56,7 +56,8 @@ final class LinkRpc implements RaftServerRpc {
   }
 
   ReplicaStatus getFollowerStatus(String followerId) {
-    return statusById.getOrDefault(followerId, new ReplicaStatus(followerId, calls.getZone(followerId), false, false, false));
+    return statusById.getOrDefault(
+        followerId, new ReplicaStatus(followerId, calls.getZone(followerId), false, false, false));
   }
 
   /** Returns the end of this replica's log, with term 0 if it is empty. */
@@ -153,7 +154,9 @@ final class LinkRpc implements RaftServerRpc {
       detectRegression(follower, request, reply);
       return reply;
     } finally {
-      statusById.put(follower, new ReplicaStatus(follower, calls.getZone(follower), false, responsive, caughtUp));
+      statusById.put(
+          follower,
+          new ReplicaStatus(follower, calls.getZone(follower), false, responsive, caughtUp));
     }
   }
 

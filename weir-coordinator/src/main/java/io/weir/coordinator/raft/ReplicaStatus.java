@@ -7,4 +7,5 @@ package io.weir.coordinator.raft;
  * @param responsive true if it answered the leader's latest request
  * @param caughtUp true if it also had every committed entry
  */
-public record ReplicaStatus(String id, String zone, boolean leader, boolean responsive, boolean caughtUp) {}
+public record ReplicaStatus(
+    String id, String zone, boolean leader, boolean responsive, boolean caughtUp) {}

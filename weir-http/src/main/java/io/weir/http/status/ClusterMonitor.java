@@ -7,7 +7,6 @@ import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.net.NodeAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -82,10 +81,10 @@ public final class ClusterMonitor {
                   address.id(),
                   address.hostLabel(),
                   address.zone(),
-available.containsKey(address),
+                  available.containsKey(address),
                   exclusions.getOrDefault(address, Exclusion.NONE),
                   tasks.size(),
-available.getOrDefault(address, 0),
+                  available.getOrDefault(address, 0),
                   Math.rint(tasks.stream().mapToDouble(TaskStatus::busyRatio).sum() * 100) / 100,
                   tasks.stream().mapToLong(TaskStatus::stateBytes).sum(),
                   reports.stream().mapToInt(AttemptReport::rolledBackTaskCount).sum(),

@@ -34,6 +34,12 @@ final class SimulationTest {
     new Simulation(393, directory, RandomJob::createWithOrderMarks).runSimulation();
   }
 
+  /** This seed has an interval of 299 ms, and an interval join on the least state memory. */
+  @Test
+  void keepsPublishingWhileTasksPauseForMemory() {
+    new Simulation(108209, directory, RandomJob::createWithOrderMarks).runSimulation();
+  }
+
   @SeededTest(seedCount = 20)
   void keepsPromisesWithStripedCheckpoints(long seed) {
     new Simulation(seed, directory).runWithStripes();

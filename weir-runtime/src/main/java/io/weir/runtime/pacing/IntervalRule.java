@@ -32,6 +32,9 @@ public final class IntervalRule {
   /** What a channel adds to a checkpoint when hundreds of workers share a few cores. */
   private static final long MAX_NANOS_PER_CHANNEL = TimeUnit.MICROSECONDS.toNanos(10);
 
+  /** Limits the configured interval while tasks pause for memory, which takes three snapshots. */
+  private static final long PAUSE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
   private final long configuredNanos;
 
   /** Limits {@code markerNanos}, since snapshots also take long for other reasons. */
@@ -45,6 +48,9 @@ public final class IntervalRule {
   private SourceLoad lastLoad = SourceLoad.NONE;
   private int caughtUpTaskCount;
   private long attemptAgeNanos;
+
+  /** The attempt's age at the latest checkpoint before which a task paused for memory, or -1. */
+  private long pauseAgeNanos = -1;
 
   public IntervalRule(JobPlan plan) {
     configuredNanos = TimeUnit.MILLISECONDS.toNanos(plan.checkpointIntervalMillis());
@@ -86,6 +92,13 @@ public final class IntervalRule {
             uncommittedNanos > OUTAGE_THRESHOLD_NANOS && !workload.lacksMemory()
                 ? OUTAGE_INTERVAL_NANOS
                 : Math.min(backlogIntervalNanos, MAX_BACKLOG_INTERVAL_NANOS));
+    pauseAgeNanos = workload.pausedForMemory() ? attemptAgeNanos : pauseAgeNanos;
+    // A task that has just freed its memory would fill it early in a long interval, and pause
+    // again.
+    if (pauseAgeNanos >= 0 && attemptAgeNanos - pauseAgeNanos < minIntervalNanos) {
+      minIntervalNanos =
+          Math.max(Math.min(configuredNanos, PAUSE_INTERVAL_NANOS), markerNanos * 3 / 2);
+    }
     longBacklog = load.isReplay() || backlogNanos > LONG_BACKLOG_NANOS;
   }
 

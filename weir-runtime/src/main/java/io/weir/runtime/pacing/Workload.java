@@ -6,16 +6,18 @@ package io.weir.runtime.pacing;
  * @param hasDirectOutput true if a source has an edge that {@link EdgeDemand#needsMarker}
  * @param hasFired true if a task has fired windows
  * @param lacksMemory true if a task needs the next snapshot to free the memory of its state
+ * @param pausedForMemory true if a task has taken no records for that reason
  */
 public record Workload(
     SourceLoad sources,
     boolean hasDirectOutput,
     boolean hasFired,
     boolean lacksMemory,
+    boolean pausedForMemory,
     Transfer published) {
   /** The identity of {@link #mergeWith}. */
   public static final Workload NONE =
-      new Workload(SourceLoad.NONE, false, false, false, Transfer.NONE);
+      new Workload(SourceLoad.NONE, false, false, false, false, Transfer.NONE);
 
   public Workload mergeWith(Workload other) {
     return new Workload(
@@ -23,6 +25,7 @@ public record Workload(
         hasDirectOutput || other.hasDirectOutput,
         hasFired || other.hasFired,
         lacksMemory || other.lacksMemory,
+        pausedForMemory || other.pausedForMemory,
         published.mergeWith(other.published));
   }
 }

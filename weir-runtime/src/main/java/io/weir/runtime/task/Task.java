@@ -221,8 +221,14 @@ public final class Task {
   }
 
   private boolean isOverBudget() {
-    return ((store != null && store.isOverBudget()) || pausedSnapshotId == pacer.getSnapshotId())
-        && !signals.isDraining();
+    if (signals.isDraining()) {
+      return false;
+    }
+    if (store != null && store.isOverBudget()) {
+      pacer.recordMemoryPause();
+      return true;
+    }
+    return pausedSnapshotId == pacer.getSnapshotId();
   }
 
   private void recordWork() {

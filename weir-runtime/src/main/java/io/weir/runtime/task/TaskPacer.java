@@ -50,6 +50,7 @@ final class TaskPacer {
   private boolean reportedFinished;
   private boolean replaying;
   private boolean hasFired;
+  private boolean pausedForMemory;
   private long nextYieldNanos;
   private long eagerFlushIntervalNanos;
 
@@ -105,8 +106,10 @@ final class TaskPacer {
             hasDirectOutput,
             hasFired,
             chain.store != null && chain.store.needsSnapshot(),
+            pausedForMemory,
             chain.sink == null ? Transfer.NONE : chain.sink.takePublished());
     hasFired = false;
+    pausedForMemory = false;
     return workload;
   }
 
@@ -127,6 +130,10 @@ final class TaskPacer {
       Thread.yield();
       nextYieldNanos = startNanos + 2 * (scheduler.getNanoTime() - startNanos);
     }
+  }
+
+  void recordMemoryPause() {
+    pausedForMemory = true;
   }
 
   boolean isFinished() {

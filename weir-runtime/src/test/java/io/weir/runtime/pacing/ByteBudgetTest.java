@@ -23,7 +23,8 @@ final class ByteBudgetTest {
   void followsTheSlowerOfWritingAndPublishing(
       boolean hasDirectOutput, long writeRate, long publishRate, long expectedMegabytes) {
     var workload =
-        new Workload(SourceLoad.NONE, hasDirectOutput, false, false, createTransfer(publishRate));
+        new Workload(
+            SourceLoad.NONE, hasDirectOutput, false, false, false, createTransfer(publishRate));
     for (int count = 0; count < 50; count++) {
       budget.recordCheckpoint(workload, createTransfer(writeRate), MILLISECONDS.toNanos(40));
     }
@@ -34,7 +35,7 @@ final class ByteBudgetTest {
   @Test
   void ignoresSmallTransfersAndTheDurationsOfAClose() {
     long expectedBytes = budget.getBudgetBytes(INTERVAL_NANOS);
-    var workload = new Workload(SourceLoad.NONE, true, true, false, createTransfer(1));
+    var workload = new Workload(SourceLoad.NONE, true, true, false, false, createTransfer(1));
     for (int count = 0; count < 20; count++) {
       budget.recordCheckpoint(workload, createTransfer(1), MILLISECONDS.toNanos(100));
     }
@@ -45,7 +46,8 @@ final class ByteBudgetTest {
   void growsWithEachCheckpointOfAClose() {
     long initialBytes = 180_000_000;
     for (double expectedFactor : new double[] {1, 1.5, 2.25, 3.33, 3.33, 1}) {
-      var workload = new Workload(SourceLoad.NONE, false, expectedFactor > 1, false, Transfer.NONE);
+      var workload =
+          new Workload(SourceLoad.NONE, false, expectedFactor > 1, false, false, Transfer.NONE);
       budget.recordCheckpoint(workload, Transfer.NONE, INTERVAL_NANOS);
       assertThat(budget.getBudgetBytes(INTERVAL_NANOS))
           .isCloseTo((long) (expectedFactor * initialBytes), withinPercentage(1));

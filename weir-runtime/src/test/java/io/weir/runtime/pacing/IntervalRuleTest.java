@@ -88,7 +88,7 @@ final class IntervalRuleTest {
   void keepsTheIntervalOfALivePartitionBesideABacklog() {
     SourceLoad backlog = SourceLoad.describeTask(10_000, 10_000_000, 0, Long.MIN_VALUE, 600_000);
     SourceLoad live = SourceLoad.describeTask(1, 0, 600_000, 600_000, 600_000);
-    var workload = new Workload(backlog.mergeWith(live), true, false, false, Transfer.NONE);
+    var workload = new Workload(backlog.mergeWith(live), true, false, false, false, Transfer.NONE);
     rule.recordCheckpoint(workload, MILLISECONDS.toNanos(25), 0, 0);
     assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(25));
   }
@@ -101,15 +101,27 @@ final class IntervalRuleTest {
 
   @Test
   void keepsTheIntervalInAnOutageWhileATaskLacksMemory() {
-    var workload = new Workload(SourceLoad.NONE, false, false, true, Transfer.NONE);
+    var workload = new Workload(SourceLoad.NONE, false, false, true, false, Transfer.NONE);
     rule.recordCheckpoint(workload, 1, 0, SECONDS.toNanos(4));
     assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(25));
+  }
+
+  @Test
+  void ignoresTheConfiguredIntervalForOneSuchIntervalAfterAPauseForMemory() {
+    IntervalRule slowRule = createRule(1, 10_000);
+    var paused = new Workload(SourceLoad.NONE, false, false, true, true, Transfer.NONE);
+    slowRule.recordCheckpoint(paused, SECONDS.toNanos(10), 0, 0);
+    assertThat(slowRule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(25));
+    slowRule.recordCheckpoint(Workload.NONE, SECONDS.toNanos(9), 0, 0);
+    assertThat(slowRule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(25));
+    slowRule.recordCheckpoint(Workload.NONE, SECONDS.toNanos(1), 0, 0);
+    assertThat(slowRule.getMinIntervalNanos()).isEqualTo(SECONDS.toNanos(10));
   }
 
   private static Workload createWorkload(
       long offsetCount, long lag, long replayedCount, int taskCount) {
     var load = new SourceLoad(offsetCount, lag, replayedCount, taskCount, false);
-    return new Workload(load, false, false, false, Transfer.NONE);
+    return new Workload(load, false, false, false, false, Transfer.NONE);
   }
 
   private static IntervalRule createRule(int parallelism, long intervalMillis) {

@@ -13,8 +13,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Runs one seed on one thread. The simulated sources, sinks, links, store and log check the
@@ -22,6 +25,9 @@ import java.util.function.Function;
  */
 final class Simulation {
   private static final int LIVENESS_TIMEOUT_MILLIS = 300_000;
+  private static final Pattern UNCLAIMED_SHARD_REFUSAL =
+      Pattern.compile(
+          "ends at no chunk, and the checkpoint continues after sequence=0 .*--reset-sink (\\w+)");
 
   private final long seed;
   private final Path directory;
@@ -261,7 +267,26 @@ final class Simulation {
       requireOperation(leader -> leader.createSavepoint("job", savepoint));
       requireOperation(leader -> leader.cancelJob("job", true));
       queue.runUntil(1000 + queue.random.nextInt(2000), () -> false);
-      requireOperation(leader -> leader.restoreJob(stopped.deployment().job(), savepoint, null));
+      restoreRescuedJob(stopped.deployment().job(), savepoint);
+    }
+  }
+
+  /**
+   * A shard that the outage has kept from its first claim has no progress, which a restore cannot
+   * tell from deleted progress. This follows the refusal's advice for such a shard only.
+   */
+  private void restoreRescuedJob(JobSpec spec, MemoryStore savepoint) {
+    try {
+      requireOperation(leader -> leader.restoreJob(spec, savepoint, null));
+    } catch (CompletionException refusal) {
+      Matcher advice = UNCLAIMED_SHARD_REFUSAL.matcher(refusal.getMessage());
+      if (!advice.find()
+          || RuntimeParameters.listResetSinkIds(spec.parameters()).contains(advice.group(1))) {
+        throw refusal;
+      }
+      var changed = new TreeMap<>(spec.parameters());
+      changed.merge(RuntimeParameters.RESET_SINKS, advice.group(1), (ids, id) -> ids + "," + id);
+      restoreRescuedJob(spec.withParameters(changed), savepoint);
     }
   }
 

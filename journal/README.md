@@ -22,6 +22,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A record is processed at its own time, or is a reject](own-time-or-reject.md)
 - [Records that are dated far ahead](time-jumps.md)
 - [Trusting a source's position and time](source-positions.md)
+- [Starting inside a log, and rewinding](start-and-rewind.md)
 - [Backlogs whose inputs are far apart in event time](input-alignment.md)
 - [Sliding windows, sessions, joins and timers](windows.md)
 - [Records that wait for a temporal join](join-wait.md)

@@ -2,6 +2,7 @@ package gridcheck.cli;
 
 import gridcheck.delay.DelayRecorder;
 import gridcheck.delay.OutputMonitor;
+import gridcheck.job.Cutover;
 import gridcheck.job.JobParameters;
 import gridcheck.kafka.Cluster;
 import gridcheck.kafka.KafkaInputLogs;
@@ -122,7 +123,9 @@ final class LiveCommand implements Callable<Integer> {
     monitor.waitForCounts(expectedCounts, Duration.ofMillis(deadlineMs - WallClock.getEpochMs()));
     OutputCounts received = monitor.getCounts();
     VerifyReport report =
-        verify ? Verifier.verifyComplete(cluster, expected, Duration.ZERO, Duration.ZERO) : null;
+        verify
+            ? Verifier.verifyComplete(cluster, expected, Cutover.NONE, Duration.ZERO, Duration.ZERO)
+            : null;
     return new Summary(received.equals(expectedCounts) && (report == null || report.ok()))
         .addField("expected", expectedCounts)
         .addField("received", received)

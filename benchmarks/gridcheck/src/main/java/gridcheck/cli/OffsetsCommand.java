@@ -1,11 +1,18 @@
 package gridcheck.cli;
 
+import gridcheck.job.Cutover;
 import gridcheck.job.Topic;
 import gridcheck.kafka.Cluster;
 import gridcheck.kafka.Polling;
 import gridcheck.load.WallClock;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -33,12 +40,21 @@ final class OffsetsCommand implements Callable<Integer> {
   @Option(names = "--timeout", description = "Seconds after which --until-idle fails.")
   private long timeoutSeconds = 300;
 
+  @Option(
+      names = "--save-cutover",
+      description =
+          "Write the offsets of --group in the readings, and the ends of the output, for verify --cutover.")
+  private Path cutoverFile;
+
   private long outputOffsetSum;
   private long lastOutputMs;
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     try (Cluster cluster = clusterOptions.connectCluster()) {
+      if (cutoverFile != null) {
+        Summary.MAPPER.writeValue(cutoverFile.toFile(), fetchCutover(cluster));
+      }
       Summary summary =
           idleSeconds == null
               ? new Summary(true)
@@ -52,6 +68,22 @@ final class OffsetsCommand implements Callable<Integer> {
           .addField("output", sumOutputOffsets(cluster))
           .printLine();
     }
+  }
+
+  private Cutover fetchCutover(Cluster cluster) {
+    if (group == null) {
+      throw new IllegalArgumentException("--save-cutover needs --group");
+    }
+    Map<Topic, Map<Integer, Long>> offsets = new EnumMap<>(Topic.class);
+    offsets.put(Topic.READINGS, cluster.fetchGroupOffsets(group, Topic.READINGS));
+    for (Topic topic : List.of(Topic.ALERTS, Topic.WINDOWS, Topic.REJECTS)) {
+      var endOffsets = new TreeMap<Integer, Long>();
+      for (long offset : cluster.fetchEndOffsets(topic)) {
+        endOffsets.put(endOffsets.size(), offset);
+      }
+      offsets.put(topic, endOffsets);
+    }
+    return new Cutover(offsets);
   }
 
   private boolean pollIdle(Cluster cluster) {

@@ -1,5 +1,6 @@
 package gridcheck.cli;
 
+import gridcheck.job.Cutover;
 import gridcheck.job.JobParameters;
 import gridcheck.job.Topic;
 import gridcheck.kafka.Cluster;
@@ -9,6 +10,8 @@ import gridcheck.load.WallClock;
 import gridcheck.oracle.Oracle;
 import gridcheck.verify.Verifier;
 import gridcheck.verify.VerifyReport;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -44,10 +47,19 @@ final class VerifyCommand implements Callable<Integer> {
       description = "Number of parts: a divisor of the readings' partitions.")
   private int partCount = Topic.WINDOWS.getPartitionCount();
 
+  @Option(
+      names = "--cutover",
+      description = "Check only the output since this file of offsets --save-cutover.")
+  private Path cutoverFile;
+
   @Mixin private JobOptions jobOptions;
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
+    Cutover cutover =
+        cutoverFile == null
+            ? Cutover.NONE
+            : Summary.MAPPER.readValue(cutoverFile.toFile(), Cutover.class);
     JobParameters job = jobOptions.createParameters();
     long startMs = WallClock.getEpochMs();
     try (Cluster cluster = clusterOptions.connectCluster()) {
@@ -56,10 +68,11 @@ final class VerifyCommand implements Callable<Integer> {
       }
       VerifyReport report =
           prefixOk
-              ? Verifier.verifyPrefix(cluster, job)
+              ? Verifier.verifyPrefix(cluster, job, cutover)
               : Verifier.verifyComplete(
                   cluster,
-                  Oracle.computeOutput(job, new KafkaInputLogs(cluster)),
+                  Oracle.computeOutput(job, new KafkaInputLogs(cluster), cutover),
+                  cutover,
                   Duration.ofSeconds(timeoutSeconds),
                   Duration.ofSeconds(gracePeriodSeconds));
       return new Summary(report.ok())

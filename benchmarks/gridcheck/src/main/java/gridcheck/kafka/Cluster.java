@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -164,6 +165,16 @@ public final class Cluster implements AutoCloseable {
     return getResult(offsets, "list offsets of group " + group).values().stream()
         .mapToLong(OffsetAndMetadata::offset)
         .sum();
+  }
+
+  /** Returns the group's offsets in {@code topic}, by partition. */
+  public Map<Integer, Long> fetchGroupOffsets(String group, Topic topic) {
+    var offsets = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
+    return getResult(offsets, "list offsets of group " + group).entrySet().stream()
+        .filter(entry -> entry.getKey().topic().equals(getTopicName(topic)))
+        .collect(
+            Collectors.toMap(
+                entry -> entry.getKey().partition(), entry -> entry.getValue().offset()));
   }
 
   @Override

@@ -35,10 +35,11 @@ final class MeterWindows implements ExpectedSequence {
   }
 
   /**
-   * Keeps only the windows that {@code minLogTime}, which is min(R, F), closes, and links each to
-   * its history.
+   * Keeps only the windows that {@code minLogTime}, which is min(R, F), closes and that start after
+   * {@code maxSkippedTs}, and links each to its history.
    */
-  void closeWindows(long minLogTime) {
+  void closeWindows(long maxSkippedTs, long minLogTime) {
+    windows.removeIf(window -> window.start <= maxSkippedTs);
     while (!windows.isEmpty() && parameters.getCloseTime(windows.getLast().start) > minLogTime) {
       windows.removeLast();
     }

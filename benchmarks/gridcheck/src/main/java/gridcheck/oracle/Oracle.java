@@ -1,6 +1,7 @@
 package gridcheck.oracle;
 
 import gridcheck.job.Alert;
+import gridcheck.job.Cutover;
 import gridcheck.job.FeederEvent;
 import gridcheck.job.JobParameters;
 import gridcheck.job.OutputRecord;
@@ -22,6 +23,7 @@ public final class Oracle {
   private static final long MINUS_INFINITY = Long.MIN_VALUE;
 
   private final JobParameters parameters;
+  private final Cutover cutover;
   private final FeederTable feederTable = new FeederTable();
   private final Map<Object, RecordList> alerts = new ConcurrentHashMap<>();
   private final Map<Object, RecordList> rejects = new ConcurrentHashMap<>();
@@ -30,12 +32,18 @@ public final class Oracle {
   /** F of GRID_JOB.md. */
   private long feederLogTime;
 
-  private Oracle(JobParameters parameters) {
+  private Oracle(JobParameters parameters, Cutover cutover) {
+    this.cutover = cutover;
     this.parameters = parameters;
   }
 
   public static ExpectedOutput computeOutput(JobParameters parameters, InputLogs input) {
-    return new Oracle(parameters).processInput(input);
+    return computeOutput(parameters, input, Cutover.NONE);
+  }
+
+  public static ExpectedOutput computeOutput(
+      JobParameters parameters, InputLogs input, Cutover cutover) {
+    return new Oracle(parameters, cutover).processInput(input);
   }
 
   private ExpectedOutput processInput(InputLogs input) {
@@ -43,8 +51,13 @@ public final class Oracle {
     feederLogTime = getMinLogTime(feederPartitions);
     List<InputPartition> readingPartitions = processTopic(input, Topic.READINGS);
     long minLogTime = Math.min(getMinLogTime(readingPartitions), feederLogTime);
+    long maxSkippedTs =
+        readingPartitions.stream()
+            .mapToLong(partition -> partition.maxSkippedTs)
+            .max()
+            .orElseThrow();
     windows.values().parallelStream()
-        .forEach(meterWindows -> meterWindows.closeWindows(minLogTime));
+        .forEach(meterWindows -> meterWindows.closeWindows(maxSkippedTs, minLogTime));
     var inputCounts =
         new ExpectedOutput.InputCounts(
             countValues(readingPartitions), countValues(feederPartitions));
@@ -80,6 +93,9 @@ public final class Oracle {
     private long logTime = MINUS_INFINITY;
     private long valueCount;
 
+    /** The latest {@code ts} that a reading before the cutover can have. */
+    private long maxSkippedTs = MINUS_INFINITY;
+
     InputPartition(Topic topic, int partition) {
       this.topic = topic;
       this.partition = partition;
@@ -88,6 +104,10 @@ public final class Oracle {
     @Override
     public void handleRecord(long offset, long timestamp, byte[] key, byte[] value) {
       logTime = Math.max(logTime, JobParameters.clampTimestamp(timestamp));
+      if (offset < cutover.getFirstOffset(topic, partition)) {
+        maxSkippedTs = logTime + parameters.maxSkewMs();
+        return;
+      }
       if (value == null || value.length == 0) {
         return;
       }

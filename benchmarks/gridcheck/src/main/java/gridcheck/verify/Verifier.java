@@ -1,6 +1,7 @@
 package gridcheck.verify;
 
 import gridcheck.job.Alert;
+import gridcheck.job.Cutover;
 import gridcheck.job.JobParameters;
 import gridcheck.job.RecordKey;
 import gridcheck.job.Reject;
@@ -28,9 +29,11 @@ public final class Verifier {
 
   private final Cluster cluster;
   private final ExpectedOutput expected;
+  private final Cutover cutover;
   private final Map<Topic, TopicChecker> checkers;
 
-  private Verifier(Cluster cluster, ExpectedOutput expected) {
+  private Verifier(Cluster cluster, ExpectedOutput expected, Cutover cutover) {
+    this.cutover = cutover;
     this.cluster = cluster;
     this.expected = expected;
     this.checkers =
@@ -47,13 +50,17 @@ public final class Verifier {
   }
 
   /** Checks the output committed so far, while the input may still grow. */
-  public static VerifyReport verifyPrefix(Cluster cluster, JobParameters parameters) {
+  public static VerifyReport verifyPrefix(
+      Cluster cluster, JobParameters parameters, Cutover cutover) {
     // The output offsets are taken first, so the input snapshot contains the cause of every checked
     // record.
     Map<Topic, long[]> endOffsets = new EnumMap<>(Topic.class);
     OUTPUT_TOPICS.forEach(topic -> endOffsets.put(topic, cluster.fetchEndOffsets(topic)));
     Verifier verifier =
-        new Verifier(cluster, Oracle.computeOutput(parameters, new KafkaInputLogs(cluster)));
+        new Verifier(
+            cluster,
+            Oracle.computeOutput(parameters, new KafkaInputLogs(cluster), cutover),
+            cutover);
     endOffsets.forEach(
         (topic, offsets) ->
             TopicReader.readUpTo(cluster, topic, offsets, verifier.createHandler(topic)));
@@ -66,8 +73,12 @@ public final class Verifier {
    * however long that takes.
    */
   public static VerifyReport verifyComplete(
-      Cluster cluster, ExpectedOutput expected, Duration timeout, Duration gracePeriod) {
-    Verifier verifier = new Verifier(cluster, expected);
+      Cluster cluster,
+      ExpectedOutput expected,
+      Cutover cutover,
+      Duration timeout,
+      Duration gracePeriod) {
+    Verifier verifier = new Verifier(cluster, expected, cutover);
     try (TopicReader alerts = verifier.followTopic(Topic.ALERTS);
         TopicReader windows = verifier.followTopic(Topic.WINDOWS);
         TopicReader rejects = verifier.followTopic(Topic.REJECTS)) {
@@ -103,6 +114,7 @@ public final class Verifier {
     int shardCount = Runtime.getRuntime().availableProcessors();
     return (_, records) ->
         records.stream()
+            .filter(record -> record.offset() >= cutover.getFirstOffset(topic, record.partition()))
             .collect(
                 Collectors.groupingBy(
                     record -> Math.floorMod(Arrays.hashCode(record.key()), shardCount)))

@@ -5,6 +5,7 @@ import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
+import io.weir.api.connector.StartPosition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 
 /** One region's copy of a source, whose readers behave as the fields of the scenario say. */
 record ControlledSource<T>(Source<T> source, UpdateScenario scenario, String regionName)
@@ -35,6 +37,22 @@ record ControlledSource<T>(Source<T> source, UpdateScenario scenario, String reg
   @Override
   public Optional<OffsetRange> fetchOffsetRange(int partition) {
     return Optional.ofNullable(scenario.offsetRangeByRegion.get(regionName));
+  }
+
+  @Override
+  public StartPosition getStartPosition() {
+    return source.getStartPosition();
+  }
+
+  @Override
+  public List<OffsetRange> fetchStartRanges(StartPosition position) throws IOException {
+    return source.fetchStartRanges(position);
+  }
+
+  @Override
+  public long fetchMaxSkippedTime(List<Long> offsets, ToLongFunction<? super T> timeFunction)
+      throws IOException {
+    return source.fetchMaxSkippedTime(offsets, timeFunction);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
+import io.weir.api.connector.StartPosition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /** A remote log that a test appends to, replaces, expires, repartitions and disconnects. */
 final class ScriptedLog implements Source<ScriptedLog.Item> {
@@ -48,6 +50,11 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
 
   /** If true, only accept-log resets a log identity, as with Kafka's expired tombstones. */
   boolean requiresAcceptLog;
+
+  StartPosition startPosition = StartPosition.earliest();
+
+  /** Runs after each resolution of a start position. */
+  Runnable resolutionListener = () -> {};
 
   long clockOffsetMillis;
   int valueBytes = 1;
@@ -125,6 +132,39 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
     }
     return Optional.of(
         new OffsetRange(getStartOffset(partition), partitions.get(partition).size()));
+  }
+
+  @Override
+  public StartPosition getStartPosition() {
+    return startPosition;
+  }
+
+  @Override
+  public List<OffsetRange> fetchStartRanges(StartPosition position) {
+    long startMillis =
+        switch (position) {
+          case StartPosition.Time time -> time.time().toEpochMilli();
+          case StartPosition.Latest _ -> Long.MAX_VALUE;
+          default -> Long.MIN_VALUE;
+        };
+    var ranges = new ArrayList<OffsetRange>();
+    for (List<Item> items : partitions) {
+      long offset = items.stream().takeWhile(item -> item.timestamp() < startMillis).count();
+      ranges.add(new OffsetRange(Math.max(offset, getStartOffset(ranges.size())), items.size()));
+    }
+    resolutionListener.run();
+    return ranges;
+  }
+
+  @Override
+  public long fetchMaxSkippedTime(List<Long> offsets, ToLongFunction<? super Item> timeFunction) {
+    return partitions.stream()
+        .flatMap(
+            items ->
+                items.stream()
+                    .limit(items.isEmpty() ? 0 : offsets.get(items.getFirst().partition())))
+        .mapToLong(Item::timestamp)
+        .reduce(Long.MIN_VALUE, Math::max);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.weir.http;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 
 import com.fasterxml.jackson.core.JacksonException;
+import io.weir.api.connector.StartPosition;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.job.JobView;
@@ -121,8 +122,10 @@ final class ApiRoutes {
                 request.applyTo(view.record().deployment().job()),
                 previousCode,
                 () -> control.updateJob(jobId, request::applyTo, previousCode));
-        yield Map.of("done", true, "warnings", request.listWarnings(planned));
+        yield Map.of(
+            "done", true, "warnings", request.listWarnings(planned), "notices", planned.notices());
       }
+      case "POST/rewind" -> rewindJob(view, parseRequest(body, RewindRequest.class));
       case "POST/stop" -> {
         String location =
             body.length == 0 ? null : parseRequest(body, StopRequest.class).checkedLocation();
@@ -204,7 +207,27 @@ final class ApiRoutes {
                 savepoint == null
                     ? control.submitJob(spec)
                     : control.restoreJob(spec, savepoint, previousCode));
-    return Map.of("id", planned.jobId(), "warnings", request.listWarnings(planned));
+    return Map.of(
+        "id",
+        planned.jobId(),
+        "warnings",
+        request.listWarnings(planned),
+        "notices",
+        planned.notices());
+  }
+
+  private Map<String, ?> rewindJob(JobView view, RewindRequest request) {
+    JobRequest update = request.toUpdate();
+    StartPosition position = request.parsePosition();
+    boolean dryRun = Objects.requireNonNullElse(request.dryRun(), false);
+    PlannedJob planned =
+        callMasked(
+            update.applyTo(view.record().deployment().job()),
+            null,
+            () ->
+                control.rewindJob(view.record().getRegionId(), update::applyTo, position, dryRun));
+    return Map.of(
+        "done", !dryRun, "warnings", update.listWarnings(planned), "notices", planned.notices());
   }
 
   private Response setDrained(byte[] body, boolean drained) throws IOException {

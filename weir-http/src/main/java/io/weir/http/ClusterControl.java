@@ -1,5 +1,6 @@
 package io.weir.http;
 
+import io.weir.api.connector.StartPosition;
 import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.raft.ReplicaStatus;
@@ -51,6 +52,9 @@ public interface ClusterControl {
 
   PlannedJob updateJob(
       String jobId, UnaryOperator<JobSpec> update, @Nullable PreviousCode previousCode);
+
+  PlannedJob rewindJob(
+      String jobId, UnaryOperator<JobSpec> update, StartPosition position, boolean dryRun);
 
   RegionRecord stopJob(String jobId);
 

@@ -1,5 +1,6 @@
 package io.weir.http;
 
+import io.weir.api.connector.StartPosition;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.leader.Coordinator;
@@ -160,6 +161,12 @@ public final class LeaderControl implements ClusterControl {
   public PlannedJob updateJob(
       String jobId, UnaryOperator<JobSpec> update, @Nullable PreviousCode previousCode) {
     return callLeader(leader -> leader.updateJob(jobId, update, previousCode));
+  }
+
+  @Override
+  public PlannedJob rewindJob(
+      String jobId, UnaryOperator<JobSpec> update, StartPosition position, boolean dryRun) {
+    return callLeader(leader -> leader.rewindJob(jobId, update, position, dryRun));
   }
 
   @Override

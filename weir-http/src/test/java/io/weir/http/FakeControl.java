@@ -1,5 +1,6 @@
 package io.weir.http;
 
+import io.weir.api.connector.StartPosition;
 import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.state.RefusalException;
@@ -122,6 +123,12 @@ final class FakeControl implements ClusterControl {
   public PlannedJob updateJob(
       String jobId, UnaryOperator<JobSpec> update, @Nullable PreviousCode previousCode) {
     return submitJob(update.apply(getJob(jobId).record().deployment().job()));
+  }
+
+  @Override
+  public PlannedJob rewindJob(
+      String jobId, UnaryOperator<JobSpec> update, StartPosition position, boolean dryRun) {
+    return updateJob(jobId, update, null);
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A replayable log with numbered partitions. Constructing one performs no I/O. */
@@ -47,6 +48,40 @@ public interface Source<T> {
 
   /** Returns the current partition count, at least 1. Called at submission; may block. */
   int fetchPartitionCount() throws IOException;
+
+  /** Returns where the source starts if the job has no position for it. */
+  default StartPosition getStartPosition() {
+    return StartPosition.earliest();
+  }
+
+  /**
+   * Returns, in partition order, the offsets from {@code position} to the present end of the log,
+   * or an empty list for each partition's earliest offset. Called for a start other than the
+   * earliest, and for a rewind; may block.
+   *
+   * @throws IllegalArgumentException if the log has no such position
+   */
+  default List<OffsetRange> fetchStartRanges(StartPosition position) throws IOException {
+    if (position instanceof StartPosition.Earliest) {
+      return List.of();
+    }
+    throw new IllegalArgumentException(getClass().getName() + " supports only earliest");
+  }
+
+  /**
+   * Returns the log time that the records before {@code startOffsets} reach, in any partition:
+   * {@code Long.MIN_VALUE} if there are none, and {@code Long.MAX_VALUE} if it is unknown. Weir
+   * withholds the windows that could contain them. May block.
+   *
+   * @param startOffsets those of {@link #fetchStartRanges}
+   * @param timeFunction null if the log time comes from the log's own timestamps. Otherwise the
+   *     result may be too low by at most the lateness.
+   */
+  default long fetchMaxSkippedTime(
+      List<Long> startOffsets, @Nullable ToLongFunction<? super T> timeFunction)
+      throws IOException {
+    return Long.MAX_VALUE;
+  }
 
   /**
    * Throws if this worker cannot connect to a server that the source needs. Tasks that are stalled

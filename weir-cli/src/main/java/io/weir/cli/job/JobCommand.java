@@ -1,12 +1,14 @@
 package io.weir.cli.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.weir.api.connector.StartPosition;
 import io.weir.http.ApiClient;
 import io.weir.http.ApiServer;
 import io.weir.http.JobRequest;
 import io.weir.http.JsonFormat;
 import io.weir.http.Polling;
 import io.weir.http.RepairRequest;
+import io.weir.http.RewindRequest;
 import io.weir.http.status.JobStatus;
 import io.weir.protocol.job.RuntimeParameters;
 import java.io.IOException;
@@ -18,11 +20,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.jar.JarFile;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -185,6 +189,84 @@ public final class JobCommand {
     waitUntilRunning(client, jobId);
   }
 
+  /** The position of a rewind. */
+  static final class RewindTarget {
+    @Option(
+        names = "--to-time",
+        paramLabel = "INSTANT",
+        description =
+            "Each partition's first record from this time on, such as 2027-01-31T12:00:00Z.")
+    @Nullable String time;
+
+    @Option(
+        names = "--to",
+        paramLabel = "POSITION",
+        description = "earliest, latest, group:NAME or offsets:PARTITION=OFFSET,...")
+    @Nullable String position;
+
+    String formatPosition() {
+      if (time != null && !(StartPosition.parseText(time) instanceof StartPosition.Time)) {
+        throw new IllegalArgumentException("--to-time=" + time + " is not a time: use --to");
+      }
+      return time != null ? time : Objects.requireNonNull(position);
+    }
+  }
+
+  @Command(
+      name = "rewind",
+      description =
+          "Read all sources again from an earlier position. It first prints what will repeat.")
+  void rewindJob(
+      @Mixin ClusterTarget target,
+      @Parameters(paramLabel = "JOB") String job,
+      @ArgGroup(multiplicity = "1") RewindTarget rewindTarget,
+      @Option(
+              names = "--param",
+              paramLabel = "NAME=VALUE",
+              description = "A job parameter that changes with the rewind. Repeatable.")
+          @Nullable Map<String, String> changedParameters,
+      @Option(
+              names = "--allow-dropped-state",
+              paramLabel = "ID",
+              split = ",",
+              description = "Drop the state of this operator. The refusal prints the values.")
+          @Nullable List<String> droppedIds,
+      @Option(
+              names = "--allow-partial-results",
+              paramLabel = "ID:CHECK",
+              split = ",",
+              description =
+                  "Accept one cause of incomplete results. The refusal prints the values.")
+          @Nullable List<String> partialResultsOverrides,
+      @Option(names = "--dry-run", description = "Only print what would repeat.") boolean dryRun)
+      throws IOException {
+    var parameters = new TreeMap<String, String>();
+    if (changedParameters != null) {
+      parameters.putAll(changedParameters);
+    }
+    if (droppedIds != null) {
+      parameters.put(RuntimeParameters.ALLOW_DROPPED_STATE, String.join(",", droppedIds));
+    }
+    if (partialResultsOverrides != null) {
+      parameters.put(
+          RuntimeParameters.ALLOW_PARTIAL_RESULTS, String.join(",", partialResultsOverrides));
+    }
+    String position = rewindTarget.formatPosition();
+    ApiClient client = target.createClient();
+    String jobId = resolveJobId(client, job);
+    printWarnings(requestRewind(client, jobId, new RewindRequest(position, parameters, true)));
+    if (!dryRun) {
+      var _ = requestRewind(client, jobId, new RewindRequest(position, parameters, false));
+      waitUntilRunning(client, jobId);
+    }
+  }
+
+  private static JsonNode requestRewind(ApiClient client, String jobId, RewindRequest request)
+      throws IOException {
+    return client.postBody(
+        getPath(jobId) + "/rewind", JsonFormat.MAPPER.writeValueAsBytes(request), false);
+  }
+
   @Command(
       name = "stop",
       description = "Stop a job, also a failing one, and keep its state for job resume.")
@@ -254,8 +336,13 @@ public final class JobCommand {
     ApiClient client = target.createClient();
     JsonNode repair =
         client.postBody(getPath(resolveJobId(client, job)) + "/repairs", request, false);
-    System.out.println(
-        StatusText.formatRepair(JsonFormat.MAPPER.treeToValue(repair, JobStatus.Repair.class)));
+    JobStatus.Repair result = JsonFormat.MAPPER.treeToValue(repair, JobStatus.Repair.class);
+    if (!result.reason().isEmpty()) {
+      throw new IllegalArgumentException(
+          "a region has refused the repair, and the others have taken it: "
+              + StatusText.formatRepair(result));
+    }
+    System.out.println(StatusText.formatRepair(result));
   }
 
   @Command(
@@ -315,6 +402,7 @@ public final class JobCommand {
 
   static void printWarnings(JsonNode response) {
     response.path("warnings").forEach(warning -> printWarning(warning.asText()));
+    response.path("notices").forEach(notice -> System.out.println(notice.asText()));
   }
 
   private static void waitUntilRunning(ApiClient client, String job) throws IOException {

@@ -6,6 +6,7 @@ import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.ServerIdProvider;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceReader;
+import io.weir.api.connector.StartPosition;
 import io.weir.api.io.Decoder;
 import io.weir.connector.kafka.client.BrokerClient;
 import io.weir.connector.kafka.client.ClientSettings;
@@ -15,6 +16,7 @@ import io.weir.connector.kafka.source.KafkaReader;
 import io.weir.connector.kafka.source.PartitionCursor;
 import io.weir.connector.kafka.source.PartitionIdentity;
 import io.weir.connector.kafka.source.PositionValidator;
+import io.weir.connector.kafka.source.StartResolver;
 import io.weir.connector.kafka.source.TombstoneExpiry;
 import io.weir.connector.kafka.source.TombstoneRetention;
 import io.weir.connector.kafka.source.TopicFetcher;
@@ -28,12 +30,13 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a topic with {@code read_committed} isolation, from its earliest offsets, and discovers
- * added partitions. It commits offsets to the consumer group {@code weir-<job name>} once a
- * checkpoint covers them, or to {@code weir-<job name>.<source id>} if another source of the job
+ * Reads a topic with {@code read_committed} isolation, from its {@link #startFrom start}, and
+ * discovers added partitions. It commits offsets to the consumer group {@code weir-<job name>} once
+ * a checkpoint covers them, or to {@code weir-<job name>.<source id>} if another source of the job
  * reads the topic too.
  */
 public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
@@ -42,6 +45,10 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
 
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private interface StartQuery<R> {
+    R runQuery(StartResolver resolver) throws IOException;
+  }
+
   private final ClientSettings settings;
   private final String topic;
   private final Class<T> type;
@@ -49,9 +56,18 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
   private final @Nullable KeyDecoder<?> keyDecoder;
   private final boolean bounded;
   private final boolean sharesTopic;
+  private final StartPosition start;
 
   public KafkaSource(KafkaSettings settings, String topic, Class<T> type, Decoder<T> decoder) {
-    this(settings.getClientSettings(), topic, type, decoder, null, false, false);
+    this(
+        settings.getClientSettings(),
+        topic,
+        type,
+        decoder,
+        null,
+        false,
+        false,
+        StartPosition.earliest());
   }
 
   private KafkaSource(
@@ -61,7 +77,9 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
       Decoder<T> decoder,
       @Nullable KeyDecoder<?> keyDecoder,
       boolean bounded,
-      boolean sharesTopic) {
+      boolean sharesTopic,
+      StartPosition start) {
+    this.start = start;
     this.sharesTopic = sharesTopic;
     this.settings = settings;
     this.topic = topic;
@@ -76,7 +94,17 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
    * fetches it. After a recovery, an unfinished partition ends at its offset at that time.
    */
   public KafkaSource<T> toBounded() {
-    return new KafkaSource<>(settings, topic, type, decoder, keyDecoder, true, sharesTopic);
+    return new KafkaSource<>(settings, topic, type, decoder, keyDecoder, true, sharesTopic, start);
+  }
+
+  /**
+   * Returns this source with another start than the earliest offsets. It applies only while the job
+   * has no position for this source. A window that could contain an earlier record is withheld, and
+   * a source of a join's versions still starts at the earliest offsets.
+   */
+  public KafkaSource<T> startFrom(StartPosition position) {
+    return new KafkaSource<>(
+        settings, topic, type, decoder, keyDecoder, bounded, sharesTopic, position);
   }
 
   /**
@@ -91,7 +119,8 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
         decoder,
         new KeyDecoder<>(keyType, keyDecoder),
         bounded,
-        sharesTopic);
+        sharesTopic,
+        start);
   }
 
   @Override
@@ -103,7 +132,7 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
                     each instanceof KafkaSource<?> other
                         && other.topic.equals(topic)
                         && other.settings.getAddresses().sharesServerWith(settings.getAddresses()));
-    return new KafkaSource<>(settings, topic, type, decoder, keyDecoder, bounded, shared);
+    return new KafkaSource<>(settings, topic, type, decoder, keyDecoder, bounded, shared, start);
   }
 
   @Override
@@ -145,6 +174,42 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
       }
     }
     return BrokerClient.fetchPartitionCount(settings, topic);
+  }
+
+  @Override
+  public StartPosition getStartPosition() {
+    return start;
+  }
+
+  @Override
+  public List<OffsetRange> fetchStartRanges(StartPosition position) throws IOException {
+    return queryStart(resolver -> resolver.fetchRanges(position));
+  }
+
+  @Override
+  public long fetchMaxSkippedTime(
+      List<Long> startOffsets, @Nullable ToLongFunction<? super T> timeFunction)
+      throws IOException {
+    return queryStart(
+        resolver ->
+            resolver.fetchMaxSkippedTime(
+                startOffsets,
+                timeFunction == null ? null : StartResolver.decodeTimes(decoder, timeFunction)));
+  }
+
+  /** Retries with new metadata while a leader or a group's coordinator is being elected. */
+  private <R> R queryStart(StartQuery<R> query) throws IOException {
+    long deadlineNanos = System.nanoTime() + FAILOVER_TIMEOUT_NANOS;
+    while (true) {
+      try (var client = new BrokerClient(settings)) {
+        return query.runQuery(new StartResolver(client, topic));
+      } catch (IOException exception) {
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          throw exception;
+        }
+        LockSupport.parkNanos(RETRY_INTERVAL_NANOS);
+      }
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.weir.coordinator.leader;
 
+import io.weir.api.connector.StartPosition;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.adoption.RecordAdoption;
 import io.weir.coordinator.commit.CommitLog;
@@ -29,6 +30,7 @@ import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.coordinator.state.StoredJobs;
+import io.weir.coordinator.update.JobRewind;
 import io.weir.coordinator.update.JobUpdate;
 import io.weir.coordinator.update.ReleaseUpgrade;
 import io.weir.coordinator.update.UpdateFactory;
@@ -190,6 +192,21 @@ public final class Leader {
     JobSpec spec = planning.resolveParallelism(update.apply(job.getSpec()));
     JobUpdate request = updates.createUpdate(job, spec, previousCode);
     return releaseUpgrade.prepareUpdate(job, spec).thenCompose(_ -> request.runUpdate());
+  }
+
+  /**
+   * Restarts all sources of a running or stopped job at {@code position}, with empty state.
+   *
+   * @param update may change the parameters, as for another Kafka cluster
+   * @param dryRun true to return the result's notices and change nothing
+   */
+  public CompletableFuture<PlannedJob> rewindJob(
+      String nameOrId, UnaryOperator<JobSpec> update, StartPosition position, boolean dryRun) {
+    JobSupervisor job = jobs.findJob(nameOrId);
+    JobRewind rewind =
+        updates.createRewind(
+            job, planning.resolveParallelism(update.apply(job.getSpec())), position);
+    return dryRun ? rewind.previewRewind() : rewind.runRewind();
   }
 
   /** Stops a job. It keeps its state, with the records and output that it could not drain. */

@@ -8,12 +8,14 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RegionRole;
 import io.weir.protocol.job.RuntimeParameters;
+import io.weir.protocol.job.SourceStart;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
@@ -53,10 +55,26 @@ public record PlannedRegions(List<RegionChange> regions, List<String> readParame
   /** Returns the result that a client gets. */
   public PlannedJob describeJob() {
     return new PlannedJob(
-        regions.getFirst().spec().id(),
-        regions.getFirst().plan(),
-        readParameterNames,
-        regions.stream().skip(1).map(region -> region.spec().region().name()).toList());
+            regions.getFirst().spec().id(),
+            regions.getFirst().plan(),
+            readParameterNames,
+            regions.stream().skip(1).map(region -> region.spec().region().name()).toList())
+        .withNotices(describeNewStarts());
+  }
+
+  private List<String> describeNewStarts() {
+    var sentencesById = new TreeMap<String, String>();
+    for (RegionChange region : regions) {
+      for (JobPlan.Vertex vertex : region.plan().vertices()) {
+        if (SourceStart.readFrom(region.plan(), vertex.id()) instanceof SourceStart start
+            && regions.stream()
+                .map(RegionChange::statePlan)
+                .allMatch(stored -> stored == null || stored.findVertex(vertex.id()) < 0)) {
+          sentencesById.put(vertex.id(), start.describeStart(vertex.id()));
+        }
+      }
+    }
+    return List.copyOf(sentencesById.values());
   }
 
   /** Small regions choose their workers first, so that the others can avoid those. */
@@ -78,6 +96,8 @@ public record PlannedRegions(List<RegionChange> regions, List<String> readParame
     List<PlannedJob> all = plans.values().stream().map(CompletableFuture::join).toList();
     var parameters = new LinkedHashMap<>(spec.parameters());
     parameters.remove(RuntimeParameters.UNCHANGED_SINKS);
+    parameters.remove(RuntimeParameters.REWIND_POSITION);
+    List<JobPlan> resolvedPlans = all.stream().map(PlannedJob::plan).toList();
     parameters
         .keySet()
         .removeIf(name -> name.startsWith(RuntimeParameters.SAVED_DESTINATION_PREFIX));
@@ -103,7 +123,8 @@ public record PlannedRegions(List<RegionChange> regions, List<String> readParame
               new RegionChange(
                   spec.withParameters(parameters)
                       .withRegion(planned.jobId(), new RegionRole(name, sharedIds)),
-                  previous.keepInitialIdentities(planned.plan()),
+                  previous.keepInitialPositions(
+                      SourceStart.adoptStarts(planned.plan(), resolvedPlans, false)),
                   previous.findPlan(name)));
         });
     return new PlannedRegions(

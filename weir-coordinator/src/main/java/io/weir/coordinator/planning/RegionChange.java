@@ -3,6 +3,7 @@ package io.weir.coordinator.planning;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.RewoundPlans;
 import io.weir.protocol.job.RuntimeParameters;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +12,18 @@ import org.jspecify.annotations.Nullable;
  * The spec and plan of a region's next attempt.
  *
  * @param statePlan the plan whose state {@code plan} can restore, or null for no state
+ * @param rewinds true if the attempt restores its base as {@link RewoundPlans} describes it
  */
-public record RegionChange(JobSpec spec, JobPlan plan, @Nullable JobPlan statePlan) {
+public record RegionChange(
+    JobSpec spec, JobPlan plan, @Nullable JobPlan statePlan, boolean rewinds) {
+  public RegionChange(JobSpec spec, JobPlan plan, @Nullable JobPlan statePlan) {
+    this(spec, plan, statePlan, false);
+  }
+
+  public RegionChange asRewind() {
+    return new RegionChange(spec, plan, statePlan, true);
+  }
+
   public static RegionChange keepDeployment(Deployment deployment) {
     // The base would adopt the descriptions of its successor, which say nothing about it.
     Deployment.Base base = deployment.base();
@@ -30,6 +41,9 @@ public record RegionChange(JobSpec spec, JobPlan plan, @Nullable JobPlan statePl
   public @Nullable RegionChange adaptToBase(
       Deployment.@Nullable Base base, JobPlan compatiblePlan) {
     RegionChange routed = keepSinkRouting(base);
+    if (base != null && rewinds) {
+      return canRestore(base.discardState()) ? routed : null;
+    }
     if (base == null || (!base.unaligned() && canRestore(base))) {
       return routed;
     }

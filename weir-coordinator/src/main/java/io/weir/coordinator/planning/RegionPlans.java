@@ -7,6 +7,8 @@ import io.weir.protocol.job.InitialIdentities;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.Retention;
+import io.weir.protocol.job.RewoundPlans;
+import io.weir.protocol.job.SourceStart;
 import io.weir.protocol.update.UpdateCheck;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -69,9 +71,9 @@ public final class RegionPlans {
     }
   }
 
-  /** See {@link InitialIdentities#keepIdentities}. */
-  JobPlan keepInitialIdentities(JobPlan plan) {
-    JobPlan result = plan;
+  /** See {@link InitialIdentities#keepIdentities} and {@link SourceStart#adoptStarts}. */
+  JobPlan keepInitialPositions(JobPlan plan) {
+    JobPlan result = SourceStart.adoptStarts(plan, new TreeMap<>(deployedPlans).values(), true);
     for (JobPlan deployed : new TreeMap<>(deployedPlans).values()) {
       result = InitialIdentities.keepIdentities(result, deployed);
     }
@@ -101,10 +103,12 @@ public final class RegionPlans {
           .forEach(operator -> operators.put(operator.id(), operator));
     }
     // These miss no record, so the rules for a new operator on a running source do not apply.
-    unstartedPlans.values().stream()
-        .flatMap(plan -> plan.operators().stream())
-        .filter(operator -> operator instanceof OperatorDescription.Keyed)
-        .forEach(operator -> operators.putIfAbsent(operator.id(), operator));
+    new TreeMap<>(deployedPlans)
+        .entrySet().stream()
+            .filter(entry -> !plans.containsKey(entry.getKey()) || isRewoundBeside(entry.getKey()))
+            .flatMap(entry -> entry.getValue().operators().stream())
+            .filter(operator -> operator instanceof OperatorDescription.Keyed)
+            .forEach(operator -> operators.putIfAbsent(operator.id(), operator));
     return connectVertices(List.copyOf(vertices.values()))
         .withOperators(List.copyOf(operators.values()))
         .withInputRules(ordered.getFirst().inputRules());
@@ -229,6 +233,12 @@ public final class RegionPlans {
                         operator instanceof OperatorDescription.RemovedSource
                             || selected.listOperatorIds().contains(operator.id()))
                 .toList());
+  }
+
+  /** Returns true if the region has not committed since a rewind, and another one has. */
+  private boolean isRewoundBeside(String regionName) {
+    return RewoundPlans.isRewound(plans.getOrDefault(regionName, EMPTY_PLAN))
+        && !plans.values().stream().allMatch(RewoundPlans::isRewound);
   }
 
   private boolean hasState(String operatorId) {

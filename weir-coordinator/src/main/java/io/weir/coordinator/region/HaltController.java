@@ -13,6 +13,7 @@ import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Repair;
+import io.weir.protocol.job.RewoundPlans;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -277,6 +278,10 @@ final class HaltController implements HaltState {
       Deployment deployment, Deployment.@Nullable Base checkpoint, long pinId) {
     if (checkpoint == null) {
       refuseRequest("has committed no checkpoint, so it has no state to save");
+      return;
+    }
+    if (RewoundPlans.isRewound(checkpoint.plan())) {
+      refuseRequest("has committed no checkpoint since its rewind, so it has no state to save");
       return;
     }
     pinnedCheckpointId = checkpoint.checkpointId();

@@ -1,5 +1,6 @@
 package io.weir.coordinator.update;
 
+import io.weir.api.connector.StartPosition;
 import io.weir.coordinator.job.JobSupervisor;
 import io.weir.coordinator.period.LeadershipPeriod;
 import io.weir.coordinator.planning.JobPlanning;
@@ -28,5 +29,9 @@ public final class UpdateFactory {
   public JobUpdate createUpdate(
       JobSupervisor job, JobSpec spec, @Nullable PreviousCode previousCode) {
     return new JobUpdate(period, store, builder, planning, job, spec, previousCode);
+  }
+
+  public JobRewind createRewind(JobSupervisor job, JobSpec spec, StartPosition position) {
+    return new JobRewind(period, store, builder, planning, job, spec, position);
   }
 }

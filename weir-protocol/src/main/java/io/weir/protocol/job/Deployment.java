@@ -116,6 +116,13 @@ public record Deployment(
           unequalOffsets);
     }
 
+    /** Returns the base of a rewind, from which only the sinks' own state is restored. */
+    public Base discardState() {
+      return withPlan(RewoundPlans.discardState(plan))
+          .withUnaligned(false)
+          .withUnequalOffsets(false);
+    }
+
     public Base withUnaligned(boolean value) {
       return new Base(
           checkpointId, plan, placement, savepoint, origin, value, unpublished, unequalOffsets);

@@ -70,6 +70,13 @@ public final class InitialIdentities {
     return partition < identities.size() ? identities.get(partition) : null;
   }
 
+  /** Returns true unless the plans name different logs for partition 0 of a source. */
+  static boolean hasSameLog(JobPlan plan, JobPlan other, String sourceId) {
+    return Retention.listValues(plan, sourceId, LOG_DIGESTS).stream()
+        .findFirst()
+        .equals(Retention.listValues(other, sourceId, LOG_DIGESTS).stream().findFirst());
+  }
+
   private static JobPlan.Vertex addEntries(
       JobPlan.Vertex vertex, List<String> digests, List<String> identities) {
     if (identities.isEmpty()) {

@@ -146,6 +146,14 @@ public record JobPlan(
         .orElse(-1);
   }
 
+  /** Returns true if {@code operator}, which is in this plan, keeps anything of its records. */
+  public boolean hasState(OperatorDescription.Keyed operator) {
+    return operator.kind() != OperatorDescription.Kind.PROCESS
+        || operator.usesEventTime()
+        || vertices.get(findVertex(operator.id())).states.stream()
+            .anyMatch(StateSchema::isDeclaredState);
+  }
+
   /** Returns the index of the vertex {@code id}, or -1. */
   public int findVertex(String id) {
     return vertices.stream().map(Vertex::id).toList().indexOf(id);
@@ -247,6 +255,16 @@ public record JobPlan(
    * @param valueSchemas every value schema that has been used, oldest first
    */
   public record StateSchema(String name, String layout, List<String> valueSchemas) {
+    /** Precedes the name of a state that a function declares. */
+    public static final String STATE_PREFIX = "state/";
+
+    /** The layout of a declared state that an update has removed. */
+    public static final String DROPPED_LAYOUT = "dropped";
+
+    private boolean isDeclaredState() {
+      return name.startsWith(STATE_PREFIX) && !layout.equals(DROPPED_LAYOUT);
+    }
+
     /** Returns the id of the temporal join whose input this describes, or null. */
     public @Nullable String findJoinId() {
       return layout.startsWith("temporal join ") ? name.substring(0, name.indexOf('/')) : null;

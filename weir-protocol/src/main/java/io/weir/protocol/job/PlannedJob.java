@@ -9,13 +9,24 @@ import java.util.Map;
  * @param readParameterNames the names that the job, its connectors and its transports have read
  * @param declaredRegionNames the job's regions other than the main one
  * @param serverIds by address, the ids of the servers of the region's connectors and logs
+ * @param notices sentences for the user about what the request skips, repeats or withholds
  */
 public record PlannedJob(
     String jobId,
     JobPlan plan,
     List<String> readParameterNames,
     List<String> declaredRegionNames,
-    Map<String, String> serverIds) {
+    Map<String, String> serverIds,
+    List<String> notices) {
+  public PlannedJob(
+      String jobId,
+      JobPlan plan,
+      List<String> readParameterNames,
+      List<String> declaredRegionNames,
+      Map<String, String> serverIds) {
+    this(jobId, plan, readParameterNames, declaredRegionNames, serverIds, List.of());
+  }
+
   public PlannedJob(
       String jobId,
       JobPlan plan,
@@ -26,5 +37,10 @@ public record PlannedJob(
 
   public PlannedJob(String jobId, JobPlan plan, List<String> readParameterNames) {
     this(jobId, plan, readParameterNames, List.of());
+  }
+
+  public PlannedJob withNotices(List<String> replacement) {
+    return new PlannedJob(
+        jobId, plan, readParameterNames, declaredRegionNames, serverIds, replacement);
   }
 }

@@ -78,6 +78,9 @@ public final class RuntimeParameters {
    */
   public static final String SAVED_DESTINATION_PREFIX = "weir.saved-destination.";
 
+  /** Only the leader sets it, to plan a rewind: the position at which all sources start. */
+  public static final String REWIND_POSITION = "weir.rewind-position";
+
   /** The former parameters of {@link InputRules}, which an update removes from a stored job. */
   public static final List<String> REMOVED_NAMES =
       List.of("weir.confirm-time-jumps", "weir.detect-tombstones");

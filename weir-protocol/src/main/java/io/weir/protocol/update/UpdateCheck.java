@@ -35,6 +35,12 @@ public enum UpdateCheck {
   FINISHED_PARTITIONS(ALLOW_PARTIAL_RESULTS, ":finished"),
   /** Records wait in the join without the order that a new consumer needs. */
   UNKNOWN_ORDER(ALLOW_PARTIAL_RESULTS, ":order"),
+  /** Windows lack the records before the source's start, and are published all the same. */
+  SKIPPED_RECORDS(ALLOW_PARTIAL_RESULTS, ":start"),
+
+  /** A rewind moves the source past records that it has not read. */
+  UNREAD_RECORDS(ALLOW_PARTIAL_RESULTS, ":forward"),
+
   /** The code changes while records wait in the operator that have also passed around it. */
   CHANGED_CODE(ALLOW_PARTIAL_RESULTS, ":code");
 

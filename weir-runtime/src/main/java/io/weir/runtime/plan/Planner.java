@@ -121,6 +121,7 @@ public final class Planner {
     if (previousPlan != null) {
       JoinPathRules.checkConsumers(previousPlan, InputCatalog.describeInputs(regions), refusals);
     }
+    plan = new StartPlanner(graph, job.parameters(), previousPlan, refusals).addStarts(plan);
     refusals.throwIfRefused();
     return identifyLogs(plan);
   }

@@ -67,14 +67,6 @@ public final class StateCatalog {
     return new VersionedCodec<>(type, schema.valueSchemas());
   }
 
-  /** Returns true if the function of {@code vertex} declares a state that it has not dropped. */
-  public static boolean hasDeclaredState(JobPlan.Vertex vertex) {
-    return vertex.states().stream()
-        .anyMatch(
-            schema ->
-                schema.name().startsWith(STATE_PREFIX) && !schema.layout().equals(DROPPED_LAYOUT));
-  }
-
   /** Returns the table names of the declared states that an update has dropped. */
   public static List<String> listDroppedStates(JobPlan.Vertex vertex) {
     return vertex.states().stream()

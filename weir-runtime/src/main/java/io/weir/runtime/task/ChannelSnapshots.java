@@ -15,7 +15,7 @@ import java.util.function.BiConsumer;
  * determines.
  */
 final class ChannelSnapshots {
-  static final String INPUTS = "inputs";
+  static final String INPUTS = RestoredState.INPUT_CHANNELS;
   static final String OUTPUTS = "outputs";
 
   /** The stored form of the channels that are not empty. */

@@ -35,6 +35,7 @@ import io.weir.runtime.operator.source.SourceOperator;
 import io.weir.runtime.operator.source.SourceSetup;
 import io.weir.runtime.operator.window.WindowOperators;
 import io.weir.runtime.plan.GraphChecks;
+import io.weir.runtime.plan.IncompleteWindows;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.SourceRules;
 import io.weir.runtime.plan.StreamProperties;
@@ -239,7 +240,7 @@ final class OperatorChain {
   @SuppressWarnings("unchecked")
   private Operator createOperator(Node node, Emitter.Targets targets) {
     OperatorContext context = setup.context();
-    return switch (node.operation()) {
+    return switch (IncompleteWindows.guardOperation(node, setup.getPlan(), context.record())) {
       case Operation.Read<?> read -> {
         source = createSource(node, (Operation.Read<Object>) read, targets);
         yield source;

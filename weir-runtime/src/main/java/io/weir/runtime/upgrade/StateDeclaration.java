@@ -1,5 +1,7 @@
 package io.weir.runtime.upgrade;
 
+import io.weir.protocol.job.JobPlan;
+
 /**
  * One kind of value that an operator stores.
  *
@@ -11,7 +13,7 @@ public record StateDeclaration(String name, String layout, Class<?> type, boolea
   public static final String REORDER_BUFFER = "reorder-buffer";
 
   /** Starts the name of a state that the job declares. */
-  public static final String STATE_PREFIX = "state/";
+  public static final String STATE_PREFIX = JobPlan.StateSchema.STATE_PREFIX;
 
   /** Starts the name of a setting that the job declares. Its layout is its value. */
   public static final String SETTING_PREFIX = "setting/";
@@ -20,7 +22,7 @@ public record StateDeclaration(String name, String layout, Class<?> type, boolea
   public static final String ANY_OPERATOR = "any operator";
 
   /** Marks a dropped state. Its values may remain in the store, so its name stays reserved. */
-  public static final String DROPPED_LAYOUT = "dropped";
+  public static final String DROPPED_LAYOUT = JobPlan.StateSchema.DROPPED_LAYOUT;
 
   /** The state of {@link io.weir.api.KeyedStream#aggregate}. */
   private static final String RUNNING_ACCUMULATOR = STATE_PREFIX + "accumulator";

@@ -9,6 +9,7 @@ import io.weir.protocol.job.KeyGroupRange;
 import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.Repair;
+import io.weir.protocol.job.RewoundPlans;
 import io.weir.protocol.update.PreviousCode;
 import io.weir.runtime.operator.join.JoinRelocation;
 import io.weir.runtime.operator.source.UnresetTimes;
@@ -148,6 +149,10 @@ final class BaseCheckpoint {
       }
     }
 
+    if (RewoundPlans.isRewound(base.plan())) {
+      // This input has positions that the sources have left.
+      snapshots.replaceAll(RestoredState::removePendingInput);
+    }
     return new RestoredState(snapshots, rescaled);
   }
 

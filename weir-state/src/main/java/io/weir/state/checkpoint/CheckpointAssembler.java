@@ -77,6 +77,11 @@ public final class CheckpointAssembler {
     vertexCount++;
   }
 
+  /** Returns the metadata of each added task. */
+  public List<byte[]> listMetadata() {
+    return tasks.stream().map(CheckpointObject.TaskEntry::metadata).toList();
+  }
+
   /** Returns true if a task of the added vertex {@code vertexIndex} has stored records. */
   public boolean hasBlobs(int vertexIndex) {
     return tasks.stream()

@@ -3,6 +3,7 @@ package io.weir.testing.job;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.Job;
+import io.weir.api.connector.StartPosition;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CommitProposal;
@@ -13,10 +14,12 @@ import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.RegionRole;
+import io.weir.protocol.job.RewoundPlans;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.protocol.update.PreviousCode;
+import io.weir.protocol.update.RewindRules;
 import io.weir.protocol.update.UpdateCheck;
 import io.weir.protocol.update.UpdateRefusals;
 import io.weir.runtime.worker.WorkerRuntime;
@@ -148,6 +151,26 @@ final class EmbeddedWorker implements CoordinatorClient {
     }
     previous.stopJob();
     deployPlan(plan, base, previous.getAttempt() + 1);
+  }
+
+  /**
+   * Like {@link #replaceWorker}, with the sources at {@code position} and only the sinks' state.
+   */
+  void rewindWorker(EmbeddedWorker previous, StartPosition position) {
+    JobPlan previousPlan = requireNonNull(previous.deployment).plan();
+    var parameters = new HashMap<>(spec.parameters());
+    parameters.put(RuntimeParameters.REWIND_POSITION, position.formatText());
+    JobPlan plan =
+        waitForResult(
+                runtime.planJob(
+                    spec.withParameters(parameters), 1, RewoundPlans.discardState(previousPlan)))
+            .plan();
+    UpdateCheck.checkOverrides(
+        spec.parameters(), previous.spec.parameters(), List.of(previousPlan, plan));
+    var refusals = new UpdateRefusals(spec.parameters());
+    RewindRules.checkDroppedState(List.of(previousPlan), refusals);
+    refusals.throwIfRefused();
+    deployPlan(plan, previous.stopAtCheckpoint().discardState(), previous.getAttempt() + 1);
   }
 
   JobSpec getSpec() {

@@ -4,16 +4,22 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.KeyDecoder;
+import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
+import io.weir.api.connector.StartPosition;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions that replace a job's source. Offsets count a partition's entries from 0. */
@@ -54,7 +60,7 @@ final class InputLog {
   }
 
   <T> Source<T> createSource(Class<T> type, @Nullable KeyDecoder<?> keyDecoder, boolean bounded) {
-    return createSource(type, keyDecoder, bounded, false, true);
+    return createSource(type, keyDecoder, bounded, false, true, StartPosition.earliest());
   }
 
   /** Returns a source with the properties of {@code original} that reads this log. */
@@ -64,7 +70,8 @@ final class InputLog {
         original.getKeyDecoder(),
         original.isBounded(),
         original.hasSequentialPartitions(),
-        original.hasTimestamps());
+        original.hasTimestamps(),
+        original.getStartPosition());
   }
 
   <T> Source<T> createSource(
@@ -72,7 +79,8 @@ final class InputLog {
       @Nullable KeyDecoder<?> keyDecoder,
       boolean bounded,
       boolean sequential,
-      boolean timestamped) {
+      boolean timestamped,
+      StartPosition start) {
     recordType = type;
     return new Source<>() {
       @Override
@@ -106,9 +114,66 @@ final class InputLog {
       }
 
       @Override
+      public StartPosition getStartPosition() {
+        return start;
+      }
+
+      @Override
+      public List<OffsetRange> fetchStartRanges(StartPosition position) throws IOException {
+        if (!timestamped) {
+          return Source.super.fetchStartRanges(position);
+        }
+        return IntStream.range(0, partitionCount)
+            .mapToObj(
+                partition -> {
+                  long offset = findOffset(partition, position);
+                  return new OffsetRange(offset, Math.max(offset, getEntries(partition).size()));
+                })
+            .toList();
+      }
+
+      /** A job starts before its input is piped, so that input stands for the rest of a log. */
+      @Override
+      public long fetchMaxSkippedTime(
+          List<Long> startOffsets, @Nullable ToLongFunction<? super T> timeFunction) {
+        if (entriesByPartition.values().stream().allMatch(List::isEmpty)) {
+          return start instanceof StartPosition.Time(Instant time)
+              ? time.toEpochMilli() - 1
+              : Long.MIN_VALUE;
+        }
+        return IntStream.range(0, partitionCount)
+            .boxed()
+            .flatMap(partition -> getEntries(partition).stream().limit(startOffsets.get(partition)))
+            .filter(entry -> timeFunction == null || entry.value() != null)
+            .mapToLong(
+                entry ->
+                    timeFunction == null
+                        ? entry.logTime()
+                        : timeFunction.applyAsLong(type.cast(requireNonNull(entry.value()))))
+            .reduce(Long.MIN_VALUE, Math::max);
+      }
+
+      @Override
       public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
         wakeUps.add(wakeUp);
         return new Reader<>(type, wakeUp);
+      }
+    };
+  }
+
+  /** The driver has no consumer groups, so each is at the start of the piped input. */
+  private long findOffset(int partition, StartPosition position) {
+    List<Entry> entries = getEntries(partition);
+    return switch (position) {
+      case StartPosition.Earliest _, StartPosition.ConsumerGroup _ -> 0;
+      case StartPosition.Latest _ -> entries.size();
+      case StartPosition.Time(Instant time) ->
+          entries.stream().takeWhile(entry -> entry.logTime() < time.toEpochMilli()).count();
+      case StartPosition.Offsets(Map<Integer, Long> offsets) -> {
+        if (!offsets.containsKey(partition)) {
+          throw new IllegalArgumentException("the start position lacks partition=" + partition);
+        }
+        yield offsets.get(partition);
       }
     };
   }

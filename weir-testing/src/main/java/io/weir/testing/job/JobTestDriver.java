@@ -1,6 +1,7 @@
 package io.weir.testing.job;
 
 import io.weir.api.Job;
+import io.weir.api.connector.StartPosition;
 import io.weir.api.graph.Operation;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
@@ -176,6 +177,35 @@ public final class JobTestDriver implements AutoCloseable {
       successor.replaceWorker(worker, job.equals(currentJob));
       worker = successor;
       currentJob = job;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /**
+   * Processes all input, and then reads it again from {@code position}, as {@code weir job rewind}
+   * does. {@code parameters} replace the job's, and name the dropped state in {@code
+   * weir.allow-dropped-state}.
+   *
+   * @throws IllegalArgumentException if a cluster would refuse the rewind; the job continues
+   */
+  public void rewindJob(StartPosition position, Map<String, String> parameters) {
+    if (finished) {
+      throw new IllegalStateException("finishInput has been called");
+    }
+    runUntilIdle();
+    try {
+      var successor =
+          new EmbeddedWorker(
+              isolateJob(currentJob),
+              parameters,
+              null,
+              scheduler,
+              store,
+              directory,
+              worker.getAttempt());
+      successor.rewindWorker(worker, position);
+      worker = successor;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

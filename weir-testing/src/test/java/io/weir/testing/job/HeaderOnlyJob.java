@@ -5,6 +5,7 @@ import io.weir.api.Graph;
 import io.weir.api.Job;
 import io.weir.api.Parameters;
 import io.weir.api.Windows;
+import io.weir.api.connector.StartPosition;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -20,7 +21,8 @@ record HeaderOnlyJob(boolean hasIdleTimeout) implements Job {
     graph
         .readFrom(
             "input",
-            new InputLog(1).createSource(Long.class, null, false, true, true),
+            new InputLog(1)
+                .createSource(Long.class, null, false, true, true, StartPosition.earliest()),
             hasIdleTimeout ? eventTime.withIdleTimeout(Duration.ofSeconds(2)) : eventTime)
         .windowAll(Windows.tumbling(Duration.ofSeconds(1)))
         .<String>process(

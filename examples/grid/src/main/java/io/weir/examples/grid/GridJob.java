@@ -12,6 +12,7 @@ import io.weir.api.RejectedRecord;
 import io.weir.api.SourceStream;
 import io.weir.api.Window;
 import io.weir.api.Windows;
+import io.weir.api.connector.StartPosition;
 import io.weir.api.function.Collector;
 import io.weir.api.function.WindowFunction;
 import io.weir.api.io.Encoder;
@@ -49,7 +50,12 @@ public final class GridJob implements Job, Bootstrap {
             .withoutJumpConfirmation()
             .withTombstonesAsHeartbeats();
     SourceStream<Reading> readings =
-        graph.readFrom("readings", topics.createSource("readings", Reading.class), readingTime);
+        graph.readFrom(
+            "readings",
+            topics
+                .createSource("readings", Reading.class)
+                .startFrom(StartPosition.parseText(parameters.getString("start", "earliest"))),
+            readingTime);
     SourceStream<FeederEvent> events =
         graph.readFrom(
             "feeder-events",

@@ -120,6 +120,23 @@ final class OffsetCommitter {
         .orElse(-1L);
   }
 
+  /** Returns the offsets of those {@code partitions} for which {@code group} has one. */
+  static Map<Integer, Long> fetchGroupOffsets(
+      BrokerClient client, String group, String topic, Set<Integer> partitions) throws IOException {
+    OffsetFetchResponse response =
+        client.sendRequest(
+            client.findCoordinator(FindCoordinatorRequest.CoordinatorType.GROUP, group),
+            createFetchRequest(group, topic, partitions));
+    var offsets = new HashMap<Integer, Long>();
+    for (OffsetFetchResponsePartitions stored : streamOffsets(response, group).toList()) {
+      BrokerClient.checkError(stored.errorCode(), "read the offsets of group=" + group);
+      if (stored.committedOffset() >= 0) {
+        offsets.put(stored.partitionIndex(), stored.committedOffset());
+      }
+    }
+    return offsets;
+  }
+
   /** The result is empty if {@code group} may not be read. */
   static Optional<OffsetFetchResponsePartitions> fetchCommit(
       BrokerClient client, String group, TopicPartition partition) throws IOException {

@@ -4,12 +4,10 @@ import io.weir.api.connector.InvalidPositionException;
 import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.Source;
 import io.weir.protocol.job.Deployment;
-import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RepairException;
 import io.weir.runtime.operator.OperatorContext;
-import io.weir.runtime.plan.StateCatalog;
 import java.io.IOException;
 import java.util.List;
 
@@ -54,10 +52,8 @@ final class RewindCheck {
       throw new RepairException(
           repair,
           ("partition=%d would repeat records before offset=%d, which the state of operators=%s includes."
-                  + " To compute that state again, stop the job, repeat this command, and resume it with"
-                  + " new ids for these operators and --allow-dropped-state=%s."
-                  + " The versions of a temporal join need a source with a new id instead of a rewind")
-              .formatted(partition, nextOffset, operatorIds, String.join(",", operatorIds)));
+                  + " To compute that state again, use `weir job rewind %s --to-time TIME`")
+              .formatted(partition, nextOffset, operatorIds, context.deployment().job().name()));
     }
   }
 
@@ -91,16 +87,10 @@ final class RewindCheck {
             operator ->
                 base.plan().listOperatorIds().contains(operator.id()) == restored
                     && operator instanceof OperatorDescription.Keyed keyed
-                    && hasState(deployment.plan(), keyed)
+                    && deployment.plan().hasState(keyed)
                     && keyed.ports().stream()
                         .anyMatch(port -> port.upstreamIds().contains(context.vertex().id())))
         .map(OperatorDescription::id)
         .toList();
-  }
-
-  private static boolean hasState(JobPlan plan, OperatorDescription.Keyed operator) {
-    return operator.kind() != OperatorDescription.Kind.PROCESS
-        || operator.usesEventTime()
-        || StateCatalog.hasDeclaredState(plan.vertices().get(plan.findVertex(operator.id())));
   }
 }

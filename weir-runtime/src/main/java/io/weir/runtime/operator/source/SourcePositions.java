@@ -5,6 +5,7 @@ import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceReader;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.InitialIdentities;
+import io.weir.protocol.job.SourceStart;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.record.Origins;
@@ -95,10 +96,13 @@ final class SourcePositions {
     Map<Integer, OffsetAdjustment> adjustments =
         OffsetAdjustment.readAdjustments(context.restored());
     var repairs = new PositionRepairs(context, source, partitionCount, heldRecords);
+    long[] startOffsets =
+        SourceStart.readOffsets(
+            context.deployment().plan(), context.vertex().id(), repairs.getPartitionCount());
     IntFunction<PartitionStart> startFunction =
         index -> {
           SourcePartition.Position position =
-              positions.getOrDefault(index, createFirstPosition(index, time));
+              positions.getOrDefault(index, createFirstPosition(index, startOffsets[index], time));
           String identity =
               logIdentities.getOrDefault(
                   index, positions.containsKey(index) ? "" : findFirstIdentity(index));
@@ -183,7 +187,9 @@ final class SourcePositions {
         partitionCount,
         index ->
             new PartitionStart(
-                createFirstPosition(index, time), addedIdentity, OffsetAdjustment.NONE));
+                createFirstPosition(index, SourceReader.EARLIEST_OFFSET, time),
+                addedIdentity,
+                OffsetAdjustment.NONE));
   }
 
   private void addDiscoveredPartitions(
@@ -242,9 +248,9 @@ final class SourcePositions {
         InitialIdentities.readIdentity(context.vertex(), partition), "");
   }
 
-  private static SourcePartition.Position createFirstPosition(int partition, long time) {
-    return new SourcePartition.Position(
-        partition, SourceReader.EARLIEST_OFFSET, time, time == Times.END);
+  private static SourcePartition.Position createFirstPosition(
+      int partition, long offset, long time) {
+    return new SourcePartition.Position(partition, offset, time, time == Times.END);
   }
 
   private void addPartitions(int partitionCount, IntFunction<PartitionStart> startFunction) {

@@ -1,0 +1,268 @@
+package io.weir.connector.kafka.source;
+
+import static java.util.Objects.requireNonNull;
+
+import io.weir.api.connector.OffsetRange;
+import io.weir.api.connector.StartPosition;
+import io.weir.api.io.Decoder;
+import io.weir.api.io.MalformedRecordException;
+import io.weir.connector.kafka.client.BrokerClient;
+import io.weir.connector.kafka.client.LogOffsets;
+import io.weir.connector.kafka.client.LogScanner;
+import io.weir.connector.kafka.client.TopicDefinition;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves a {@link StartPosition} in a topic, and bounds the times of what it skips. Blocks. */
+public final class StartResolver {
+  /** The result of a time function for a record without a time, and of a start that skips none. */
+  private static final long NO_TIME = Long.MIN_VALUE;
+
+  private static final long UNKNOWN_TIME = Long.MAX_VALUE;
+
+  /** The offsets next to a start whose records are decoded. */
+  private static final int SAMPLE_OFFSET_COUNT = 1000;
+
+  /** A skipped record this far ahead of the clock would withhold every window until its time. */
+  private static final Duration MAX_CLOCK_LEAD = Duration.ofDays(1);
+
+  private final BrokerClient client;
+  private final TopicDefinition topic;
+  private final LogScanner scanner;
+  private final Set<Integer> partitions;
+  private final Map<Integer, Long> logStartOffsets;
+  private final Map<Integer, Long> stableOffsets;
+
+  public StartResolver(BrokerClient client, String topicName) throws IOException {
+    this.client = client;
+    topic = TopicDefinition.fetchDefinition(client, topicName);
+    scanner = new LogScanner(client, topic);
+    partitions =
+        IntStream.range(0, topic.leaders().size())
+            .boxed()
+            .collect(Collectors.toCollection(TreeSet::new));
+    // A record that a later search misses is after these offsets.
+    stableOffsets = LogOffsets.fetchStableOffsets(client, topic.layout(), partitions);
+    logStartOffsets = scanner.fetchOffsets(partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+  }
+
+  /** Returns a time function for {@link #fetchMaxSkippedTime} that passes malformed records. */
+  public static <T> ToLongFunction<Record> decodeTimes(
+      Decoder<T> decoder, ToLongFunction<? super T> timeFunction) {
+    return record -> {
+      if (record.valueSize() <= 0) {
+        return NO_TIME;
+      }
+      byte[] value = Utils.toArray(record.value());
+      try {
+        return timeFunction.applyAsLong(decoder.decodeValue(value, 0, value.length));
+      } catch (MalformedRecordException _) {
+        return NO_TIME;
+      }
+    };
+  }
+
+  /** Implements {@link io.weir.api.connector.Source#fetchStartRanges}. */
+  public List<OffsetRange> fetchRanges(StartPosition position) throws IOException {
+    Map<Integer, Long> offsets =
+        switch (position) {
+          case StartPosition.Earliest _ -> logStartOffsets;
+          case StartPosition.Latest _ -> stableOffsets;
+          case StartPosition.Time(Instant time) -> fetchTimeOffsets(time.toEpochMilli());
+          case StartPosition.Offsets(Map<Integer, Long> given) ->
+              checkOffsets(given, "the start position");
+          case StartPosition.ConsumerGroup(String group) -> fetchGroupOffsets(group);
+        };
+    var ranges = new ArrayList<OffsetRange>();
+    for (int partition : partitions) {
+      long offset = getOffset(offsets, partition);
+      ranges.add(new OffsetRange(offset, Math.max(offset, getOffset(stableOffsets, partition))));
+    }
+    return ranges;
+  }
+
+  /**
+   * Implements {@link io.weir.api.connector.Source#fetchMaxSkippedTime}.
+   *
+   * @param timeFunction returns a record's time or {@link #NO_TIME}; null for the log's timestamps
+   */
+  public long fetchMaxSkippedTime(List<Long> offsets, @Nullable ToLongFunction<Record> timeFunction)
+      throws IOException {
+    var skippingOffsets = new HashMap<Integer, Long>();
+    var truncatedOffsets = new HashMap<Integer, Long>();
+    for (int partition = 0; partition < offsets.size(); partition++) {
+      long offset = offsets.get(partition);
+      if (offset > getOffset(logStartOffsets, partition)) {
+        skippingOffsets.put(partition, offset);
+      } else if (offset > 0) {
+        truncatedOffsets.put(partition, getOffset(logStartOffsets, partition));
+      }
+    }
+    long time =
+        Math.max(
+            timeFunction == null
+                ? searchMaxTimestamp(skippingOffsets)
+                : sampleMaxTime(skippingOffsets, timeFunction),
+            sampleFirstTimes(
+                truncatedOffsets, timeFunction == null ? Record::timestamp : timeFunction));
+    return time > Instant.now().plus(MAX_CLOCK_LEAD).toEpochMilli() ? UNKNOWN_TIME : time;
+  }
+
+  private Map<Integer, Long> fetchTimeOffsets(long timestamp) throws IOException {
+    var offsets = new HashMap<>(stableOffsets);
+    scanner
+        .fetchOffsets(partitions, timestamp)
+        .forEach(
+            (partition, offset) -> {
+              if (offset >= 0) {
+                offsets.merge(partition, offset, Math::min);
+              }
+            });
+    return offsets;
+  }
+
+  /** A consumer commits no offset for a partition that has had no record. */
+  private Map<Integer, Long> fetchGroupOffsets(String group) throws IOException {
+    var offsets =
+        new HashMap<>(OffsetCommitter.fetchGroupOffsets(client, group, topic.name(), partitions));
+    if (offsets.isEmpty()) {
+      throw new IllegalArgumentException(
+          "group=%s has committed no offset for topic=%s: check its name, and that its consumer commits offsets"
+              .formatted(group, topic.name()));
+    }
+    for (int partition : partitions) {
+      if (getOffset(stableOffsets, partition) == getOffset(logStartOffsets, partition)) {
+        offsets.putIfAbsent(partition, getOffset(logStartOffsets, partition));
+      }
+    }
+    return checkOffsets(offsets, "group=" + group);
+  }
+
+  private Map<Integer, Long> checkOffsets(Map<Integer, Long> offsets, String origin)
+      throws IOException {
+    if (!offsets.keySet().equals(partitions)) {
+      throw new IllegalArgumentException(
+          "%s has offsets for partitions=%s, and topic=%s has partitionCount=%d: give each partition an offset"
+              .formatted(origin, new TreeSet<>(offsets.keySet()), topic.name(), partitions.size()));
+    }
+    Map<Integer, Long> endOffsets = scanner.fetchEndOffsets(partitions);
+    for (int partition : partitions) {
+      long offset = getOffset(offsets, partition);
+      long startOffset = getOffset(logStartOffsets, partition);
+      long endOffset = getOffset(endOffsets, partition);
+      if (offset < startOffset || offset > endOffset) {
+        throw new IllegalArgumentException(
+            "%s has offset=%d for topic=%s partition=%d, which has startOffset=%d and endOffset=%d"
+                .formatted(origin, offset, topic.name(), partition, startOffset, endOffset));
+      }
+    }
+    return offsets;
+  }
+
+  /**
+   * Returns the largest timestamp before {@code endOffsets}, by a binary search in the brokers'
+   * time indexes. Those include aborted records and transaction markers.
+   */
+  private long searchMaxTimestamp(Map<Integer, Long> endOffsets) throws IOException {
+    long reachedTimestamp = -1;
+    long unreachedTimestamp = 1L << 62;
+    Set<Integer> candidates = endOffsets.keySet();
+    while (!candidates.isEmpty() && unreachedTimestamp - reachedTimestamp > 1) {
+      long timestamp = (reachedTimestamp + unreachedTimestamp) / 2;
+      Set<Integer> matches =
+          scanner.fetchOffsets(candidates, timestamp).entrySet().stream()
+              .filter(found -> found.getValue() >= 0)
+              .filter(found -> found.getValue() < getOffset(endOffsets, found.getKey()))
+              .map(Map.Entry::getKey)
+              .collect(Collectors.toSet());
+      if (matches.isEmpty()) {
+        unreachedTimestamp = timestamp;
+      } else {
+        reachedTimestamp = timestamp;
+        candidates = matches;
+      }
+    }
+    return reachedTimestamp < 0 ? NO_TIME : reachedTimestamp;
+  }
+
+  /**
+   * Unless a partition's last records are all late, none of its earlier ones is ahead of them by
+   * more than the lateness.
+   */
+  private long sampleMaxTime(Map<Integer, Long> endOffsets, ToLongFunction<Record> timeFunction)
+      throws IOException {
+    var startOffsets = new HashMap<>(endOffsets);
+    startOffsets.replaceAll(
+        (partition, offset) ->
+            Math.max(getOffset(logStartOffsets, partition), offset - SAMPLE_OFFSET_COUNT));
+    Map<Integer, List<Long>> times = readTimes(startOffsets, endOffsets, timeFunction);
+    long maxTime = NO_TIME;
+    for (int partition : endOffsets.keySet()) {
+      boolean complete = getOffset(startOffsets, partition) == 0;
+      maxTime =
+          Math.max(
+              maxTime,
+              times.getOrDefault(partition, List.of()).stream()
+                  .reduce(Math::max)
+                  .orElse(complete ? NO_TIME : UNKNOWN_TIME));
+    }
+    return maxTime;
+  }
+
+  /** The first record that retention has left stands for those that it has removed. */
+  private long sampleFirstTimes(
+      Map<Integer, Long> startOffsets, ToLongFunction<Record> timeFunction) throws IOException {
+    var endOffsets = new HashMap<>(startOffsets);
+    endOffsets.replaceAll(
+        (partition, offset) ->
+            Math.min(getOffset(stableOffsets, partition), offset + SAMPLE_OFFSET_COUNT));
+    return readTimes(startOffsets, endOffsets, timeFunction).values().stream()
+        .map(List::getFirst)
+        .reduce(NO_TIME, Math::max);
+  }
+
+  /** Omits the partitions that have no record with a time in their range. */
+  private Map<Integer, List<Long>> readTimes(
+      Map<Integer, Long> startOffsets,
+      Map<Integer, Long> endOffsets,
+      ToLongFunction<Record> timeFunction)
+      throws IOException {
+    var times = new HashMap<Integer, List<Long>>();
+    scanner.scanBatches(
+        startOffsets,
+        endOffsets,
+        (partition, batch) -> {
+          if (!batch.isControlBatch()) {
+            for (Record record : batch) {
+              boolean inRange =
+                  record.offset() >= getOffset(startOffsets, partition)
+                      && record.offset() < getOffset(endOffsets, partition);
+              long time = inRange ? timeFunction.applyAsLong(record) : NO_TIME;
+              if (time != NO_TIME) {
+                times.computeIfAbsent(partition, _ -> new ArrayList<>()).add(time);
+              }
+            }
+          }
+          return true;
+        });
+    return times;
+  }
+
+  private static long getOffset(Map<Integer, Long> offsets, int partition) {
+    return requireNonNull(offsets.get(partition));
+  }
+}

@@ -1,0 +1,129 @@
+package io.weir.connector.kafka.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weir.api.connector.OffsetRange;
+import io.weir.api.connector.StartPosition;
+import io.weir.api.io.MalformedRecordException;
+import io.weir.connector.kafka.KafkaSource;
+import io.weir.connector.kafka.SharedBroker;
+import io.weir.connector.kafka.TestKafka;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Resolves starts in a topic whose timestamps are out of order, and whose partition 2 is empty. */
+@Tag("process")
+final class StartPositionTest {
+  @RegisterExtension static final SharedBroker BROKER = new SharedBroker();
+
+  private final TestKafka kafka = BROKER.getKafka();
+  private final String topic = kafka.createTopic(3, Map.of("retention.ms", "-1"));
+  private final KafkaSource<Long> source =
+      new KafkaSource<>(
+          kafka.createSettings(Map.of()), topic, Long.class, StartPositionTest::decodeTime);
+
+  @BeforeEach
+  void writeRecords() {
+    appendRecords(0, 1000, 4000, 2000, 6000);
+    appendRecords(1, 1500, 2500);
+  }
+
+  @Test
+  void resolvesEachKindOfPosition() throws IOException {
+    assertThat(resolveOffsets("earliest")).containsExactly(0L, 0L, 0L);
+    assertThat(resolveOffsets("latest")).containsExactly(4L, 2L, 0L);
+    assertThat(resolveOffsets("1970-01-01T02:00:03+02:00")).containsExactly(1L, 2L, 0L);
+    assertThat(resolveOffsets("offsets:0=3, 1=0, 2=0")).containsExactly(3L, 0L, 0L);
+    commitOffset(0, 2);
+    assertThatThrownBy(() -> resolveOffsets("group:" + topic))
+        .hasMessageContaining("has offsets for partitions=[0, 2]");
+    commitOffset(1, 1);
+    assertThat(resolveOffsets("group:" + topic)).containsExactly(2L, 1L, 0L);
+  }
+
+  @Test
+  void refusesAPositionThatTheLogLacks() {
+    kafka.deleteRecords(topic, 0, 2);
+
+    assertThatThrownBy(() -> resolveOffsets("group:unknown"))
+        .hasMessageContaining("group=unknown has committed no offset");
+    assertThatThrownBy(() -> resolveOffsets("offsets:0=2"))
+        .hasMessageContaining("partitionCount=3");
+    assertThatThrownBy(() -> resolveOffsets("offsets:0=1,1=0,2=0"))
+        .hasMessageContaining("offset=1", "startOffset=2");
+    assertThatThrownBy(() -> resolveOffsets("offsets:0=2,1=3,2=0"))
+        .hasMessageContaining("offset=3", "endOffset=2");
+    assertThatThrownBy(() -> resolveOffsets("2027-01-31 12:00")).hasMessageContaining("such as");
+  }
+
+  @Test
+  void startsBeforeAnOpenTransaction() throws IOException {
+    try (var producer = kafka.createProducer(Map.of("transactional.id", topic))) {
+      producer.beginTransaction();
+      var _ = producer.send(new ProducerRecord<>(topic, 1, 3000L, null, "3000"));
+      var _ = producer.send(new ProducerRecord<>(topic, 1, 9000L, null, "9000"));
+      producer.flush();
+
+      assertThat(resolveOffsets("latest")).containsExactly(4L, 2L, 0L);
+      assertThat(resolveOffsets("1970-01-01T00:00:08Z")).containsExactly(4L, 2L, 0L);
+      producer.abortTransaction();
+    }
+  }
+
+  @Test
+  void findsTheLatestSkippedTime() throws IOException {
+    assertThat(source.fetchMaxSkippedTime(List.of(0L, 0L, 0L), null)).isEqualTo(Long.MIN_VALUE);
+    assertThat(source.fetchMaxSkippedTime(List.of(1L, 1L, 0L), null)).isEqualTo(1500);
+    assertThat(source.fetchMaxSkippedTime(List.of(3L, 2L, 0L), null)).isEqualTo(4000);
+    assertThat(source.fetchMaxSkippedTime(List.of(3L, 2L, 0L), time -> -time)).isEqualTo(-1000);
+
+    kafka.deleteRecords(topic, 1, 1);
+    assertThat(source.fetchMaxSkippedTime(List.of(0L, 1L, 0L), null)).isEqualTo(2500);
+
+    appendRecords(2, Instant.now().plus(Duration.ofMinutes(1)).toEpochMilli());
+    assertThat(source.fetchMaxSkippedTime(List.of(0L, 1L, 1L), time -> time * 2))
+        .isEqualTo(Long.MAX_VALUE);
+  }
+
+  private List<Long> resolveOffsets(String position) throws IOException {
+    return source.fetchStartRanges(StartPosition.parseText(position)).stream()
+        .map(OffsetRange::startOffset)
+        .toList();
+  }
+
+  private void commitOffset(int partition, long offset) {
+    TestKafka.getResult(
+        kafka
+            .admin
+            .alterConsumerGroupOffsets(
+                topic, Map.of(new TopicPartition(topic, partition), new OffsetAndMetadata(offset)))
+            .all());
+  }
+
+  private void appendRecords(int partition, long... timestamps) {
+    try (var producer = kafka.createProducer(Map.of())) {
+      for (long timestamp : timestamps) {
+        var _ =
+            producer.send(
+                new ProducerRecord<>(topic, partition, timestamp, null, Long.toString(timestamp)));
+      }
+    }
+  }
+
+  private static Long decodeTime(byte[] array, int offset, int length)
+      throws MalformedRecordException {
+    return Long.valueOf(new String(array, offset, length, UTF_8));
+  }
+}

@@ -1,0 +1,165 @@
+package io.weir.runtime.plan;
+
+import static io.weir.protocol.job.SourceStart.NOTHING_SKIPPED;
+
+import io.weir.api.Window;
+import io.weir.api.Windows;
+import io.weir.api.function.KeyedContext;
+import io.weir.api.function.WindowFunction;
+import io.weir.api.graph.Input;
+import io.weir.api.graph.Node;
+import io.weir.api.graph.Operation;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.SourceStart;
+import io.weir.runtime.record.CurrentRecord;
+import io.weir.runtime.record.Times;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Withholds the windows that could contain a record before the {@link SourceStart} of a source. The
+ * window's function is not called for them, so they change no declared state either.
+ */
+public final class IncompleteWindows {
+  private final ToLongFunction<Node> skippedTimeFunction;
+  private final Map<Integer, Long> missingTimesByNode = new HashMap<>();
+
+  private IncompleteWindows(ToLongFunction<Node> skippedTimeFunction) {
+    this.skippedTimeFunction = skippedTimeFunction;
+  }
+
+  /** Returns the operation of {@code node}, with a function that skips its incomplete windows. */
+  public static Operation guardOperation(Node node, JobPlan plan, CurrentRecord current) {
+    Windows windows = findWindows(node);
+    long missingTime =
+        windows == null
+            ? NOTHING_SKIPPED
+            : findMaxMissingTime(
+                node,
+                source ->
+                    SourceStart.readFrom(plan, source.name()) instanceof SourceStart start
+                            && !start.exemptIds().contains(node.name())
+                        ? start.maxSkippedTime()
+                        : NOTHING_SKIPPED);
+    if (missingTime == NOTHING_SKIPPED) {
+      return node.operation();
+    }
+    // A session could continue one that has a missing record.
+    long lastStart =
+        windows instanceof Windows.Session session
+            ? Times.addMillis(missingTime, session.gapMillis() - 1)
+            : missingTime;
+    return switch (node.operation()) {
+      case Operation.AggregateWindows<?, ?, ?> aggregate -> guardAggregation(aggregate, lastStart);
+      case Operation.GroupWindows<?, ?, ?, ?> group -> guardCoGroup(group, lastStart);
+      case Operation.JoinWindows<?, ?, ?> join -> guardJoin(join, lastStart, current);
+      default -> node.operation();
+    };
+  }
+
+  /** Returns null unless {@code node} is a window operator. */
+  static @Nullable Windows findWindows(Node node) {
+    return switch (node.operation()) {
+      case Operation.AggregateWindows<?, ?, ?> aggregate -> aggregate.windows();
+      case Operation.GroupWindows<?, ?, ?, ?> group -> group.windows();
+      case Operation.JoinWindows<?, ?, ?> join -> join.windows();
+      default -> null;
+    };
+  }
+
+  /**
+   * Returns the latest timestamp of a record that the inputs of {@code node} can lack: {@link
+   * SourceStart#NOTHING_SKIPPED} for none, and {@link Times#END} if it has no bound.
+   *
+   * @param skippedTimeFunction returns that timestamp for a source
+   */
+  static long findMaxMissingTime(Node node, ToLongFunction<Node> skippedTimeFunction) {
+    return new IncompleteWindows(skippedTimeFunction).findInputTime(node);
+  }
+
+  private long findInputTime(Node node) {
+    long time = NOTHING_SKIPPED;
+    for (Input input : node.inputs()) {
+      if (!UpstreamSources.isVersionInput(node, input)) {
+        Node producer = input.output().node();
+        Long outputTime = missingTimesByNode.get(producer.index());
+        if (outputTime == null) {
+          outputTime = findOutputTime(producer);
+          missingTimesByNode.put(producer.index(), outputTime);
+        }
+        time = Math.max(time, outputTime);
+      }
+    }
+    return time;
+  }
+
+  private long findOutputTime(Node node) {
+    if (node.operation() instanceof Operation.Read) {
+      return skippedTimeFunction.applyAsLong(node);
+    }
+    long time = findInputTime(node);
+    if (time == NOTHING_SKIPPED || time == Times.END) {
+      return time;
+    }
+    if (node.operation() instanceof Operation.IntervalJoin<?, ?, ?> join) {
+      return Times.addMillis(time, Math.max(0, Math.max(join.upperMillis(), -join.lowerMillis())));
+    }
+    return switch (findWindows(node)) {
+      case null -> time;
+      case Windows.Session _ -> Times.END;
+      case Windows.Aligned aligned ->
+          Times.addMillis(
+              time, aligned.sizeMillis() - 1 - Math.floorMod(time, aligned.slideMillis()));
+    };
+  }
+
+  private static <K, A, R> Operation guardAggregation(
+      Operation.AggregateWindows<K, A, R> aggregate, long lastStart) {
+    WindowFunction<K, A, R> function = aggregate.function();
+    return new Operation.AggregateWindows<>(
+        aggregate.windows(),
+        aggregate.aggregation(),
+        new WindowFunction<K, A, R>() {
+          @Override
+          public void processWindow(Window window, A accumulator, KeyedContext<K, R> context) {
+            if (window.start() > lastStart) {
+              function.processWindow(window, accumulator, context);
+            }
+          }
+
+          @Override
+          public OptionalLong getPrefetchNamespace(Window window) {
+            return function.getPrefetchNamespace(window);
+          }
+        },
+        aggregate.states());
+  }
+
+  private static <K, T, U, R> Operation guardCoGroup(
+      Operation.GroupWindows<K, T, U, R> group, long lastStart) {
+    return new Operation.GroupWindows<K, T, U, R>(
+        group.windows(),
+        (window, left, right, context) -> {
+          if (window.start() > lastStart) {
+            group.function().processWindow(window, left, right, context);
+          }
+        },
+        group.states());
+  }
+
+  /** The timestamp of a result is the last millisecond of its window. */
+  private static <T, U, R> Operation guardJoin(
+      Operation.JoinWindows<T, U, R> join, long lastStart, CurrentRecord current) {
+    long lastTimestamp = Times.addMillis(lastStart, join.windows().sizeMillis() - 1);
+    return new Operation.JoinWindows<T, U, R>(
+        join.windows(),
+        (left, right, output) -> {
+          if (current.timestamp > lastTimestamp) {
+            join.function().joinRecords(left, right, output);
+          }
+        });
+  }
+}

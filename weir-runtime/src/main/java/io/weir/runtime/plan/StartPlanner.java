@@ -1,0 +1,196 @@
+package io.weir.runtime.plan;
+
+import static io.weir.protocol.job.SourceStart.NOTHING_SKIPPED;
+
+import io.weir.api.EventTime;
+import io.weir.api.RejectedRecord;
+import io.weir.api.connector.OffsetRange;
+import io.weir.api.connector.StartPosition;
+import io.weir.api.graph.Input;
+import io.weir.api.graph.Node;
+import io.weir.api.graph.Operation;
+import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.RuntimeParameters;
+import io.weir.protocol.job.SourceStart;
+import io.weir.protocol.update.UpdateCheck;
+import io.weir.protocol.update.UpdateRefusals;
+import io.weir.runtime.record.Times;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the start of each source that has no position yet, and continues the others. Blocks. */
+final class StartPlanner {
+  private final PhysicalGraph graph;
+  private final Map<String, String> parameters;
+  private final @Nullable JobPlan previous;
+  private final UpdateRefusals refusals;
+
+  /** Those of all regions, so that each copy of a source gets the same start. */
+  private final List<Node> jobNodes;
+
+  StartPlanner(
+      PhysicalGraph graph,
+      Map<String, String> parameters,
+      @Nullable JobPlan previous,
+      UpdateRefusals refusals) {
+    this.graph = graph;
+    this.parameters = parameters;
+    this.previous = previous;
+    this.refusals = refusals;
+    jobNodes =
+        graph.listRegionGraphs().stream()
+            .flatMap(region -> region.getLogicalGraph().nodes().stream())
+            .toList();
+  }
+
+  JobPlan addStarts(JobPlan plan) throws IOException {
+    var vertices = new ArrayList<>(plan.vertices());
+    for (int index = 0; index < vertices.size(); index++) {
+      Node head = graph.getVertices().get(index).head();
+      if (head.operation() instanceof Operation.Read<?> read) {
+        SourceStart start =
+            previous != null && previous.findVertex(head.name()) >= 0
+                ? continueStart(head.name(), previous)
+                : resolveStart(head.name(), read);
+        if (start != null) {
+          vertices.set(index, start.addTo(vertices.get(index)));
+        }
+      }
+    }
+    return plan.withVertices(vertices);
+  }
+
+  /** A window that is added to a running source has its own check for missing records. */
+  private @Nullable SourceStart continueStart(String sourceId, JobPlan earlier) {
+    SourceStart start = SourceStart.readFrom(earlier, sourceId);
+    if (start == null) {
+      return null;
+    }
+    List<String> windowIds = listWindowsBehind(sourceId).map(Node::name).distinct().toList();
+    List<String> exemptIds =
+        windowIds.stream()
+            .filter(id -> start.exemptIds().contains(id) || earlier.findOperator(id) == null)
+            .toList();
+    return start.withWithholding(
+        acceptsPartialWindows(sourceId) ? NOTHING_SKIPPED : start.maxSkippedTime(), exemptIds);
+  }
+
+  private <T> @Nullable SourceStart resolveStart(String sourceId, Operation.Read<T> read)
+      throws IOException {
+    String rewindText = parameters.get(RuntimeParameters.REWIND_POSITION);
+    boolean rewinds = rewindText != null;
+    StartPosition position =
+        rewindText != null ? StartPosition.parseText(rewindText) : read.source().getStartPosition();
+    if (!rewinds && position instanceof StartPosition.Earliest) {
+      return null;
+    }
+    if (feedsVersions(sourceId)) {
+      if (!rewinds && feedsSink(sourceId)) {
+        throw new IllegalArgumentException(
+            "source %s cannot start at %s, since a join needs its versions from the earliest offset and a sink takes its records too: read the versions with a second source"
+                .formatted(sourceId, position.formatText()));
+      }
+      return new SourceStart(
+          position.formatText(), rewinds, List.of(), 0, NOTHING_SKIPPED, List.of());
+    }
+    List<OffsetRange> ranges;
+    try {
+      ranges = read.source().fetchStartRanges(position);
+    } catch (IllegalArgumentException exception) {
+      throw new IllegalArgumentException(
+          "source %s cannot start there: %s".formatted(sourceId, exception.getMessage()),
+          exception);
+    }
+    List<Long> offsets = ranges.stream().map(OffsetRange::startOffset).toList();
+    return new SourceStart(
+        position.formatText(),
+        rewinds,
+        offsets,
+        ranges.stream().mapToLong(range -> range.endOffset() - range.startOffset()).sum(),
+        offsets.isEmpty() ? NOTHING_SKIPPED : fetchMaxSkippedTime(sourceId, read, offsets),
+        List.of());
+  }
+
+  private <T> long fetchMaxSkippedTime(String sourceId, Operation.Read<T> read, List<Long> offsets)
+      throws IOException {
+    if (listWindowsBehind(sourceId).findAny().isEmpty() || acceptsPartialWindows(sourceId)) {
+      return NOTHING_SKIPPED;
+    }
+    EventTime<T> eventTime = read.eventTime();
+    boolean fromValues = eventTime.logTimeFromValues();
+    long logTime =
+        read.source()
+            .fetchMaxSkippedTime(offsets, fromValues ? eventTime.timestampFunction() : null);
+    if (logTime == NOTHING_SKIPPED) {
+      return logTime;
+    }
+    if (logTime == Times.END) {
+      refusals.addFailure(
+          UpdateCheck.SKIPPED_RECORDS,
+          sourceId,
+          "the records before the start of source %s have no decodable time, or one in the future, so the windows that lack them are unknown: choose another start"
+              .formatted(sourceId));
+    }
+    listWindowsBehind(sourceId)
+        .filter(window -> findMaxMissingTime(window, sourceId) == Times.END)
+        .forEach(
+            window ->
+                refusals.addFailure(
+                    UpdateCheck.SKIPPED_RECORDS,
+                    sourceId,
+                    "any window of operator %s could lack a session that began before the start of source %s: start at the earliest offset"
+                        .formatted(window.name(), sourceId)));
+    return Times.addMillis(
+        logTime, fromValues ? eventTime.latenessMillis() : eventTime.maxSkewMillis());
+  }
+
+  private boolean acceptsPartialWindows(String sourceId) {
+    return UpdateCheck.SKIPPED_RECORDS.isDisabled(parameters, sourceId);
+  }
+
+  private Stream<Node> listWindowsBehind(String sourceId) {
+    return jobNodes.stream()
+        .filter(node -> IncompleteWindows.findWindows(node) != null)
+        .filter(node -> findMaxMissingTime(node, sourceId) != NOTHING_SKIPPED);
+  }
+
+  /** Assumes that only {@code sourceId} skips records, and that they end at the time 0. */
+  private static long findMaxMissingTime(Node window, String sourceId) {
+    return IncompleteWindows.findMaxMissingTime(
+        window, source -> source.name().equals(sourceId) ? 0 : NOTHING_SKIPPED);
+  }
+
+  private boolean feedsVersions(String sourceId) {
+    return jobNodes.stream()
+        .filter(node -> node.operation() instanceof Operation.TemporalJoin)
+        .flatMap(join -> UpstreamSources.listTimeSources(join, 1).stream())
+        .anyMatch(source -> source.name().equals(sourceId));
+  }
+
+  /** Returns true if its accepted records reach a sink other than as versions. */
+  private boolean feedsSink(String sourceId) {
+    for (Node sink : jobNodes) {
+      if (sink.operation() instanceof Operation.Write) {
+        var consumers = new ArrayList<>(List.of(sink));
+        consumers.addAll(UpstreamSources.listOperators(sink, 0, StartPlanner::carriesRecords));
+        for (Node consumer : consumers) {
+          if (consumer.inputs().stream()
+              .filter(input -> carriesRecords(consumer, input))
+              .anyMatch(input -> input.output().node().name().equals(sourceId))) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean carriesRecords(Node consumer, Input input) {
+    return !UpstreamSources.isVersionInput(consumer, input)
+        && !RejectedRecord.TAG.equals(input.output().tag());
+  }
+}

@@ -1,0 +1,205 @@
+package io.weir.testing.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weir.api.Aggregation;
+import io.weir.api.DataStream;
+import io.weir.api.EventTime;
+import io.weir.api.Job;
+import io.weir.api.KeyedStream;
+import io.weir.api.Windows;
+import io.weir.api.connector.StartPosition;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A job that starts inside its log publishes only results that a run over the whole log has. */
+final class IncompleteWindowsTest {
+  private static final long LATENESS_MILLIS = 150;
+  private static final long START_MILLIS = 10_050;
+  private static final StartPosition START =
+      StartPosition.atTime(Instant.ofEpochMilli(START_MILLIS));
+
+  /** The operators behind the source. */
+  enum Shape {
+    TUMBLING,
+    SLIDING,
+    SESSION,
+    LIST,
+    WINDOW_JOIN,
+    TWO_WINDOWS,
+    INTERVAL_JOIN,
+    TWO_WITH_SESSION
+  }
+
+  record Result(long start, long value) {}
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "TWO_WITH_SESSION")
+  void publishesTheWholeResultsAfterARewind(Shape shape) {
+    for (int seed = 0; seed < 6; seed++) {
+      Map<String, String> parameters = Map.of("time", seed % 2 == 0 ? "values" : "log");
+      List<Result> complete;
+      try (var driver = new JobTestDriver(createJob(shape), parameters, Map.of("input", 2))) {
+        pipeRecords(driver, seed);
+        driver.finishInput();
+        complete = readResults(driver);
+      }
+      try (var driver = new JobTestDriver(createJob(shape), parameters, Map.of("input", 2))) {
+        pipeRecords(driver, seed);
+        var _ = readResults(driver);
+        assertThatThrownBy(() -> driver.rewindJob(START, parameters))
+            .hasMessageContaining("--allow-dropped-state=");
+
+        driver.rewindJob(START, addDroppedState(shape, parameters));
+        driver.updateJob(createJob(shape), parameters);
+        driver.finishInput();
+
+        List<Result> repeated = readResults(driver);
+        assertThat(repeated)
+            .isSubsetOf(complete)
+            .allMatch(result -> result.start() >= START_MILLIS - LATENESS_MILLIS)
+            .containsAll(complete.stream().filter(result -> result.start() > 12_000).toList())
+            .isNotEmpty();
+      }
+    }
+  }
+
+  @Test
+  void refusesAStartBeforeAWindowOfSessionsWithoutTheOption() {
+    Shape shape = Shape.TWO_WITH_SESSION;
+    try (var driver = new JobTestDriver(createJob(shape), Map.of(), Map.of("input", 2))) {
+      pipeRecords(driver, 1);
+      var _ = readResults(driver);
+      Map<String, String> parameters = addDroppedState(shape, Map.of());
+      assertThatThrownBy(() -> driver.rewindJob(START, parameters))
+          .hasMessageContaining("--allow-partial-results=input:start");
+
+      parameters.put("weir.allow-partial-results", "input:start");
+      driver.rewindJob(START, parameters);
+      assertThat(readResults(driver)).anyMatch(result -> result.start() <= 11_000);
+    }
+  }
+
+  @Test
+  void appliesADeclaredStartOnlyOnce() {
+    Map<String, String> parameters = Map.of("start", START.formatText(), "time", "log");
+    try (var driver = new JobTestDriver(createJob(Shape.TUMBLING), parameters)) {
+      driver.pipeInputAt("input", 0, 10_500, 10_500L);
+      driver.pipeInputAt("input", 0, 11_500, 11_500L);
+      driver.updateJob(createJob(Shape.TUMBLING), Map.of("start", "earliest", "time", "log"));
+      driver.finishInput();
+
+      assertThat(readResults(driver)).containsExactly(new Result(11_000, 1));
+    }
+  }
+
+  private static Map<String, String> addDroppedState(Shape shape, Map<String, String> parameters) {
+    var result = new HashMap<>(parameters);
+    result.put(
+        "weir.allow-dropped-state",
+        shape.compareTo(Shape.TWO_WINDOWS) >= 0 ? "first,window" : "window");
+    return result;
+  }
+
+  /** Each value is a timestamp, within half of the lateness of its log time. */
+  private static void pipeRecords(JobTestDriver driver, int seed) {
+    var random = new Random(seed);
+    for (long logTime = 7000; logTime < 16_000; logTime += random.nextInt(90)) {
+      driver.pipeInputAt("input", random.nextInt(2), logTime, logTime - 70 + random.nextInt(140));
+    }
+  }
+
+  private static Job createJob(Shape shape) {
+    return (graph, parameters) -> {
+      Duration lateness = Duration.ofMillis(LATENESS_MILLIS);
+      EventTime<Long> eventTime =
+          parameters.getString("time", "values").equals("values")
+              ? EventTime.withBoundedDisorder(Long::longValue, lateness)
+              : EventTime.withinLogTime(Long::longValue, lateness, lateness);
+      StartPosition start = StartPosition.parseText(parameters.getString("start", "earliest"));
+      KeyedStream<Long, Long> input =
+          graph
+              .readFrom(
+                  "input",
+                  new InputLog(1).createSource(Long.class, null, false, false, true, start),
+                  eventTime.withoutJumpConfirmation())
+              .keyBy(Long.class, time -> time % 2);
+      buildOperators(shape, input)
+          .map(String.class, result -> result.start() + " " + result.value())
+          .writeTo("output", new JobTestDriverTest.UnreachableSink());
+    };
+  }
+
+  private static DataStream<Result> buildOperators(Shape shape, KeyedStream<Long, Long> input) {
+    Windows tumbling = Windows.tumbling(Duration.ofSeconds(1));
+    Windows sliding = Windows.sliding(Duration.ofMillis(900), Duration.ofMillis(200));
+    Windows session = Windows.session(Duration.ofMillis(150));
+    return switch (shape) {
+      case TUMBLING -> countRecords("window", input, tumbling);
+      case SLIDING -> countRecords("window", input, sliding);
+      case SESSION -> countRecords("window", input, session);
+      case LIST ->
+          input
+              .window(sliding)
+              .<Result>process(
+                  "window",
+                  Result.class,
+                  (window, times, context) ->
+                      context.emit(new Result(window.start(), times.size())));
+      case WINDOW_JOIN ->
+          input
+              .window(tumbling)
+              .<Long, Result>join(
+                  "window",
+                  input,
+                  Result.class,
+                  (left, right, output) ->
+                      output.emit(new Result(left / 1000 * 1000, left * 100_000 + right)));
+      case TWO_WINDOWS, TWO_WITH_SESSION ->
+          countRecords(
+              "window",
+              countRecords("first", input, shape == Shape.TWO_WINDOWS ? sliding : session)
+                  .keyBy(Long.class, _ -> 0L),
+              Windows.tumbling(Duration.ofMillis(300)));
+      case INTERVAL_JOIN ->
+          countRecords(
+              "window",
+              input
+                  .<Long, Long>joinInterval(
+                      "first",
+                      input,
+                      Duration.ofMillis(-700),
+                      Duration.ofMillis(100),
+                      Long.class,
+                      (left, _, output) -> output.emit(left))
+                  .keyBy(Long.class, _ -> 0L),
+              Windows.tumbling(Duration.ofMillis(300)));
+    };
+  }
+
+  private static <T> DataStream<Result> countRecords(
+      String id, KeyedStream<Long, T> input, Windows windows) {
+    return input
+        .window(windows)
+        .aggregate(Aggregation.count())
+        .process(
+            id,
+            Result.class,
+            (window, count, context) -> context.emit(new Result(window.start(), count)));
+  }
+
+  private static List<Result> readResults(JobTestDriver driver) {
+    return driver.readOutput("output", String.class).stream()
+        .map(text -> text.split(" ", -1))
+        .map(fields -> new Result(Long.parseLong(fields[0]), Long.parseLong(fields[1])))
+        .toList();
+  }
+}

@@ -43,6 +43,11 @@ final class CheckpointLogSimulationTest {
     new Simulation(seed, directory, RegionJob::new).runWithCheckpointLog();
   }
 
+  @SeededTest(seedCount = 20)
+  void commitsThroughAnOutageOfTheStore(long seed) {
+    new Simulation(seed, directory, RegionJob::new).runWithStoreOutage();
+  }
+
   @SeededTest(seedCount = 2)
   void writesFewCheckpointsToTheStoreAndDeletesTheLogAtTheEnd(long seed) {
     startJob(seed);

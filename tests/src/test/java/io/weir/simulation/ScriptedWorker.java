@@ -211,6 +211,9 @@ final class ScriptedWorker implements JobHost {
   public void notifyCommit(String jobId, long checkpointId) {}
 
   @Override
+  public void notifyVerification(String jobId, int attempt, List<String> objectNames) {}
+
+  @Override
   public void requestAlignedCheckpoint(String jobId, int attempt, long requestId) {
     halted = true;
     alignedRequestIds.put(jobId, requestId);

@@ -19,7 +19,7 @@ final class SeedRunner {
     String selection = System.getenv().getOrDefault("SIMULATION_JOB", "");
     List<CheckedJob.Factory> jobs =
         switch (selection) {
-          case "checkpoint-log", "wait-limit", "zones", "sink-matching" -> List.of();
+          case "checkpoint-log", "store-outage", "wait-limit", "zones", "sink-matching" -> List.of();
           case "random" -> List.of(RandomJob::new, RandomJob::createWithDerivedVersions);
           case "versions" -> List.of(RandomJob::createWithDerivedVersions);
           case "order" -> List.of(RandomJob::createWithOrderMarks);
@@ -48,6 +48,10 @@ final class SeedRunner {
               if (selection.isEmpty() || selection.equals("checkpoint-log")) {
                 eventCount.addAndGet(
                     new Simulation(seed, directory, RegionJob::new).runWithCheckpointLog());
+              }
+              if (selection.isEmpty() || selection.equals("store-outage")) {
+                eventCount.addAndGet(
+                    new Simulation(seed, directory, RegionJob::new).runWithStoreOutage());
               }
               if (selection.isEmpty() || selection.equals("wait-limit")) {
                 eventCount.addAndGet(

@@ -81,6 +81,17 @@ final class SimulatedCheckpointLogs {
     }
   }
 
+  /** Returns true if the log has a record of each worker of {@code region}. */
+  boolean isUsedByAll(Deployment region) {
+    Topic topic = topics.get(region.job().id());
+    return topic != null
+        && topic.records.stream()
+                .map(record -> StoreLayout.parseLastNumber(record.getKey().split("#", -1)[0]))
+                .distinct()
+                .count()
+            == region.placement().countObjects();
+  }
+
   int countTopics() {
     return topics.size();
   }

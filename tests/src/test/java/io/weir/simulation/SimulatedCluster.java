@@ -49,6 +49,9 @@ final class SimulatedCluster {
   /** True after a repair that lets a region start before its committed checkpoint. */
   boolean acceptsLostCommits;
 
+  /** True for workers that start later and hold all state in memory and on their disks. */
+  boolean hasAmpleMemory;
+
   String edgeLogStallCause = "";
 
   long sinkErrorsUntilMillis;
@@ -211,8 +214,8 @@ final class SimulatedCluster {
           new StateBackend(
               session.getMonitoredStore(),
               getDisk(id).directory(),
-              (16 * 1024) << random.nextInt(7),
-              (1L << (5 * random.nextInt(6))) - 1,
+              hasAmpleMemory ? 64 << 20 : (16 * 1024) << random.nextInt(7),
+              hasAmpleMemory ? 1 << 30 : (1L << (5 * random.nextInt(6))) - 1,
               node);
       workers.put(
           id,

@@ -158,6 +158,20 @@ final class Simulation {
     return runSimulation();
   }
 
+  /** Like {@link #runWithCheckpointLog}, with a {@link StoreOutage} before the other faults. */
+  long runWithStoreOutage() {
+    parameters.put(RuntimeParameters.CHECKPOINT_LOG, SimulatedLogTransport.NAME);
+    parameters.put(RuntimeParameters.CONSOLIDATION_INTERVAL, Long.toString(2 + seed % 7));
+    ((RegionJob) cluster.job).separateJoinedSink();
+    cluster.hasAmpleMemory = true;
+    cluster.workerIds.forEach(id -> cluster.restartNode(id, 0));
+    return runScenario(
+        () -> {
+          new StoreOutage(queue, cluster).runOutage();
+          runWithAllFaults();
+        });
+  }
+
   int getCollectedCompactionCount() {
     return cluster.store.collectedCompactionCount;
   }

@@ -106,7 +106,7 @@ public final class RecordAdoption {
 
   private CompletableFuture<Long> findLoggedCheckpoint(Deployment deployment, long storedId) {
     return new LogRecovery(period, store, deployment)
-        .findBase(storedId, Long.MAX_VALUE, _ -> {})
+        .findBase(storedId, Long.MAX_VALUE, Long.MAX_VALUE, _ -> {})
         .thenApply(
             base ->
                 base.map(Deployment.Base::checkpointId)

@@ -43,25 +43,17 @@ public final class BaseSearch {
       Supplier<RegionHistory> history,
       Consumer<Deployment.@Nullable Base> listener,
       Consumer<Failure> failureListener) {
-    if (root.findStoreMismatch() != null) {
-      // A later checkpoint may be complete, and refer to objects that only a copy has.
-      maxCheckpointId = history.get().getReportedCheckpointId();
-    }
+    maxCheckpointId = root.getMaxBaseId(history.get().getReportedCheckpointId());
+    long committedId = history.get().committedCheckpointId();
+    // Without a proposal, the replicated log may be from a backup, and lack commits.
+    long minSkippedId = root.hasProposed() ? committedId + 1 : Long.MAX_VALUE;
     reportBase(
-        searchAll(history.get().committedCheckpointId()),
+        CheckpointLogs.isUsed(fenced)
+            ? recovery.findBase(
+                committedId, minSkippedId, maxCheckpointId, this::recordStoredAttempt)
+            : searchStore(committedId),
         listener,
-        cause -> {
-          // Without a proposal, the replicated log may be from a backup, and lack commits.
-          if (LogRecovery.isMissingObject(cause) && root.hasProposed()) {
-            maxCheckpointId = history.get().getReportedCheckpointId();
-            reportBase(
-                searchAll(history.get().committedCheckpointId()),
-                listener,
-                secondCause -> failureListener.accept(describeFailure(secondCause)));
-          } else {
-            failureListener.accept(describeFailure(cause));
-          }
-        });
+        cause -> failureListener.accept(describeFailure(cause)));
   }
 
   /** Finds the store's last checkpoint, even if it precedes a commit. */
@@ -78,12 +70,6 @@ public final class BaseSearch {
   /** Returns the last attempt with a checkpoint object that the search has listed, or 0. */
   public int getLastStoredAttempt() {
     return lastStoredAttempt.get();
-  }
-
-  private CompletableFuture<Optional<Deployment.Base>> searchAll(long committedId) {
-    return CheckpointLogs.isUsed(fenced)
-        ? recovery.findBase(committedId, maxCheckpointId, this::recordStoredAttempt)
-        : searchStore(committedId);
   }
 
   private CompletableFuture<Optional<Deployment.Base>> searchStore(long committedId) {

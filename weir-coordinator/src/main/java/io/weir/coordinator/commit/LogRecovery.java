@@ -1,5 +1,8 @@
 package io.weir.coordinator.commit;
 
+import java.util.Collections;
+import io.weir.protocol.job.LogBinding;
+import io.weir.protocol.job.StoreLayout;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.transport.CheckpointLog;
 import io.weir.coordinator.period.LeadershipPeriod;
@@ -29,12 +32,8 @@ public final class LogRecovery {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
 
-  private interface ObjectReader {
-    Map<String, byte[]> readFrom(CheckpointLog log) throws IOException;
-  }
-
-  private interface LogAction {
-    void applyTo(CheckpointLog log) throws IOException;
+  private interface LogAction<T> {
+    T applyTo(CheckpointLog log) throws IOException;
   }
 
   private final LeadershipPeriod period;
@@ -52,16 +51,11 @@ public final class LogRecovery {
    * Like {@link JobStore#findBase}, including the log.
    *
    * @param committedId the last commit in the replicated log
+   * @param minSkippedId the first checkpoint that is skipped if the store lacks one of its objects
    */
   public CompletableFuture<Optional<Deployment.Base>> findBase(
-      long committedId, long maxCheckpointId, IntConsumer attemptListener) {
-    return storeObjects(
-            log -> {
-              Map<String, byte[]> objects =
-                  LogTail.readNewest(store.getObjectStore(), log, deployment, maxCheckpointId);
-              store.checkReferences(deployment, objects);
-              return objects;
-            })
+      long committedId, long minSkippedId, long maxCheckpointId, IntConsumer attemptListener) {
+    return storeObjects(log -> readComplete(log, minSkippedId, maxCheckpointId))
         .thenCompose(
             _ ->
                 period.callStore(
@@ -79,24 +73,35 @@ public final class LogRecovery {
         : CompletableFuture.completedFuture(null);
   }
 
-  /** Loads the classes that a recovery needs, and warns early if the leader cannot read the log. */
-  void warmUpClient() {
-    startAction(
-        "read",
-        log -> {
-          CheckpointLog.Range range = log.fetchRange().orElse(null);
-          if (range != null) {
-            log.readObjects(range, (_, _) -> {});
-          }
-        });
+  /**
+   * Returns the id of the log that this replica reaches, or {@link LogBinding#NO_LOG}. Its read
+   * also loads the classes that a recovery needs.
+   */
+  CompletableFuture<String> fetchLogId() {
+    return tryAction(
+            "read",
+            log -> {
+              CheckpointLog.Range range =
+                  log.fetchRange().orElseThrow(() -> new IOException(log + " does not exist"));
+              long lastOffset = Math.max(range.startOffset(), range.endOffset() - 1);
+              log.readObjects(
+                  new CheckpointLog.Range(range.logId(), lastOffset, range.endOffset()),
+                  (_, _) -> {});
+              return range.logId();
+            })
+        .thenApply(logId -> logId.orElse(LogBinding.NO_LOG));
   }
 
   public void deleteLog() {
-    startAction("delete", CheckpointLog::deleteLog);
-  }
-
-  static boolean isMissingObject(Throwable failure) {
-    return unwrapFailure(failure) instanceof JobStore.MissingCheckpointException;
+    if (CheckpointLogs.isSelected(deployment.job())) {
+      var _ =
+          tryAction(
+              "delete",
+              log -> {
+                log.deleteLog();
+                return true;
+              });
+    }
   }
 
   static boolean isLoss(Throwable failure) {
@@ -153,9 +158,27 @@ public final class LogRecovery {
         .orElse("");
   }
 
-  private CompletableFuture<?> storeObjects(ObjectReader reader) {
+  private Map<String, byte[]> readComplete(CheckpointLog log, long minSkippedId, long maxId)
+      throws IOException {
+    for (long lastId = maxId; ; ) {
+      Map<String, byte[]> objects =
+          LogTail.readNewest(store.getObjectStore(), log, deployment, lastId);
+      try {
+        store.checkReferences(deployment, objects);
+        return objects;
+      } catch (JobStore.MissingCheckpointException missing) {
+        long newestId = StoreLayout.parseCheckpointId(Collections.max(objects.keySet()));
+        if (newestId < minSkippedId) {
+          throw missing;
+        }
+        lastId = newestId - 1;
+      }
+    }
+  }
+
+  private CompletableFuture<?> storeObjects(LogAction<Map<String, byte[]>> reader) {
     return period
-        .callStore(() -> readObjects(reader))
+        .callStore(() -> applyAction(reader))
         .thenCompose(
             objects ->
                 CompletableFuture.allOf(
@@ -164,9 +187,9 @@ public final class LogRecovery {
                         .toArray(CompletableFuture<?>[]::new)));
   }
 
-  private Map<String, byte[]> readObjects(ObjectReader reader) throws IOException {
+  private <T> T applyAction(LogAction<T> action) throws IOException {
     try (CheckpointLog log = store.openLog(deployment.job())) {
-      return reader.readFrom(log);
+      return action.applyTo(log);
     }
   }
 
@@ -175,24 +198,21 @@ public final class LogRecovery {
         () -> store.getObjectStore().putObject(name, ObjectContent.wrapBytes(content)));
   }
 
-  /** Only logs a failure. */
-  private void startAction(String verb, LogAction action) {
-    if (!CheckpointLogs.isSelected(deployment.job())) {
-      return;
-    }
-    var _ =
-        period.runInStore(
-            () -> {
-              try (CheckpointLog log = store.openLog(deployment.job())) {
-                action.applyTo(log);
-              } catch (IOException | RuntimeException exception) {
-                LOGGER.warn(
-                    "cannot {} the checkpoint log of job={}: {}",
-                    verb,
-                    deployment.job().id(),
-                    maskSecrets(exception.toString()));
-              }
-            });
+  /** Only logs a failure, after which the result is empty. */
+  private <T> CompletableFuture<Optional<T>> tryAction(String verb, LogAction<T> action) {
+    return period.callStore(
+        () -> {
+          try {
+            return Optional.of(applyAction(action));
+          } catch (IOException | RuntimeException exception) {
+            LOGGER.warn(
+                "cannot {} the checkpoint log of job={}: {}",
+                verb,
+                deployment.job().id(),
+                maskSecrets(exception.toString()));
+            return Optional.empty();
+          }
+        });
   }
 
   private String maskSecrets(String text) {

@@ -61,6 +61,11 @@ public final class RootSession {
     return verifier.getStoreError();
   }
 
+  /** See {@link CommitVerifier#getMaxBaseId}. */
+  long getMaxBaseId(long reportedId) {
+    return verifier.getMaxBaseId(reportedId);
+  }
+
   public SharedSources.Copy describeCopy() {
     return new SharedSources.Copy(record.deployment().job().region(), committedProposal);
   }
@@ -95,6 +100,9 @@ public final class RootSession {
           if (!group.allowsCommit()) {
             return; // Another region is returning to the cut.
           }
+          if (proposal.checkpointId() <= proposedCheckpointId) {
+            return; // A repetition of the proposal has overtaken this check.
+          }
           commitProposal(proposal, listener);
           CommitProposal latest = requireNonNull(latestProposal);
           if (latest.checkpointId() > proposedCheckpointId) {
@@ -122,6 +130,11 @@ public final class RootSession {
               halts.requiresHalt(),
               sentDirectives));
     }
+  }
+
+  /** See {@link CommitVerifier#allowsFence}. */
+  public boolean allowsFence(Runnable listener) {
+    return verifier.allowsFence(listener);
   }
 
   /** Runs {@code listener} once the attempt can commit no further checkpoint. */
@@ -154,6 +167,12 @@ public final class RootSession {
       committedProposal = proposal;
     }
     sendDirective();
+    List<String> verifiedNames = verifier.listVerifiedNames();
+    if (!verifiedNames.isEmpty()) {
+      sendToRoot(
+          new ControlMessage.Verification(
+              record.getRegionId(), record.deployment().attempt(), verifiedNames));
+    }
     listener.run();
   }
 

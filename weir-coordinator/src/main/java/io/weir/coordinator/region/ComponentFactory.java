@@ -60,7 +60,7 @@ public final class ComponentFactory {
   Attempt createAttempt(
       RegionRecord record, CommitGroup group, HaltState halts, CommitProgress progress) {
     Deployment deployment = record.deployment();
-    var verifier = new CommitVerifier(period, store, deployment);
+    var verifier = CommitVerifier.createVerifier(period, store, deployment);
     return new Attempt(
         workers,
         placer,

@@ -1,5 +1,6 @@
 package io.weir.coordinator.region;
 
+import io.weir.coordinator.health.CrashHistory;
 import io.weir.coordinator.commit.BaseSearch;
 import io.weir.coordinator.commit.CommitLog;
 import io.weir.coordinator.commit.SharedSources;
@@ -316,18 +317,25 @@ public final class RegionSupervisor {
     MigrationPolicy migration = attempt.getMigrationPolicy();
     if (state instanceof AwaitingRestart awaiting) {
       if (period.getMillis() >= awaiting.restartMillis()
-          && (stopping || migration.hasEnoughWorkers())) {
+          && (stopping || migration.hasEnoughWorkers())
+          && (CrashHistory.describesEnd(awaiting.failure().error()) || allowsFence())) {
         replaceAttempt(false);
       }
     } else if (stopping
         || (hasOutlivedRequest() && migration.hasEnoughWorkers())
-        || (!halts.hasRequest() && migration.hasExcludedMember())) {
+        || (!halts.hasRequest() && migration.hasExcludedMember() && allowsFence())) {
       replaceAttempt(false);
-    } else if (!halts.hasRequest() && updateCount == 0 && attempt.prepareRebalancing()) {
+    } else if (!halts.hasRequest() && updateCount == 0 && attempt.prepareRebalancing() && allowsFence()) {
       replaceAttempt(true);
     } else {
       attempt.runPeriodicChecks();
     }
+  }
+
+  /** An attempt with a checkpoint log keeps its live workers while the store is down. */
+  private boolean allowsFence() {
+    return commitLog.isFenced(record.getRegionId())
+        || attempt.getRoot().allowsFence(this::reconcileRegion);
   }
 
   /** Returns true if the attempt serves a request that has ended with an earlier leader. */

@@ -1,5 +1,6 @@
 package io.weir.coordinator.state;
 
+import io.weir.state.checkpoint.LoggedCheckpoints;
 import io.weir.api.store.ObjectStore;
 import io.weir.api.transport.CheckpointLog;
 import io.weir.protocol.job.CheckpointIds;
@@ -24,12 +25,9 @@ public final class LogTail {
     }
   }
 
-  /** The number of checkpoints whose records a recovery reads first. */
-  private static final long SUFFIX_LENGTH = 3;
-
   private final Deployment deployment;
   private final long maxCheckpointId;
-  private final NavigableMap<Long, Map<Integer, byte[]>> objectsByCheckpoint = new TreeMap<>();
+  private final LoggedCheckpoints checkpoints = new LoggedCheckpoints();
 
   private LogTail(Deployment deployment, long maxCheckpointId) {
     this.deployment = deployment;
@@ -48,16 +46,9 @@ public final class LogTail {
     if (logIds.isEmpty()) {
       return Map.of();
     }
-    CheckpointLog.Range range = skipEarlierRecords(fetchValidRange(log, logIds), bindings);
-    long suffixOffset = range.endOffset() - SUFFIX_LENGTH * deployment.placement().countObjects();
+    // A failed append can take effect late, so any record may be the newest.
     var tail = new LogTail(deployment, maxCheckpointId);
-    log.readObjects(
-        new CheckpointLog.Range(
-            range.logId(), Math.max(range.startOffset(), suffixOffset), range.endOffset()),
-        tail::addObject);
-    if (maxCheckpointId != Long.MAX_VALUE || !tail.hasConsecutiveAppends()) {
-      log.readObjects(range, tail::addObject);
-    }
+    log.readObjects(skipEarlierRecords(fetchValidRange(log, logIds), bindings), tail::addFragment);
     return tail.selectObjects();
   }
 
@@ -77,49 +68,35 @@ public final class LogTail {
     if (storedCount < objectCount) {
       log.readObjects(
           skipEarlierRecords(fetchRange(log), LogBinding.listBindings(store, deployment)),
-          tail::addObject);
+          tail::addFragment);
     }
     return tail.selectObjects();
   }
 
-  private void addObject(String name, byte[] content) {
+  private void addFragment(String name, byte[] content) {
     long checkpointId = StoreLayout.parseCheckpointId(name);
     if (CheckpointIds.getAttempt(checkpointId) == deployment.attempt()
         && checkpointId <= maxCheckpointId) {
-      objectsByCheckpoint
-          .computeIfAbsent(checkpointId, _ -> new TreeMap<>())
-          .put(StoreLayout.parseLastNumber(name), content);
-      objectsByCheckpoint.headMap(objectsByCheckpoint.lastKey() - SUFFIX_LENGTH, true).clear();
+      checkpoints.addFragment(name, content);
+      // One checkpoint is in flight at a time, so the one before a fragment's is durable.
+      checkpoints.discardBefore(checkpointId - 1);
     }
   }
 
-  /**
-   * A failed append can take effect late. But if one worker has appended three consecutive
-   * checkpoints, its first append was confirmed, so all records of later checkpoints follow it.
-   */
-  private boolean hasConsecutiveAppends() {
-    return objectsByCheckpoint.size() == SUFFIX_LENGTH
-        && objectsByCheckpoint.lastEntry().getValue().keySet().stream()
-            .anyMatch(
-                index ->
-                    objectsByCheckpoint.values().stream()
-                        .allMatch(objects -> objects.containsKey(index)));
-  }
-
-  /** One checkpoint is in flight at a time, so one of the two newest is durable. */
-  private Map<String, byte[]> selectObjects() {
+  /** One of the two newest checkpoints is durable. */
+  private Map<String, byte[]> selectObjects() throws IOException {
+    int objectCount = deployment.placement().countObjects();
     var selected = new TreeMap<String, byte[]>();
-    for (var checkpoint :
-        objectsByCheckpoint.descendingMap().entrySet().stream().limit(2).toList()) {
-      checkpoint
-          .getValue()
-          .forEach(
-              (index, content) ->
-                  selected.put(
-                      StoreLayout.getCheckpointObject(
-                          deployment.job().id(), checkpoint.getKey(), index),
-                      content));
-      if (checkpoint.getValue().size() == deployment.placement().countObjects()) {
+    for (long id : checkpoints.getCheckpointIds().descendingSet().stream().limit(2).toList()) {
+      int foundCount = 0;
+      for (int index = 0; index < objectCount; index++) {
+        byte[] content = checkpoints.readObject(id, index);
+        if (content != null) {
+          selected.put(StoreLayout.getCheckpointObject(deployment.job().id(), id, index), content);
+          foundCount++;
+        }
+      }
+      if (foundCount == objectCount) {
         break;
       }
     }

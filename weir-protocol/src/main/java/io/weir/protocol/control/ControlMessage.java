@@ -94,6 +94,10 @@ public sealed interface ControlMessage {
       List<SourceDirective> sources)
       implements ControlMessage {}
 
+  /** Sent to a root: the leader has verified these references of the attempt's proposals. */
+  record Verification(String jobId, int attempt, List<String> objectNames)
+      implements ControlMessage {}
+
   /** Sent to a root whose attempt is about to be replaced. */
   record Suspend(String jobId, int attempt) implements ControlMessage {}
 

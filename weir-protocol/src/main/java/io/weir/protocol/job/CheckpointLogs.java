@@ -5,7 +5,7 @@ import io.weir.api.transport.CheckpointLog;
 import io.weir.api.transport.LogTransportProvider;
 import java.util.Collection;
 
-/** Which attempts append their checkpoints to a log, and which of those also reach the store. */
+/** Which attempts append their checkpoints to a log. */
 public final class CheckpointLogs {
   private static final int DEFAULT_CONSOLIDATION_INTERVAL = 32;
 
@@ -50,26 +50,6 @@ public final class CheckpointLogs {
                 name,
                 NO_LOG,
                 providers.stream().map(LogTransportProvider::getName).toList()));
-  }
-
-  /**
-   * Returns the newest checkpoint up to {@code checkpointId} that every worker writes to the store.
-   * Those writes end before the next consolidated checkpoint is durable.
-   */
-  public static long getConsolidatedId(long checkpointId, int interval) {
-    long firstId = CheckpointIds.getFirstId(CheckpointIds.getAttempt(checkpointId));
-    return checkpointId - (checkpointId - firstId) % interval;
-  }
-
-  /** Returns a lower bound of the store's newest checkpoint, once {@code durableId} is durable. */
-  public static long getMinStoredId(Deployment deployment, long durableId) {
-    if (!isUsed(deployment)) {
-      return durableId;
-    }
-    int interval = readConsolidationInterval(deployment.job());
-    return Math.max(
-        CheckpointIds.getFirstId(deployment.attempt()),
-        getConsolidatedId(durableId, interval) - interval);
   }
 
   private static String getProviderName(JobSpec job) {

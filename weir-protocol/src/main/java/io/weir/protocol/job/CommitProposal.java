@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param finished true if all input has ended and all output is published
  * @param aligned the latest requested aligned checkpoint, once it has committed
  * @param positions those of the sources that other regions read too
- * @param references in a region with a checkpoint log, the objects that the checkpoint needs,
- *     except those that a committed one has needed
+ * @param references in a region with a checkpoint log, those that no leader has verified
  */
 public record CommitProposal(
     String jobId,

@@ -57,6 +57,9 @@ public interface JobHost {
   /** Tells the root that a proposal has committed. */
   void notifyCommit(String jobId, long checkpointId);
 
+  /** Has the root tell the workers which of their references the leader has verified. */
+  void notifyVerification(String jobId, int attempt, List<String> objectNames);
+
   /** Has the root pass {@code directives} to the tasks of their sources. */
   void directSources(String jobId, int attempt, List<SourceDirective> directives);
 

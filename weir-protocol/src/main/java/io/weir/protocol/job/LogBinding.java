@@ -1,5 +1,6 @@
 package io.weir.protocol.job;
 
+import java.util.Optional;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
@@ -25,19 +26,26 @@ public record LogBinding(
   public static List<LogBinding> listBindings(ObjectStore store, Deployment deployment)
       throws IOException {
     String jobId = deployment.job().id();
-    String prefix = getPrefix(jobId);
-    return store.listObjects(prefix, "").stream()
-        .map(object -> object.name().substring(prefix.length()).split("-", -1))
-        .map(
-            fields ->
-                new LogBinding(
-                    jobId,
-                    Long.parseLong(fields[0]),
-                    Integer.parseInt(fields[1]),
-                    fields[2],
-                    fields.length > 3 ? Long.parseLong(fields[3]) : 0))
+    return store.listObjects(getPrefix(jobId), "").stream()
+        .flatMap(object -> parseName(jobId, object.name()).stream())
         .filter(binding -> CheckpointIds.getAttempt(binding.checkpointId) == deployment.attempt())
         .toList();
+  }
+
+  /** Returns nothing for an object that is no binding. */
+  public static Optional<LogBinding> parseName(String jobId, String objectName) {
+    String prefix = getPrefix(jobId);
+    if (!objectName.startsWith(prefix)) {
+      return Optional.empty();
+    }
+    String[] fields = objectName.substring(prefix.length()).split("-", -1);
+    return Optional.of(
+        new LogBinding(
+            jobId,
+            Long.parseLong(fields[0]),
+            Integer.parseInt(fields[1]),
+            fields[2],
+            fields.length > 3 ? Long.parseLong(fields[3]) : 0));
   }
 
   /** Returns the ids of the logs that the workers are bound to after {@code bindings}. */

@@ -1,5 +1,6 @@
 package io.weir.runtime.checkpoint;
 
+import io.weir.state.checkpoint.LogProgress;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.ByteReader;
@@ -73,8 +74,7 @@ public final class CheckpointNode {
   private final Map<Long, Integer> confirmationCounts = new HashMap<>();
   private CheckpointSummary summary = CheckpointSummary.EMPTY;
   private final List<SharedPosition> positions = new ArrayList<>();
-  private final List<StoreReference> references = new ArrayList<>();
-  private long committedId;
+  private LogProgress logProgress = LogProgress.NONE;
   private int durableCount;
   private long triggerNanos;
   private long confirmedId;
@@ -148,16 +148,21 @@ public final class CheckpointNode {
         triggerNanos = context.scheduler().getNanoTime();
         sendMessage(children, message);
         tasks.triggerCheckpoint(trigger.marker(), trigger.limits());
+        writer.handleTrigger(trigger);
       }
       case TreeMessage.Durable durable -> countDurable(durable);
       case TreeMessage.Request request -> requestCheckpoint(request.checkpointId());
       case TreeMessage.CaughtUp caughtUp -> reportCaughtUp(caughtUp.checkpointId());
       case TreeMessage.Commit commit -> {
-        committedId = Math.max(committedId, commit.checkpointId());
         sendMessage(children, message);
         Runnable listener =
             () -> context.mailbox().execute(() -> countPublished(commit.checkpointId()));
         tasks.handleCommit(commit.checkpointId(), commit.confirmPublication() ? listener : null);
+        writer.handleCommit(commit.checkpointId());
+      }
+      case TreeMessage.Verified verified -> {
+        sendMessage(children, message);
+        writer.handleVerification(verified.objectNames());
       }
       case TreeMessage.Source source -> {
         sendMessage(children.stream().filter(child -> !child.passive()).toList(), message);
@@ -187,14 +192,14 @@ public final class CheckpointNode {
                         sizeBytes, snapshotNanos, context.scheduler().getNanoTime() - startNanos),
                     false,
                     List.of(),
-                    writer.listReferences(committedId))));
+                    writer.getLogProgress())));
   }
 
   /** Counts this worker's write or one child's subtree. */
   private void countDurable(TreeMessage.Durable durable) {
     summary = summary.mergeWith(durable.summary());
     positions.addAll(durable.positions());
-    references.addAll(durable.references());
+    logProgress = logProgress.mergeWith(durable.logProgress());
     if (durable.requested()) {
       requestCheckpoint(durable.checkpointId());
     }
@@ -206,8 +211,8 @@ public final class CheckpointNode {
               summary,
               requestedAfterId == confirmedId,
               List.copyOf(positions),
-              List.copyOf(references));
-      references.clear();
+              logProgress);
+      logProgress = LogProgress.NONE;
       positions.clear();
       summary = CheckpointSummary.EMPTY;
       durableCount = 0;

@@ -1,5 +1,6 @@
 package io.weir.runtime.checkpoint;
 
+import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CommitProposal;
@@ -59,6 +60,7 @@ public final class CheckpointRoot {
   private final ByteBudget budget;
   private final GarbageCollector collector;
   private final CheckpointHistory history;
+  private final @Nullable LogMaintenance logMaintenance;
   private long nextCheckpointId;
   private BacklogLimits limits = BacklogLimits.NONE;
   private volatile long durableId;
@@ -83,8 +85,11 @@ public final class CheckpointRoot {
     intervalRule = new IntervalRule(context.deployment().plan());
     budget = new ByteBudget(context.deployment().placement().countObjects());
     collector =
-        new GarbageCollector(
-            context, () -> durableId, () -> tree.accept(new TreeMessage.RewriteManifests()));
+        new GarbageCollector(context, () -> tree.accept(new TreeMessage.RewriteManifests()));
+    logMaintenance =
+        CheckpointLogs.isUsed(context.deployment())
+            ? new LogMaintenance(context, () -> durableId)
+            : null;
     nextCheckpointId = CheckpointIds.getFirstId(context.deployment().attempt());
     state = context.deployment().mode().isPublishing() ? State.FINISHED : State.REQUESTED;
     triggerNanos = context.scheduler().getNanoTime();
@@ -110,7 +115,9 @@ public final class CheckpointRoot {
         new Marker(
             checkpointId, alignmentNanos, intervalNanos, budget.getBudgetBytes(intervalNanos));
     intervalRule.recordStart();
-    tree.accept(new TreeMessage.Trigger(marker, limits));
+    boolean consolidates =
+        logMaintenance != null && logMaintenance.scheduleConsolidation(checkpointId);
+    tree.accept(new TreeMessage.Trigger(marker, limits, consolidates));
   }
 
   public void handleCommit(long checkpointId) {
@@ -123,7 +130,10 @@ public final class CheckpointRoot {
     oldestProposalNanos = context.scheduler().getNanoTime();
     history.recordCommit(checkpointId, oldestProposalNanos);
     tree.accept(new TreeMessage.Commit(checkpointId, false));
-    if (request == null) {
+    if (request == null && logMaintenance != null) {
+      logMaintenance.handleCommit(checkpointId);
+      collector.handleCommit(logMaintenance.getCollectableId());
+    } else if (request == null) {
       collector.handleCommit(checkpointId);
     } else if (request.checkpointId != 0
         && request.checkpointId <= checkpointId
@@ -133,6 +143,11 @@ public final class CheckpointRoot {
       proposeCommit();
       tree.accept(new TreeMessage.Commit(request.checkpointId, true));
     }
+  }
+
+  /** See {@link JobHost#notifyVerification}. */
+  public void handleVerification(List<String> objectNames) {
+    tree.accept(new TreeMessage.Verified(objectNames));
   }
 
   /** See {@link JobHost#requestAlignedCheckpoint}. */
@@ -181,13 +196,18 @@ public final class CheckpointRoot {
   }
 
   void closeLog() {
-    collector.closeLog();
+    if (logMaintenance != null) {
+      logMaintenance.closeLog();
+    }
   }
 
   void handleResult(TreeMessage message) {
     if (message instanceof TreeMessage.Durable durable) {
       durablePositions = durable.positions();
-      durableReferences = durable.references();
+      durableReferences = durable.logProgress().references();
+      if (logMaintenance != null) {
+        logMaintenance.handleDurable(durable.checkpointId(), durable.logProgress());
+      }
       handleDurable(durable.checkpointId(), durable.summary(), durable.requested());
     } else if (message instanceof TreeMessage.Request next
         && next.checkpointId() == durableId

@@ -1,5 +1,6 @@
 package io.weir.runtime.checkpoint;
 
+import io.weir.state.checkpoint.LogProgress;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.protocol.job.CheckpointLogs;
@@ -11,7 +12,6 @@ import io.weir.state.TaskSnapshot;
 import io.weir.state.checkpoint.CheckpointLogWriter;
 import io.weir.state.checkpoint.CheckpointOverflow;
 import io.weir.state.checkpoint.JobStorage;
-import io.weir.state.checkpoint.ReferenceTracker;
 import io.weir.state.checkpoint.ReferenceVerifier;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -59,7 +59,6 @@ final class CheckpointWriter {
   private final int groupSize;
   private final @Nullable CheckpointLogWriter logWriter;
   private final ReferenceVerifier verifier;
-  private final ReferenceTracker tracker;
 
   /** The part size up to which this worker can hold the parts of its whole group. */
   private final long acceptedPartBytes;
@@ -69,6 +68,7 @@ final class CheckpointWriter {
   private long maxPartBytes;
   private @Nullable SentPart sentPart;
   private @Nullable DeferredWrite deferredWrite;
+  private TreeMessage.@Nullable Trigger lastTrigger;
   private volatile boolean abandoned;
 
   /** Creates the writer. {@code sender} sends a message to a worker index. */
@@ -82,10 +82,6 @@ final class CheckpointWriter {
     groupSize = Collections.frequency(placement.objectIndexes(), objectIndex);
     acceptedPartBytes = Math.min(MAX_PART_BYTES, context.bufferMemoryBytes() / 2 / groupSize);
     maxPartBytes = Math.min(INITIAL_MAX_PART_BYTES, acceptedPartBytes);
-    logWriter =
-        CheckpointLogs.isUsed(context.deployment())
-            ? storage.openLogWriter(context.deployment().job(), objectIndex)
-            : null;
     Deployment.Base base = context.deployment().base();
     verifier =
         new ReferenceVerifier(
@@ -93,7 +89,11 @@ final class CheckpointWriter {
             context.deployment().job().id(),
             base == null ? 0 : base.checkpointId(),
             base == null ? List.of() : listGroupObjects(base.placement()));
-    tracker = new ReferenceTracker(verifier);
+    logWriter =
+        CheckpointLogs.isUsed(context.deployment())
+            ? storage.openLogWriter(
+                context.deployment().job(), objectIndex, verifier, context.bufferMemoryBytes())
+            : null;
   }
 
   /**
@@ -102,6 +102,28 @@ final class CheckpointWriter {
    */
   void writeSnapshots(long checkpointId, List<TaskSnapshot> snapshots, LongConsumer listener) {
     Runnable cleanup = () -> snapshots.forEach(TaskSnapshot::releaseBlobs);
+    if (logWriter != null) {
+      TreeMessage.Trigger trigger = lastTrigger;
+      if (trigger == null || trigger.marker().checkpointId() < checkpointId) {
+        // A worker without sources can get its markers before the trigger.
+        deferredWrite = new DeferredWrite(checkpointId, snapshots, listener);
+        return;
+      }
+      var request =
+          new CheckpointLogWriter.Request(
+              checkpointId,
+              snapshots,
+              planOverflow(checkpointId, snapshots, Long.MAX_VALUE),
+              trigger.consolidates());
+      startWrite(
+          checkpointId,
+          () -> logWriter.writeCheckpoint(request),
+          result -> {
+            var _ = result.thenAcceptAsync(listener::accept, context.mailbox());
+          },
+          cleanup);
+      return;
+    }
     if (groupSize == 1) {
       CheckpointOverflow overflow = planOverflow(checkpointId, snapshots, Long.MAX_VALUE);
       startWrite(
@@ -124,16 +146,33 @@ final class CheckpointWriter {
         cleanup);
   }
 
-  /** See {@link ReferenceTracker#listReferences}. It is empty without a checkpoint log. */
-  List<StoreReference> listReferences(long committedId) {
-    return tracker.listReferences(committedId);
+  /** Returns the state of the checkpoint log after the last write. */
+  LogProgress getLogProgress() {
+    return logWriter == null ? LogProgress.NONE : logWriter.getProgress();
+  }
+
+  void handleTrigger(TreeMessage.Trigger trigger) {
+    if (logWriter != null) {
+      lastTrigger = trigger;
+      resumeDeferredWrite();
+    }
+  }
+
+  void handleCommit(long checkpointId) {
+    if (logWriter != null) {
+      logWriter.handleCommit(checkpointId);
+    }
+  }
+
+  void handleVerification(List<String> objectNames) {
+    requireNonNull(logWriter).handleVerification(objectNames);
   }
 
   /** Ends the retries of a failing write. */
   void abandonWrites() {
     abandoned = true;
     if (logWriter != null) {
-      context.scheduler().executeBlocking(logWriter::closeLog);
+      logWriter.closeLog();
     }
     if (deferredWrite != null) {
       deferredWrite.snapshots().forEach(TaskSnapshot::releaseBlobs);
@@ -156,6 +195,10 @@ final class CheckpointWriter {
     maxPartBytes = stored.maxPartBytes();
     sent.part().markStored(stored.displacementBytes());
     sent.listener().run();
+    resumeDeferredWrite();
+  }
+
+  private void resumeDeferredWrite() {
     DeferredWrite deferred = deferredWrite;
     if (deferred != null) {
       deferredWrite = null;
@@ -174,16 +217,9 @@ final class CheckpointWriter {
         .toList();
   }
 
-  /** With a checkpoint log, the leader lists the references instead of this worker. */
   private long writeObject(
       long checkpointId, List<TaskSnapshot> snapshots, CheckpointOverflow overflow)
       throws IOException {
-    if (logWriter != null) {
-      tracker.readManifests(snapshots);
-      long sizeBytes = overflow.writeStripes() + logWriter.writeCheckpoint(checkpointId, snapshots);
-      tracker.recordCheckpoint(checkpointId, snapshots, logWriter.listRequiredNames());
-      return sizeBytes;
-    }
     verifier.verifySnapshots(checkpointId, snapshots);
     return overflow.writeStripes() + storage.writeCheckpoint(checkpointId, objectIndex, snapshots);
   }

@@ -1,5 +1,7 @@
 package io.weir.runtime.checkpoint;
 
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.LogBinding;
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Placement;
 import io.weir.state.checkpoint.CheckpointLogTrimmer;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the job's one collector now and then, from the latest committed checkpoint. */
+/** Runs the job's one collector now and then, from a committed checkpoint that is in the store. */
 final class GarbageCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(GarbageCollector.class);
   private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -22,32 +24,19 @@ final class GarbageCollector {
   private static final long PAUSE_NANOS_PER_WORKER = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final CheckpointContext context;
-  private final LongSupplier durableId;
   private final Runnable damageListener;
-  private final @Nullable CheckpointLogTrimmer logTrimmer;
-  private long collectedId;
+  private volatile long collectedId;
   private boolean idle = true;
   private String lastDamage = "";
 
   /** {@code damageListener} runs in the mailbox, once for each damaged object that a pass reads. */
-  GarbageCollector(CheckpointContext context, LongSupplier durableId, Runnable damageListener) {
+  GarbageCollector(CheckpointContext context, Runnable damageListener) {
     this.damageListener = damageListener;
     this.context = context;
-    this.durableId = durableId;
-    logTrimmer =
-        CheckpointLogs.isUsed(context.deployment())
-            ? context.storage().openLogTrimmer(context.deployment().job())
-            : null;
-  }
-
-  void closeLog() {
-    if (logTrimmer != null) {
-      context.scheduler().executeBlocking(logTrimmer::closeLog);
-    }
   }
 
   void handleCommit(long checkpointId) {
-    if (!idle) {
+    if (!idle || checkpointId <= collectedId) {
       return;
     }
     idle = false;
@@ -83,16 +72,13 @@ final class GarbageCollector {
     }
   }
 
-  private void collectGarbage(long committedId, int objectCount) throws IOException {
-    if (logTrimmer == null) {
-      context.storage().collectGarbage(committedId, objectCount);
-      return;
+  private void collectGarbage(long checkpointId, int objectCount) throws IOException {
+    Deployment deployment = context.deployment();
+    context.storage().collectGarbage(checkpointId, objectCount);
+    if (collectedId == 0 && CheckpointLogs.isUsed(deployment)) {
+      LogBinding.deleteEarlier(
+          context.storage().getObjectStore(), deployment.job().id(), deployment.attempt());
     }
-    long storedId = CheckpointLogs.getMinStoredId(context.deployment(), committedId);
-    if (storedId > collectedId) {
-      context.storage().collectGarbage(storedId, objectCount);
-      collectedId = storedId;
-      logTrimmer.trimLog(storedId, durableId);
-    }
+    collectedId = checkpointId;
   }
 }

@@ -1,5 +1,6 @@
 package io.weir.runtime.checkpoint;
 
+import io.weir.state.checkpoint.LogProgress;
 import io.weir.protocol.job.SharedPosition;
 import io.weir.protocol.job.SourceDirective;
 import io.weir.protocol.job.StoreReference;
@@ -14,8 +15,13 @@ public sealed interface TreeMessage {
     return false;
   }
 
-  /** Down: the sources emit this marker. {@code limits} are those of the previous checkpoint. */
-  record Trigger(Marker marker, BacklogLimits limits) implements TreeMessage {
+  /**
+   * Down: the sources emit this marker.
+   *
+   * @param limits those of the previous checkpoint
+   * @param consolidates true if the workers of a checkpoint log also write this one to the store
+   */
+  record Trigger(Marker marker, BacklogLimits limits, boolean consolidates) implements TreeMessage {
     @Override
     public boolean canWaitForMarkers() {
       return !marker.requiresEmptyChannels();
@@ -28,14 +34,14 @@ public sealed interface TreeMessage {
    *
    * @param requested true if this includes a {@link Request}
    * @param positions those of the subtree's shared sources
-   * @param references the subtree's uncommitted ones, in a region with a checkpoint log
+   * @param logProgress that of the subtree, in a region with a checkpoint log
    */
   record Durable(
       long checkpointId,
       CheckpointSummary summary,
       boolean requested,
       List<SharedPosition> positions,
-      List<StoreReference> references)
+      LogProgress logProgress)
       implements TreeMessage {}
 
   /** Up: a task needs the checkpoint after {@code checkpointId}. */
@@ -53,6 +59,14 @@ public sealed interface TreeMessage {
     @Override
     public boolean canWaitForMarkers() {
       return !confirmPublication;
+    }
+  }
+
+  /** Down: the leader has verified these references. */
+  record Verified(List<String> objectNames) implements TreeMessage {
+    @Override
+    public boolean canWaitForMarkers() {
+      return true;
     }
   }
 

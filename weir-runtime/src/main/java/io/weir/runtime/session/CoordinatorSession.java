@@ -252,6 +252,8 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
               directive.jobId(), directive.attempt(), directive.requestId());
         }
       }
+      case ControlMessage.Verification(String jobId, int attempt, List<String> objectNames) ->
+          jobHost.notifyVerification(jobId, attempt, objectNames);
       case ControlMessage.Suspend suspend ->
           jobHost.suspendCheckpoints(suspend.jobId(), suspend.attempt());
       case ControlMessage.PlanRequest _,

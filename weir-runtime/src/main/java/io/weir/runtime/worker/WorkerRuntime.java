@@ -260,6 +260,11 @@ public final class WorkerRuntime implements JobHost {
   }
 
   @Override
+  public void notifyVerification(String jobId, int attempt, List<String> objectNames) {
+    withJob(jobId, job -> job.withRoot(attempt, root -> root.handleVerification(objectNames)));
+  }
+
+  @Override
   public void directSources(String jobId, int attempt, List<SourceDirective> directives) {
     withJob(jobId, job -> job.withRoot(attempt, root -> root.directSources(directives)));
   }

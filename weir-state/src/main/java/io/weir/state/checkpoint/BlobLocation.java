@@ -19,6 +19,10 @@ record BlobLocation(long checkpointId, int objectIndex, long offset, int length,
         checkpointId, objectIndex, offset + displacementBytes, length, checksum);
   }
 
+  BlobLocation withObjectIndex(int otherIndex) {
+    return new BlobLocation(checkpointId, otherIndex, offset, length, checksum);
+  }
+
   boolean followsBlob(BlobLocation previous) {
     return checkpointId == previous.checkpointId
         && objectIndex == previous.objectIndex

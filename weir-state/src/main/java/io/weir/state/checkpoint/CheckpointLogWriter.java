@@ -1,239 +1,279 @@
 package io.weir.state.checkpoint;
 
-import static java.util.Objects.requireNonNull;
-
-import io.weir.api.io.Backoff;
+import java.util.Objects;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
 import io.weir.api.transport.CheckpointLog;
 import io.weir.protocol.concurrent.Scheduler;
-import io.weir.protocol.job.CheckpointLogs;
-import io.weir.protocol.job.JobSpec;
-import io.weir.protocol.job.LogBinding;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.TaskSnapshot;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Appends one worker's checkpoint objects of one attempt to a log, and writes them to the store
- * while the log is unavailable. See journal/checkpoint-log.md.
+ * Appends one worker's checkpoints of one attempt to a log, and writes them to the store while the
+ * log is unavailable. See journal/checkpoint-log.md.
  *
- * <p>A blob gets a location only in the store. So an appended object repeats the blobs since the
- * last consolidation and refers to no other record, and a recovery copies one object per worker.
+ * <p>An append never depends on a request to the store: a consolidation runs in the background, and
+ * its blobs get their locations only after the leader has verified it. Thread-safe, with one write
+ * in flight. No lock is held during I/O.
  */
 public final class CheckpointLogWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointLogWriter.class);
   private static final long APPEND_TIMEOUT_MILLIS = 150;
-  private static final Backoff BINDING_BACKOFF = new Backoff(100, 10_000);
 
-  /** Less frequent checkpoints go to the store, so that the log holds only the last seconds. */
-  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /**
+   * The sizes that follow from a worker's memory.
+   *
+   * @param maxUnstoredBytes limits the blobs that only the log has, which stay in memory
+   */
+  record Limits(long maxUnstoredBytes, int fragmentBytes) {
+    private static final long MAX_UNSTORED_BYTES = 64 << 20;
 
-  private enum State {
-    UNBOUND,
-    BINDING,
-    BOUND,
-    CLOSED
-  }
-
-  /** An appended object that is also being written to the store. */
-  private record Consolidation(
-      CheckpointObject object, String name, ObjectContent content, AtomicBoolean stored) {}
-
-  private final ObjectStore store;
-  private final CheckpointLog log;
-  private final Scheduler scheduler;
-  private final String jobId;
-  private final int objectIndex;
-  private final int consolidationInterval;
-  private final AtomicReference<State> state = new AtomicReference<>(State.UNBOUND);
-
-  /** A retry writes the same bytes, since the failed write may still take effect. */
-  private @Nullable CheckpointObject unconfirmedObject;
-
-  private @Nullable Consolidation consolidation;
-  private long lastStoredId;
-  private long lastWriteNanos;
-  private volatile long nextBindingNanos;
-  private final AtomicInteger failureCount = new AtomicInteger();
-
-  /** The log in the latest binding that may be in the store. */
-  private volatile String boundLogId = LogBinding.NO_LOG;
-
-  private volatile @Nullable String bindingName;
-  private List<String> requiredNames = List.of();
-
-  CheckpointLogWriter(
-      ObjectStore store, CheckpointLog log, Scheduler scheduler, JobSpec job, int objectIndex) {
-    this.store = store;
-    this.log = log;
-    this.scheduler = scheduler;
-    jobId = job.id();
-    consolidationInterval = CheckpointLogs.readConsolidationInterval(job);
-    this.objectIndex = objectIndex;
-    nextBindingNanos = scheduler.getNanoTime();
+    static Limits divideMemory(long bufferMemoryBytes) {
+      return new Limits(
+          Math.clamp(bufferMemoryBytes / 4, CheckpointLog.MAX_OBJECT_BYTES, MAX_UNSTORED_BYTES),
+          Math.clamp(bufferMemoryBytes / 32, 1, CheckpointLog.MAX_OBJECT_BYTES));
+    }
   }
 
   /**
-   * Like {@link JobStorage#writeCheckpoint}. An attempt's first object goes to the store, so a late
-   * write of an earlier attempt changes no location.
+   * The arguments of a write.
+   *
+   * @param consolidates true if every worker also writes this checkpoint to the store
    */
-  public synchronized long writeCheckpoint(long checkpointId, List<TaskSnapshot> snapshots)
-      throws IOException {
-    boolean consolidated =
-        CheckpointLogs.getConsolidatedId(checkpointId, consolidationInterval) == checkpointId;
-    finishConsolidation(consolidated);
-    // Recovery assumes that no append is repeated, and none directly follows a failed one.
-    boolean appendable = state.get() == State.BOUND && unconfirmedObject == null;
-    // The previous checkpoint is durable, so no recovery needs this worker's earlier records.
-    if (lastStoredId != 0 && lastStoredId == checkpointId - 1) {
-      if (scheduler.getNanoTime() - nextBindingNanos >= 0
-          && state.compareAndSet(State.UNBOUND, State.BINDING)) {
-        lastStoredId = 0;
-        scheduler.executeBlocking(() -> bindLog(checkpointId));
-      } else if (followsPause() && state.compareAndSet(State.BOUND, State.BINDING)) {
-        lastStoredId = 0;
-        appendable = false;
-        scheduler.executeBlocking(() -> verifyBinding(checkpointId));
+  public record Request(
+      long checkpointId,
+      List<TaskSnapshot> snapshots,
+      CheckpointOverflow overflow,
+      boolean consolidates) {}
+
+  /** An appended object that is also being written to the store. */
+  private record Consolidation(
+      long checkpointId, CheckpointObject object, CompletableFuture<Boolean> stored) {}
+
+  private final JobStorage storage;
+  private final ObjectStore store;
+  private final Scheduler scheduler;
+  private final String jobId;
+  private final int objectIndex;
+  private final long maxUnstoredBytes;
+  private final ReferenceTracker tracker;
+  private final BoundLog log;
+  private final LogChain chain;
+  private final FallbackWrite.Context fallbackContext;
+  private @Nullable Consolidation consolidation;
+  private @Nullable FallbackWrite fallback;
+  private long consolidatedId;
+  private long firstRecordId;
+
+  /** The last checkpoint that has begun, and the last whose write the store has confirmed. */
+  private long startedId;
+
+  private long storedId;
+
+  /** Only a commit lets the root trim the log. */
+  private long uncommittedBytes;
+
+  private boolean closed;
+
+  CheckpointLogWriter(
+      JobStorage storage,
+      CheckpointLog checkpointLog,
+      Scheduler scheduler,
+      String jobId,
+      int objectIndex,
+      ReferenceTracker tracker,
+      Limits limits) {
+    this.storage = storage;
+    this.scheduler = scheduler;
+    this.jobId = jobId;
+    this.objectIndex = objectIndex;
+    this.tracker = tracker;
+    store = storage.getObjectStore();
+    maxUnstoredBytes = limits.maxUnstoredBytes();
+    log = new BoundLog(store, checkpointLog, scheduler, jobId, objectIndex, limits.fragmentBytes());
+    chain = new LogChain(2L * limits.fragmentBytes());
+    fallbackContext = new FallbackWrite.Context(store, log, scheduler, new AtomicBoolean());
+  }
+
+  /**
+   * Like {@link JobStorage#writeCheckpoint}, and may be retried likewise. It blocks while it reads
+   * the blobs, and the result completes with the written bytes once the checkpoint is durable. An
+   * attempt's first object goes to the store, so a late write of an earlier attempt changes no
+   * location.
+   */
+  public CompletableFuture<Long> writeCheckpoint(Request request) throws IOException {
+    long checkpointId = request.checkpointId();
+    tracker.readManifests(request.snapshots());
+    if (startWrite(checkpointId)) {
+      var object = new CheckpointObject(checkpointId, objectIndex, request.snapshots());
+      if (object.getBlobBytes() <= maxUnstoredBytes) {
+        return appendObject(request, object);
       }
     }
-    if (unconfirmedObject == null) {
-      unconfirmedObject = new CheckpointObject(checkpointId, objectIndex, snapshots);
-    }
-    CheckpointObject object = unconfirmedObject;
-    String name = StoreLayout.getCheckpointObject(jobId, checkpointId, objectIndex);
-    if (!appendable || !tryAppend(object, name, consolidated)) {
-      store.putObject(name, object);
-      object.markStored(0);
-      lastStoredId = checkpointId;
-      requiredNames = List.of(name);
-    } else {
-      requiredNames = List.of(requireNonNull(bindingName));
-    }
-    unconfirmedObject = null;
-    lastWriteNanos = scheduler.getNanoTime();
-    return object.getSizeBytes();
+    long sizeBytes =
+        request.overflow().writeStripes()
+            + storage.writeCheckpoint(checkpointId, objectIndex, request.snapshots());
+    finishInStore(request);
+    return CompletableFuture.completedFuture(sizeBytes);
   }
 
-  /** Returns the last written object if it is in the store, and otherwise the log's binding. */
-  public synchronized List<String> listRequiredNames() {
-    return requiredNames;
+  /** Returns the state after the last write. */
+  public synchronized LogProgress getProgress() {
+    return new LogProgress(
+        firstRecordId, consolidatedId, consolidation != null, tracker.listUnverified());
   }
 
-  /** Blocks until a write in progress has ended. */
+  public synchronized void handleCommit(long checkpointId) {
+    uncommittedBytes = 0;
+    // A quiet region may take no further checkpoint before a recovery demands its log.
+    if (checkpointId == storedId
+        && checkpointId == startedId
+        && log.findBindingName() != null
+        && !log.isAvailable()) {
+      log.renewBinding(checkpointId + 1);
+    }
+  }
+
+  /** Takes the objects that the leader has found in its store. */
+  public void handleVerification(List<String> objectNames) {
+    tracker.markVerified(objectNames);
+  }
+
   public synchronized void closeLog() {
-    if (state.getAndSet(State.CLOSED) != State.BINDING) {
-      log.close();
+    closed = true;
+    tracker.closeTracker();
+    log.closeLog();
+    if (fallback != null) {
+      fallback.result.cancel(false);
     }
   }
 
-  private boolean followsPause() {
-    return scheduler.getNanoTime() - lastWriteNanos > MAX_PAUSE_NANOS;
+  /** Returns false if the checkpoint must go to the store, as a retry does. */
+  private synchronized boolean startWrite(long checkpointId) {
+    if (startedId == checkpointId || closed) {
+      return false;
+    }
+    startedId = checkpointId;
+    finishConsolidation();
+    String bindingName = log.findBindingName();
+    boolean verified = bindingName != null && tracker.isVerified(bindingName);
+    if (storedId != 0 && storedId == checkpointId - 1 && !(verified && log.isAvailable())) {
+      log.renewBinding(checkpointId);
+    }
+    // Blobs that the disk has refused pause the tasks until the store has them.
+    return verified
+        && Objects.equals(bindingName, log.findBindingName())
+        && uncommittedBytes <= 2 * maxUnstoredBytes
+        && !storage.isSpillBlocked();
   }
 
-  private boolean tryAppend(CheckpointObject object, String name, boolean consolidated)
+  private CompletableFuture<Long> appendObject(Request request, CheckpointObject object)
       throws IOException {
-    if (object.getSizeBytes() > CheckpointLog.MAX_OBJECT_BYTES || followsPause()) {
-      return false;
+    String name = getObjectName(request.checkpointId());
+    LogChain.Entry entry = chain.createEntry(request.checkpointId(), object);
+    byte[] record = entry.content().toBytes();
+    byte[] whole = request.consolidates() ? object.toBytes() : null;
+    if (log.tryAppend(name, entry.firstId(), record, APPEND_TIMEOUT_MILLIS)) {
+      chain.confirmEntry(entry);
+      finishInLog(request, object, whole, entry.firstId(), record.length);
+      return CompletableFuture.completedFuture((long) record.length);
     }
-    byte[] bytes = object.toBytes();
-    try {
-      log.appendObject(name, bytes, APPEND_TIMEOUT_MILLIS);
-    } catch (IOException | RuntimeException exception) {
-      recordFailure(exception);
-      state.set(State.UNBOUND);
-      return false;
-    }
-    failureCount.set(0);
-    if (consolidated) {
-      var started =
-          new Consolidation(object, name, ObjectContent.wrapBytes(bytes), new AtomicBoolean());
-      consolidation = started;
-      scheduler.executeBlocking(() -> tryConsolidation(started));
-    }
-    return true;
+    chain.restartChain();
+    byte[] bytes = whole == null ? object.toBytes() : whole;
+    return startFallback(name, bytes)
+        .thenApply(
+            destination -> {
+              if (destination == FallbackWrite.Destination.STORE) {
+                object.markStored(0);
+                finishInStore(request);
+              } else {
+                finishInLog(request, object, whole, request.checkpointId(), bytes.length);
+              }
+              return (long) bytes.length;
+            });
   }
 
-  private void tryConsolidation(Consolidation started) {
+  private synchronized CompletableFuture<FallbackWrite.Destination> startFallback(
+      String name, byte[] bytes) {
+    var write = new FallbackWrite(fallbackContext, name, bytes);
+    fallback = write;
+    if (!closed) {
+      write.startWrite();
+    }
+    return write.result;
+  }
+
+  private synchronized void finishInStore(Request request) {
+    storedId = request.checkpointId();
+    firstRecordId = storedId;
+    consolidatedId = request.consolidates() ? storedId : consolidatedId;
+    recordReferences(request, List.of(getObjectName(storedId)));
+  }
+
+  /** {@code whole} has the bytes of {@code object} if it is to be consolidated. */
+  private synchronized void finishInLog(
+      Request request, CheckpointObject object, byte @Nullable [] whole, long firstId, int length) {
+    firstRecordId = firstId;
+    uncommittedBytes += length;
+    if (whole != null) {
+      var started = new Consolidation(request.checkpointId(), object, new CompletableFuture<>());
+      consolidation = started;
+      scheduler.executeBlocking(
+          () -> started.stored().complete(tryPut(getObjectName(started.checkpointId()), whole)));
+    }
+    recordReferences(request, List.of());
+  }
+
+  private void recordReferences(Request request, List<String> requiredNames) {
+    fallback = null;
+    var announcedNames = new ArrayList<String>();
+    if (log.findBindingName() instanceof String bindingName) {
+      announcedNames.add(bindingName);
+    }
+    if (consolidation != null && consolidation.stored().getNow(false)) {
+      announcedNames.add(getObjectName(consolidation.checkpointId()));
+    }
+    tracker.recordCheckpoint(
+        request.checkpointId(), request.snapshots(), requiredNames, announcedNames);
+  }
+
+  private boolean tryPut(String name, byte[] bytes) {
     try {
-      store.putObject(started.name(), started.content());
-      started.stored().set(true);
+      store.putObject(name, ObjectContent.wrapBytes(bytes));
+      return true;
     } catch (IOException exception) {
-      LOGGER.warn("cannot consolidate object={}: {}", started.name(), exception.toString());
+      LOGGER.warn("cannot consolidate object={}: {}", name, exception.toString());
+      return false;
     }
   }
 
   /**
    * The collector keeps only what a consolidated checkpoint refers to. So its object needs the
-   * locations of the previous consolidation, which later objects use.
+   * locations of the previous consolidation, and the root starts none before that has ended.
    */
-  private void finishConsolidation(boolean required) throws IOException {
+  private void finishConsolidation() {
     Consolidation pending = consolidation;
-    if (pending != null && (required || pending.stored().get())) {
-      if (!pending.stored().get()) {
-        store.putObject(pending.name(), pending.content());
-      }
+    if (pending == null || !pending.stored().isDone()) {
+      return;
+    }
+    if (!pending.stored().join()) {
+      consolidation = null;
+    } else if (tracker.isVerified(getObjectName(pending.checkpointId()))) {
       pending.object().markStored(0);
+      consolidatedId = pending.checkpointId();
       consolidation = null;
     }
   }
 
-  /**
-   * Without appends, nothing else notices that the log is gone, and a recovery would demand it.
-   * Owns the log like {@link #bindLog}.
-   */
-  private void verifyBinding(long checkpointId) {
-    boolean intact;
-    try {
-      intact = log.fetchRange().filter(range -> range.logId().equals(boundLogId)).isPresent();
-    } catch (IOException | RuntimeException _) {
-      intact = false;
-    }
-    if (!intact && state.get() == State.BINDING) {
-      bindLog(checkpointId);
-    } else if (!state.compareAndSet(State.BINDING, State.BOUND)) {
-      log.close();
-    }
-  }
-
-  /** Owns the log while the state is {@link State#BINDING}. */
-  private void bindLog(long checkpointId) {
-    State result = State.BOUND;
-    try {
-      if (!boundLogId.equals(LogBinding.NO_LOG)) {
-        new LogBinding(jobId, checkpointId, objectIndex, LogBinding.NO_LOG, 0).writeTo(store);
-        boundLogId = LogBinding.NO_LOG;
-      }
-      CheckpointLog.Range range = log.ensureLog();
-      boundLogId = range.logId();
-      var binding = new LogBinding(jobId, checkpointId, objectIndex, boundLogId, range.endOffset());
-      binding.writeTo(store);
-      bindingName = binding.getObjectName();
-      LOGGER.info("job={} appends its checkpoints to logId={}", jobId, boundLogId);
-    } catch (IOException | RuntimeException exception) {
-      recordFailure(exception);
-      result = State.UNBOUND;
-    }
-    if (!state.compareAndSet(State.BINDING, result)) {
-      log.close();
-    }
-  }
-
-  private void recordFailure(Exception cause) {
-    long backoffMillis = BINDING_BACKOFF.computeDelayMillis(failureCount.getAndIncrement());
-    nextBindingNanos = scheduler.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(backoffMillis);
-    LOGGER.warn(
-        "job={} writes its checkpoints to the store instead of the log for {} ms: {}",
-        jobId,
-        backoffMillis,
-        cause.toString());
+  private String getObjectName(long checkpointId) {
+    return StoreLayout.getCheckpointObject(jobId, checkpointId, objectIndex);
   }
 }

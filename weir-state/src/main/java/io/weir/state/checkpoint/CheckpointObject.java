@@ -1,5 +1,9 @@
 package io.weir.state.checkpoint;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Set;
+import static java.util.Objects.requireNonNull;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
@@ -42,7 +46,24 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
   private static final int READ_BYTES = 1280 * 1024;
 
   /** The stored form of the snapshots. */
-  record Index(List<TaskEntry> tasks) {}
+  record Index(List<TaskEntry> tasks) {
+    Index mapLocations(UnaryOperator<BlobLocation> mapper) {
+      return new Index(tasks.stream().map(task -> task.mapLocations(mapper)).toList());
+    }
+
+    /** Returns the locations in the order in which an object allocates those of its new blobs. */
+    List<BlobLocation> listLocations() {
+      var locations = new ArrayList<BlobLocation>();
+      for (TaskEntry task : tasks) {
+        locations.addAll(task.blobs());
+        if (task.keyedState() instanceof KeyedEntry keyed) {
+          locations.add(keyed.manifest());
+          locations.addAll(keyed.deltas());
+        }
+      }
+      return locations;
+    }
+  }
 
   @SuppressWarnings("ArrayRecordComponent")
   record TaskEntry(
@@ -76,13 +97,35 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
   private final long checkpointId;
   private final int objectIndex;
   private final Map<StoredBlob, BlobLocation> newBlobs = new LinkedHashMap<>();
-  private final byte[] index;
+  private final Index index;
+  private volatile byte @Nullable [] encodedIndex;
   private long indexOffset = HEADER_BYTES;
 
   CheckpointObject(long checkpointId, int objectIndex, List<TaskSnapshot> snapshots) {
     this.checkpointId = checkpointId;
     this.objectIndex = objectIndex;
-    index = INDEX_CODEC.toBytes(new Index(snapshots.stream().map(this::describeTask).toList()));
+    index = new Index(snapshots.stream().map(this::describeTask).toList());
+  }
+
+  private CheckpointObject(CheckpointObject whole, Map<StoredBlob, BlobLocation> otherLocations) {
+    checkpointId = whole.checkpointId;
+    objectIndex = whole.objectIndex;
+    var movedLocations = new HashMap<BlobLocation, BlobLocation>();
+    whole.newBlobs.forEach(
+        (blob, location) -> {
+          BlobLocation other = otherLocations.get(blob);
+          movedLocations.put(
+              location,
+              other != null ? other : newBlobs.computeIfAbsent(blob, this::allocateLocation));
+        });
+    index = whole.index.mapLocations(location -> movedLocations.getOrDefault(location, location));
+  }
+
+  /** Empty blobs share one location, so that no object depends on which of them are identical. */
+  static BlobLocation createLocation(
+      long checkpointId, int objectIndex, long offset, int length, int checksum) {
+    return new BlobLocation(
+        checkpointId, objectIndex, length == 0 ? HEADER_BYTES : offset, length, checksum);
   }
 
   /** Returns an object without tasks. It holds all {@code blobs}, even those already stored. */
@@ -137,18 +180,35 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
     return bytes;
   }
 
+  /** Returns this object without the blobs of {@code otherLocations}, to which it refers. */
+  CheckpointObject omitBlobs(Map<StoredBlob, BlobLocation> otherLocations) {
+    return new CheckpointObject(this, otherLocations);
+  }
+
+  Set<StoredBlob> listNewBlobs() {
+    return newBlobs.keySet();
+  }
+
+  BlobLocation locateNewBlob(StoredBlob blob) {
+    return requireNonNull(newBlobs.get(blob));
+  }
+
+  long getBlobBytes() {
+    return indexOffset - HEADER_BYTES;
+  }
+
   @Override
   public long getSizeBytes() {
-    return indexOffset + index.length;
+    return indexOffset + encodeIndex().length;
   }
 
   @Override
   public void writeTo(WritableByteChannel channel) throws IOException {
-    writeHeader(indexOffset, index, channel);
+    writeHeader(indexOffset, encodeIndex(), channel);
     for (StoredBlob blob : newBlobs.keySet()) {
       writeBytes(ByteBuffer.wrap(blob.readBytes()), channel);
     }
-    writeBytes(ByteBuffer.wrap(index), channel);
+    writeBytes(ByteBuffer.wrap(encodeIndex()), channel);
   }
 
   @Override
@@ -182,6 +242,15 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
     }
   }
 
+  private byte[] encodeIndex() {
+    byte[] encoded = encodedIndex;
+    if (encoded == null) {
+      encoded = INDEX_CODEC.toBytes(index);
+      encodedIndex = encoded;
+    }
+    return encoded;
+  }
+
   private TaskEntry describeTask(TaskSnapshot snapshot) {
     KeyedSnapshot keyed = snapshot.keyedState();
     return new TaskEntry(
@@ -211,11 +280,11 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
 
   private BlobLocation allocateLocation(StoredBlob blob) {
     indexOffset += blob.getLength();
-    return new BlobLocation(
+    return createLocation(
         checkpointId,
         objectIndex,
         indexOffset - blob.getLength(),
         blob.getLength(),
-        Checksums.computeChecksum(blob.readBytes(), 0, blob.getLength()));
+        blob.computeChecksum());
   }
 }

@@ -52,6 +52,8 @@ public final class CheckpointStorage implements JobStorage {
   private final NavigableMap<Long, CheckpointObject> unconfirmedObjects =
       new ConcurrentSkipListMap<>();
 
+  private volatile boolean usesCheckpointLog;
+
   public CheckpointStorage(
       String jobId,
       ObjectStore store,
@@ -118,14 +120,24 @@ public final class CheckpointStorage implements JobStorage {
   }
 
   @Override
-  public CheckpointLogWriter openLogWriter(JobSpec job, int objectIndex) {
+  public CheckpointLogWriter openLogWriter(
+      JobSpec job, int objectIndex, ReferenceVerifier baseVerifier, long bufferMemoryBytes) {
+    usesCheckpointLog = true;
+    var tracker = new ReferenceTracker(baseVerifier, jobId);
+    resources.files().setAnnouncer(tracker::announceFiles);
     return new CheckpointLogWriter(
-        store, CheckpointLogs.openLog(logProviders, job), resources.scheduler(), job, objectIndex);
+        this,
+        CheckpointLogs.openLog(logProviders, job),
+        resources.scheduler(),
+        jobId,
+        objectIndex,
+        tracker,
+        CheckpointLogWriter.Limits.divideMemory(bufferMemoryBytes));
   }
 
   @Override
   public CheckpointLogTrimmer openLogTrimmer(JobSpec job) {
-    return new CheckpointLogTrimmer(store, CheckpointLogs.openLog(logProviders, job), jobId);
+    return new CheckpointLogTrimmer(CheckpointLogs.openLog(logProviders, job));
   }
 
   @Override
@@ -244,6 +256,11 @@ public final class CheckpointStorage implements JobStorage {
 
   byte[] readBlob(BlobLocation location) throws IOException {
     return location.readBytes(taskStore, jobId);
+  }
+
+  /** Returns true if some attempt has had a checkpoint log. */
+  boolean usesCheckpointLog() {
+    return usesCheckpointLog;
   }
 
   SpillFiles getSpillFiles() {

@@ -52,8 +52,13 @@ public interface JobStorage {
   CheckpointOverflow planOverflow(
       long checkpointId, List<TaskSnapshot> snapshots, CheckpointOverflow.Limits limits);
 
-  /** Opens one attempt's writer for the checkpoint log of {@code job}. Performs no I/O. */
-  CheckpointLogWriter openLogWriter(JobSpec job, int objectIndex);
+  /**
+   * Opens one attempt's writer for the checkpoint log of {@code job}. Performs no I/O.
+   *
+   * @param baseVerifier one for the attempt's base, which has verified nothing
+   */
+  CheckpointLogWriter openLogWriter(
+      JobSpec job, int objectIndex, ReferenceVerifier baseVerifier, long bufferMemoryBytes);
 
   /** Like {@link #openLogWriter}, for the attempt's collector. */
   CheckpointLogTrimmer openLogTrimmer(JobSpec job);

@@ -1,5 +1,6 @@
 package io.weir.state.checkpoint;
 
+import io.weir.protocol.job.StoreLayout;
 import io.weir.protocol.job.StoreReference;
 import io.weir.state.Blob;
 import io.weir.state.KeyedSnapshot;
@@ -14,22 +15,26 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Lists the objects that one worker's checkpoint needs and no committed one has needed. With a
- * checkpoint log, only the leader can notice that they are in a copy of the store. One instance
- * serves one attempt, with one checkpoint in flight.
+ * Lists the objects that one worker's checkpoints need or are about to need, until the leader has
+ * verified them. With a checkpoint log, only the leader can notice that they are in a copy of the
+ * store. One instance serves one attempt, with one checkpoint in flight. Thread-safe.
  */
-public final class ReferenceTracker {
+final class ReferenceTracker {
   private final ReferenceVerifier baseVerifier;
-  private final Map<String, Long> firstIdsByName = new TreeMap<>();
-  private IdentityHashMap<Blob, Set<String>> filesByManifest = new IdentityHashMap<>();
+  private final String jobPrefix;
+  private final Map<String, Long> unverifiedIdsByName = new TreeMap<>();
+  private final Set<String> verifiedNames = new HashSet<>();
+  private volatile IdentityHashMap<Blob, Set<String>> filesByManifest = new IdentityHashMap<>();
+  private boolean closed;
 
   /** {@code baseVerifier} must have verified nothing, so that it excludes the base's objects. */
-  public ReferenceTracker(ReferenceVerifier baseVerifier) {
+  ReferenceTracker(ReferenceVerifier baseVerifier, String jobId) {
     this.baseVerifier = baseVerifier;
+    jobPrefix = StoreLayout.getJobPrefix(jobId);
   }
 
   /** Must precede the write of {@code snapshots}, after which it would read the store. Blocks. */
-  public synchronized void readManifests(List<TaskSnapshot> snapshots) throws IOException {
+  void readManifests(List<TaskSnapshot> snapshots) throws IOException {
     var next = new IdentityHashMap<Blob, Set<String>>();
     for (TaskSnapshot snapshot : snapshots) {
       KeyedSnapshot keyed = snapshot.keyedState();
@@ -43,21 +48,67 @@ public final class ReferenceTracker {
     filesByManifest = next;
   }
 
-  /** Follows the write of {@code snapshots}, which also depends on {@code writerNames}. */
-  public synchronized void recordCheckpoint(
-      long checkpointId, List<TaskSnapshot> snapshots, Collection<String> writerNames) {
+  /** Announces stored state files, and returns true once a manifest with them delays no commit. */
+  synchronized boolean announceFiles(List<String> files) {
+    return closed || announceObjects(files.stream().map(file -> jobPrefix + file).toList());
+  }
+
+  /**
+   * Follows the write of {@code snapshots}, and forgets the objects that no checkpoint can need.
+   *
+   * @param writerNames what the checkpoint needs besides the objects of its blobs and files
+   * @param announcedNames what a later one may need
+   */
+  synchronized void recordCheckpoint(
+      long checkpointId,
+      List<TaskSnapshot> snapshots,
+      Collection<String> writerNames,
+      Collection<String> announcedNames) {
     var names = new HashSet<>(writerNames);
     filesByManifest.values().forEach(names::addAll);
     snapshots.forEach(snapshot -> baseVerifier.addUnverifiedBlobs(snapshot, names));
-    firstIdsByName.keySet().retainAll(names);
-    names.forEach(name -> firstIdsByName.putIfAbsent(name, checkpointId));
+    names.stream()
+        .filter(name -> !verifiedNames.contains(name))
+        .forEach(name -> unverifiedIdsByName.merge(name, checkpointId, Math::min));
+    var _ = announceObjects(announcedNames);
+    names.addAll(announcedNames);
+    for (TaskSnapshot snapshot : snapshots) {
+      if (snapshot.keyedState() instanceof KeyedSnapshot keyed) {
+        keyed.pendingFiles().forEach(file -> names.add(jobPrefix + file));
+      }
+    }
+    unverifiedIdsByName.keySet().retainAll(names);
+    verifiedNames.retainAll(names);
   }
 
-  /** Returns the references of the last recorded checkpoint that follow {@code committedId}. */
-  public synchronized List<StoreReference> listReferences(long committedId) {
-    return firstIdsByName.entrySet().stream()
-        .filter(entry -> entry.getValue() > committedId)
+  synchronized List<StoreReference> listUnverified() {
+    return unverifiedIdsByName.entrySet().stream()
         .map(entry -> new StoreReference(entry.getKey(), entry.getValue()))
         .toList();
+  }
+
+  /** Ignores the objects of other workers. */
+  synchronized void markVerified(List<String> names) {
+    for (String name : names) {
+      if (unverifiedIdsByName.remove(name) != null) {
+        verifiedNames.add(name);
+      }
+    }
+  }
+
+  synchronized boolean isVerified(String name) {
+    return verifiedNames.contains(name);
+  }
+
+  /** The keyed stores outlast the attempt, and the next one may have no log. */
+  synchronized void closeTracker() {
+    closed = true;
+  }
+
+  private boolean announceObjects(Collection<String> names) {
+    names.stream()
+        .filter(name -> !verifiedNames.contains(name))
+        .forEach(name -> unverifiedIdsByName.putIfAbsent(name, StoreReference.ANNOUNCED));
+    return verifiedNames.containsAll(names);
   }
 }

@@ -129,12 +129,13 @@ public final class ReferenceVerifier {
   }
 
   synchronized void addUnverifiedBlobs(TaskSnapshot snapshot, Set<String> names) {
-    snapshot
-        .streamAllBlobs()
-        .map(blob -> ((StoredBlob) blob).getLocation())
-        .filter(Objects::nonNull)
-        .filter(this::isUnverified)
-        .forEach(location -> names.add(location.getObjectName(jobId)));
+    addUnverifiedObjects(
+        snapshot
+            .streamAllBlobs()
+            .map(blob -> ((StoredBlob) blob).getLocation())
+            .filter(Objects::nonNull)
+            .toList(),
+        names);
   }
 
   synchronized Set<String> listNewFiles(KeyedSnapshot keyed) throws IOException {
@@ -151,9 +152,13 @@ public final class ReferenceVerifier {
   }
 
   private void addUnverifiedObjects(List<BlobLocation> locations, Set<String> names) {
-    locations.stream()
-        .filter(this::isUnverified)
-        .forEach(location -> names.add(location.getObjectName(jobId)));
+    BlobLocation previous = null;
+    for (BlobLocation location : locations) {
+      if (isUnverified(location) && (previous == null || !location.followsBlob(previous))) {
+        names.add(location.getObjectName(jobId));
+      }
+      previous = location;
+    }
   }
 
   private void addNewFiles(byte[] manifest, Set<String> names) throws IOException {

@@ -56,19 +56,19 @@ final class SpillFiles {
 
   /** Returns null if the disk refuses the bytes, which then need {@link #releaseRefusedBytes}. */
   @Nullable Range writeRange(byte[] bytes) {
-    Range range = null;
     try {
-      range = reserveRange(bytes.length, Checksums.computeChecksum(bytes, 0, bytes.length));
-      try (var output = new RandomAccessFile(range.file.path.toFile(), "rw")) {
-        output.seek(range.start);
-        output.write(bytes);
-      }
-      return range;
+      return appendRange(bytes);
     } catch (IOException exception) {
-      if (range != null) {
-        releaseRange(range);
-      }
       handleRefusal(bytes.length, exception);
+      return null;
+    }
+  }
+
+  /** Like {@link #writeRange}, for bytes that the store has too, and that need no release. */
+  @Nullable Range writeCopy(byte[] bytes) {
+    try {
+      return appendRange(bytes);
+    } catch (IOException _) {
       return null;
     }
   }
@@ -96,6 +96,18 @@ final class SpillFiles {
     } catch (IOException exception) {
       LOGGER.warn("cannot delete {}: {}", range.file.path, exception.toString());
     }
+  }
+
+  private Range appendRange(byte[] bytes) throws IOException {
+    Range range = reserveRange(bytes.length, Checksums.computeChecksum(bytes, 0, bytes.length));
+    try (var output = new RandomAccessFile(range.file.path.toFile(), "rw")) {
+      output.seek(range.start);
+      output.write(bytes);
+    } catch (IOException exception) {
+      releaseRange(range);
+      throw exception;
+    }
+    return range;
   }
 
   private void handleRefusal(int byteCount, IOException cause) {

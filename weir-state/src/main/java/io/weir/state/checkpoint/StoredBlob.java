@@ -1,5 +1,6 @@
 package io.weir.state.checkpoint;
 
+import io.weir.state.file.Checksums;
 import io.weir.state.Blob;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +24,7 @@ final class StoredBlob implements Blob {
   private SpillFiles.@Nullable Range spillRange;
   private @Nullable BlobLocation location;
   private int referenceCount = 1;
+  private volatile @Nullable Integer checksum;
 
   StoredBlob(CheckpointStorage storage, byte[] bytes, boolean evictWhenStored) {
     this.storage = storage;
@@ -67,6 +69,8 @@ final class StoredBlob implements Blob {
     if (bytes != null && location == null && retention != Retention.REFUSED_BY_DISK) {
       spillRange = storage.getSpillFiles().writeRange(bytes);
       retention = spillRange == null ? Retention.REFUSED_BY_DISK : retention;
+    } else if (bytes != null && keepsSpillFile() && referenceCount > 0) {
+      spillRange = storage.getSpillFiles().writeCopy(bytes);
     }
     bytes = retention == Retention.REFUSED_BY_DISK ? bytes : null;
   }
@@ -85,12 +89,22 @@ final class StoredBlob implements Blob {
     }
   }
 
+  /** A blob in a checkpoint log is part of many objects. Blocks like {@link #readBytes}. */
+  int computeChecksum() {
+    Integer cached = checksum;
+    if (cached == null) {
+      cached = Checksums.computeChecksum(readBytes(), 0, length);
+      checksum = cached;
+    }
+    return cached;
+  }
+
   synchronized @Nullable BlobLocation getLocation() {
     return location;
   }
 
   /**
-   * Records that the blob is durable, after which it needs no spill file. The write of an abandoned
+   * Records that the blob is durable. The write of an abandoned
    * attempt may end after a later one, whose object the collector spares instead.
    */
   synchronized void markStored(BlobLocation stored) {
@@ -98,7 +112,14 @@ final class StoredBlob implements Blob {
       location = stored;
     }
     bytes = retention == Retention.UNTIL_SPILLED ? bytes : null;
-    releaseSpillSpace();
+    if (!keepsSpillFile()) {
+      releaseSpillSpace();
+    }
+  }
+
+  /** The tasks of a region with a checkpoint log read their buffers without the store. */
+  private boolean keepsSpillFile() {
+    return retention == Retention.UNTIL_SPILLED && storage.usesCheckpointLog();
   }
 
   private synchronized byte @Nullable [] readLocalBytes() {
@@ -108,6 +129,9 @@ final class StoredBlob implements Blob {
     try {
       return storage.getSpillFiles().readRange(spillRange);
     } catch (IOException exception) {
+      if (location != null) {
+        return null;
+      }
       // A damaged spill file cannot be read again, so this must not look like a transient error.
       throw new IllegalStateException(exception);
     }

@@ -1,5 +1,7 @@
 package io.weir.state.file;
 
+import java.util.List;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.protocol.job.SavepointLink;
@@ -40,6 +42,8 @@ public final class StateFiles {
 
   /** Null until a file has been absent under {@code jobPrefix}. */
   private volatile @Nullable SavepointLink savepointLink;
+
+  private volatile Predicate<List<String>> announcer = _ -> true;
 
   public StateFiles(ThrottledStore store, String jobId, FileCaches caches) {
     this.store = store;
@@ -84,6 +88,19 @@ public final class StateFiles {
     if (cached) {
       caches.disk.adoptFile(name, writer.localFile, writer.getSizeBytes());
     }
+  }
+
+  /** Sets the implementation of {@link #announceFiles}, for an attempt with a checkpoint log. */
+  public void setAnnouncer(Predicate<List<String>> next) {
+    announcer = next;
+  }
+
+  /**
+   * Announces that a manifest is about to list the stored {@code files}. Returns false while the
+   * commit of such a manifest would wait for the store.
+   */
+  public boolean announceFiles(List<String> files) {
+    return announcer.test(files);
   }
 
   /** Adds a user of each file, for whom its local copy stays. */

@@ -104,6 +104,11 @@ final class Compaction {
     return batch.getFiles();
   }
 
+  /** Requires {@link #isComplete}. An abandoned compaction has none. */
+  List<String> listStoredFiles() {
+    return outputs.join() == null ? List.of() : getFiles();
+  }
+
   boolean isComplete() {
     return outputs.isDone();
   }

@@ -67,7 +67,7 @@ final class RunMaintenance implements AutoCloseable {
     if (freezes) {
       frozenGeneration = generation;
       freezeTables(checkpointId);
-    } else if (flush != null && flush.isComplete()) {
+    } else if (flush != null && flush.isComplete() && allowsInstallation(flush.getFiles())) {
       installFlush(flush);
     }
     advanceCompaction(checkpointId);
@@ -153,6 +153,12 @@ final class RunMaintenance implements AutoCloseable {
     flushedInterval = directory.log.getInterval();
   }
 
+  /** Memory must be freed even if no leader verifies the files. */
+  private boolean allowsInstallation(List<String> storedFiles) {
+    return directory.resources.files().announceFiles(storedFiles)
+        || directory.resources.memory().isUnderPressure();
+  }
+
   private void installFlush(FlushTask completed) {
     manifest.replaceManifest(completed.createManifest(), completed.getFiles());
     directory.log.removeFlushedBlobs(flushedInterval, skippedOwners);
@@ -185,7 +191,7 @@ final class RunMaintenance implements AutoCloseable {
   /** A flush lists the runs that it started with, so a result is installed only between two. */
   private void advanceCompaction(long checkpointId) {
     Compaction completed = compaction;
-    if (completed != null && completed.isComplete() && flush == null) {
+    if (completed != null && completed.isComplete() && flush == null && allowsInstallation(completed.listStoredFiles())) {
       manifest.replaceManifest(
           manifest.getManifest().replaceRuns(completed::replaceRuns), completed.getFiles());
       for (Namespace namespace : directory.listRetainedNamespaces()) {

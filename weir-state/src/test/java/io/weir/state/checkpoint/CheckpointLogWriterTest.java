@@ -3,26 +3,45 @@ package io.weir.state.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.store.ObjectInfo;
+import io.weir.api.store.ObjectStore;
 import io.weir.api.transport.CheckpointLog;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.CheckpointIds;
-import io.weir.protocol.job.JobSpec;
-import io.weir.store.DirectoryStore;
+import io.weir.protocol.job.StoreReference;
+import io.weir.state.Blob;
+import io.weir.state.TaskSnapshot;
+import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A quiet region's checkpoints bypass its log, and its binding must still follow that log. */
+/** One worker's writer, with this class in the roles of the root and the leader. */
 final class CheckpointLogWriterTest {
-  private static final class CountingLog implements CheckpointLog {
+  private static final String JOB_ID = "job-1";
+  private static final int FRAGMENT_BYTES = 256;
+  private static final int MAX_UNSTORED_BYTES = 64 * 1024;
+
+  private static final class MemoryLog implements CheckpointLog {
+    final List<Map.Entry<String, byte[]>> records = new ArrayList<>();
+    int startOffset;
     int creationCount;
     boolean exists;
+    boolean failsNextAppend;
 
     @Override
     public Range ensureLog() {
@@ -33,19 +52,26 @@ final class CheckpointLogWriterTest {
 
     @Override
     public Optional<Range> fetchRange() {
-      return exists ? Optional.of(new Range("log" + creationCount, 0, 0)) : Optional.empty();
+      return Optional.of(new Range("log" + creationCount, startOffset, records.size()))
+          .filter(_ -> exists);
     }
 
     @Override
-    public void appendObject(String name, byte[] content, long timeoutMillis) {
-      throw new AssertionError("a quiet region appends name=" + name);
+    public void appendObject(String name, byte[] content, long timeoutMillis) throws IOException {
+      records.add(Map.entry(name, content));
+      if (!exists || failsNextAppend) {
+        failsNextAppend = false;
+        throw new IOException("injected");
+      }
     }
 
     @Override
     public void readObjects(Range range, BiConsumer<String, byte[]> visitor) {}
 
     @Override
-    public void deleteBefore(long offset) {}
+    public void deleteBefore(long offset) {
+      startOffset = Math.toIntExact(offset);
+    }
 
     @Override
     public void deleteLog() {
@@ -54,9 +80,14 @@ final class CheckpointLogWriterTest {
 
     @Override
     public void close() {}
+
+    List<Map.Entry<String, byte[]>> copyRetainedRecords() {
+      return new ArrayList<>(records.subList(startOffset, records.size()));
+    }
   }
 
-  private static final class DirectScheduler implements Scheduler {
+  private static final class QueueScheduler implements Scheduler {
+    final Queue<Runnable> actions = new ArrayDeque<>();
     long nowNanos;
 
     @Override
@@ -71,46 +102,165 @@ final class CheckpointLogWriterTest {
 
     @Override
     public void executeAction(Runnable action) {
-      action.run();
+      actions.add(action);
     }
 
     @Override
     public void executeBlocking(Runnable action) {
-      action.run();
+      actions.add(action);
     }
 
     @Override
-    public void scheduleAction(long delayNanos, Runnable action) {}
+    public void scheduleAction(long delayNanos, Runnable action) {
+      actions.add(action);
+    }
+
+    void runActions() {
+      for (int count = 0; count < 100 && !actions.isEmpty(); count++) {
+        nowNanos += TimeUnit.SECONDS.toNanos(1);
+        actions.remove().run();
+      }
+    }
   }
 
-  private final CountingLog log = new CountingLog();
-  private final DirectScheduler scheduler = new DirectScheduler();
-  private long checkpointId = CheckpointIds.getFirstId(1);
+  private final MemoryLog log = new MemoryLog();
+  private final QueueScheduler scheduler = new QueueScheduler();
+  private final List<Blob> blobs = new ArrayList<>();
+  private boolean storeDown;
+  private final ObjectStore store =
+      new MemoryStore(
+          () -> {
+            if (storeDown) {
+              throw new IOException("injected");
+            }
+          });
+  private long checkpointId = CheckpointIds.getFirstId(1) - 1;
+  private JobStorage storage;
+  private CheckpointLogWriter writer;
+
+  @BeforeEach
+  void bindWriter(@TempDir Path directory) throws IOException {
+    storage = new StateBackend(store, directory, 1 << 20, scheduler).openJob(JOB_ID);
+    writer =
+        new CheckpointLogWriter(
+            storage,
+            log,
+            scheduler,
+            JOB_ID,
+            0,
+            new ReferenceTracker(new ReferenceVerifier(store, JOB_ID, 0, List.of()), JOB_ID),
+            new CheckpointLogWriter.Limits(MAX_UNSTORED_BYTES, FRAGMENT_BYTES));
+    for (int count = 0; count < 4; count++) {
+      commitCheckpoint();
+    }
+    assertThat(log.records).isNotEmpty();
+  }
 
   @Test
-  void replacesTheBindingOfALogThatIsDeletedWithoutAnAppend(@TempDir Path directory)
-      throws IOException {
-    try (var store = new DirectoryStore(directory)) {
-      var job = new JobSpec("job-1", 1, "job", "", Map.of(), List.of(), 1);
-      var writer = new CheckpointLogWriter(store, log, scheduler, job, 0);
-      writeQuietCheckpoints(writer, 4);
-      assertThat(listBindings(store)).singleElement().asString().endsWith("-log1");
+  void replacesTheBindingOfALogThatIsDeletedWhileTheRegionIsQuiet() throws IOException {
+    assertThat(listBindings()).singleElement().asString().endsWith("-log1");
 
-      log.deleteLog();
-      writeQuietCheckpoints(writer, 1);
+    log.deleteLog();
+    commitCheckpoint();
 
-      assertThat(listBindings(store).getLast()).endsWith("-log2");
+    assertThat(listBindings().getLast()).contains("-log2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void restoresEachObjectFromABoundedLogWithoutTheStore(int seed) throws IOException {
+    var random = new Random(seed);
+    var trimmer = new CheckpointLogTrimmer(log);
+    storeDown = true;
+    for (int count = 0; count < 300; count++) {
+      blobs.removeIf(_ -> random.nextInt(8) == 0);
+      for (int index = random.nextInt(4); index > 0; index--) {
+        var bytes = new byte[random.nextInt(3) * random.nextInt(300)];
+        random.nextBytes(bytes);
+        blobs.add(random.nextInt(1 + blobs.size()), storage.createBlob(bytes));
+      }
+      log.failsNextAppend = random.nextInt(50) == 0;
+      commitCheckpoint();
+      trimmer.trimLog(writer.getProgress().firstRecordId(), () -> checkpointId);
+
+      List<Map.Entry<String, byte[]>> records = log.copyRetainedRecords();
+      Collections.shuffle(records, random);
+      var checkpoints = new LoggedCheckpoints();
+      records.forEach(record -> checkpoints.addFragment(record.getKey(), record.getValue()));
+      checkpoints.discardBefore(checkpointId);
+      assertThat(checkpoints.readObject(checkpointId, 0))
+          .isEqualTo(new CheckpointObject(checkpointId, 0, createSnapshots()).toBytes());
+      assertThat(records.stream().mapToInt(record -> record.getValue().length).sum())
+          .isLessThan(48 * 1024);
     }
   }
 
-  private void writeQuietCheckpoints(CheckpointLogWriter writer, int count) throws IOException {
-    for (int index = 0; index < count; index++) {
-      scheduler.nowNanos += TimeUnit.SECONDS.toNanos(1);
-      writer.writeCheckpoint(checkpointId++, List.of());
-    }
+  @Test
+  void appendsABlobOnceWhileItsChainIsShort() throws IOException {
+    storeDown = true;
+    blobs.add(storage.createBlob(new byte[10_000]));
+    commitCheckpoint();
+    int recordCount = log.records.size();
+
+    commitCheckpoint();
+
+    assertThat(log.records).hasSize(recordCount + 1);
   }
 
-  private static List<String> listBindings(DirectoryStore store) throws IOException {
+  @Test
+  void readsTheWholeObjectsThatEarlierReleasesAppended() throws IOException {
+    blobs.add(storage.createBlob(new byte[] {1, 2, 3}));
+    byte[] object = new CheckpointObject(9, 1, createSnapshots()).toBytes();
+    var checkpoints = new LoggedCheckpoints();
+
+    checkpoints.addFragment("jobs/job-1/checkpoints/0000000000000000009-1", object);
+
+    assertThat(checkpoints.readObject(9, 1)).isEqualTo(object);
+  }
+
+  @Test
+  void writesToTheStoreBeyondItsLimits() throws IOException {
+    int recordCount = log.records.size();
+    blobs.add(storage.createBlob(new byte[MAX_UNSTORED_BYTES + 1]));
+    commitCheckpoint();
+    assertThat(log.records).hasSize(recordCount);
+
+    for (int count = 0; count < 10; count++) {
+      blobs.set(0, storage.createBlob(new byte[MAX_UNSTORED_BYTES / 2]));
+      writeCheckpoint();
+    }
+    assertThat(log.records.stream().mapToInt(record -> record.getValue().length).sum())
+        .isBetween(MAX_UNSTORED_BYTES, 3 * MAX_UNSTORED_BYTES);
+  }
+
+  private void writeCheckpoint() throws IOException {
+    List<TaskSnapshot> snapshots = createSnapshots();
+    checkpointId++;
+    var limits = new CheckpointOverflow.Limits(index -> index + 1, Long.MAX_VALUE, 1 << 20);
+    CompletableFuture<Long> result =
+        writer.writeCheckpoint(
+            new CheckpointLogWriter.Request(
+                checkpointId,
+                snapshots,
+                storage.planOverflow(checkpointId, snapshots, limits),
+                false));
+    scheduler.runActions();
+    assertThat(result).isCompleted();
+  }
+
+  private void commitCheckpoint() throws IOException {
+    writeCheckpoint();
+    writer.handleVerification(
+        writer.getProgress().references().stream().map(StoreReference::objectName).toList());
+    writer.handleCommit(checkpointId);
+    scheduler.runActions();
+  }
+
+  private List<TaskSnapshot> createSnapshots() {
+    return List.of(new TaskSnapshot(0, 0, new byte[] {7}, List.copyOf(blobs), null));
+  }
+
+  private List<String> listBindings() throws IOException {
     return store.listObjects("jobs/job-1/log-bindings/", "").stream()
         .map(ObjectInfo::name)
         .toList();

@@ -1,0 +1,189 @@
+package io.weir.coordinator.commit;
+
+import io.weir.protocol.control.StoreProbe;
+import io.weir.coordinator.period.LeadershipPeriod;
+import io.weir.coordinator.state.JobStore;
+import io.weir.protocol.job.CommitProposal;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.LogBinding;
+import io.weir.protocol.job.StoreReference;
+import io.weir.state.checkpoint.ReferenceVerifier;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Verifies a region with a checkpoint log. Its workers announce an object, and use it once this
+ * class has found it; for a binding, the leader must also reach the log that it names. So a commit
+ * waits for the store only if a worker had to use an object at once.
+ */
+final class LogVerifier extends CommitVerifier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogVerifier.class);
+  private static final long ERROR_RETRY_MILLIS = 100;
+  private static final long LOG_RETRY_MILLIS = 1000;
+  private static final long PROBE_LIFETIME_MILLIS = 50;
+  private static final String PROBE_ID = "leader";
+
+  private final LeadershipPeriod period;
+  private final JobStore store;
+  private final Deployment deployment;
+  private final Set<String> foundNames = new HashSet<>();
+  private List<StoreReference> references = List.of();
+
+  /** Repeats the last call, whose proposal waits for the check in progress. */
+  private @Nullable Runnable deferredCall;
+
+  private boolean checking;
+  private boolean probing;
+  private long probeExpiryMillis = Long.MIN_VALUE;
+  private long nextCheckMillis = Long.MIN_VALUE;
+  private long nextLogCheckMillis = Long.MIN_VALUE;
+  private String reachedLogId = LogBinding.NO_LOG;
+  private @Nullable String missingName;
+  private @Nullable String storeError;
+
+  LogVerifier(LeadershipPeriod period, JobStore store, Deployment deployment) {
+    this.period = period;
+    this.store = store;
+    this.deployment = deployment;
+  }
+
+  @Override
+  void verifyProposal(long committedId, CommitProposal proposal, Runnable listener) {
+    references = proposal.references();
+    List<String> names = references.stream().map(StoreReference::objectName).toList();
+    foundNames.retainAll(names);
+    if (missingName != null && !names.contains(missingName)) {
+      // No checkpoint needs it any longer, so the collector may have deleted it.
+      missingName = null;
+      nextCheckMillis = Long.MIN_VALUE;
+    }
+    boolean commits =
+        proposal.checkpointId() <= committedId
+            || (missingName == null && findFirstUnverifiedId() == StoreReference.ANNOUNCED);
+    deferredCall = commits || !checking ? null : () -> verifyProposal(committedId, proposal, listener);
+    List<String> unknownNames = names.stream().filter(name -> !foundNames.contains(name)).toList();
+    if (!unknownNames.isEmpty() && !checking && period.getMillis() >= nextCheckMillis) {
+      checkStore(unknownNames, commits ? () -> {} : listener);
+    }
+    if (period.getMillis() >= nextLogCheckMillis && !names.stream().allMatch(this::reachesLogOf)) {
+      checkLog();
+    }
+    if (commits) {
+      listener.run();
+    }
+  }
+
+  @Override
+  @Nullable String getMismatch() {
+    return missingName == null ? null : describeMismatch("object=" + missingName + " is missing");
+  }
+
+  @Override
+  @Nullable String getStoreError() {
+    return storeError;
+  }
+
+  @Override
+  List<String> listVerifiedNames() {
+    return references.stream()
+        .map(StoreReference::objectName)
+        .filter(name -> foundNames.contains(name) && reachesLogOf(name))
+        .toList();
+  }
+
+  @Override
+  long getMaxBaseId(long reportedId) {
+    long firstId = findFirstUnverifiedId();
+    return missingName == null || firstId == StoreReference.ANNOUNCED
+        ? Long.MAX_VALUE
+        : Math.max(reportedId, firstId - 1);
+  }
+
+  @Override
+  boolean allowsFence(Runnable listener) {
+    if (period.getMillis() < probeExpiryMillis) {
+      return true;
+    }
+    if (!probing) {
+      probing = true;
+      var _ =
+          period
+              .callStore(() -> StoreProbe.writeProbe(store.getObjectStore(), PROBE_ID))
+              .whenCompleteAsync(
+                  (_, failure) -> {
+                    probing = false;
+                    if (failure == null) {
+                      probeExpiryMillis = period.getMillis() + PROBE_LIFETIME_MILLIS;
+                      listener.run();
+                    }
+                  },
+                  period);
+    }
+    return false;
+  }
+
+  /** Returns the first checkpoint that needs an object which the leader has not found. */
+  private long findFirstUnverifiedId() {
+    return references.stream()
+        .filter(reference -> !foundNames.contains(reference.objectName()))
+        .mapToLong(StoreReference::firstCheckpointId)
+        .min()
+        .orElse(StoreReference.ANNOUNCED);
+  }
+
+  /** Returns true for an object that is no binding. */
+  private boolean reachesLogOf(String objectName) {
+    return LogBinding.parseName(deployment.job().id(), objectName)
+        .map(binding -> binding.logId().equals(reachedLogId))
+        .orElse(true);
+  }
+
+  private void checkStore(List<String> names, Runnable listener) {
+    checking = true;
+    var _ =
+        period
+            .callStore(() -> ReferenceVerifier.findMissingObject(store.getObjectStore(), names))
+            .whenCompleteAsync(
+                (missing, failure) -> {
+                  checking = false;
+                  storeError = failure == null ? null : describeStoreError(failure);
+                  if (failure == null) {
+                    handleResult(names, missing, listener);
+                  } else {
+                    nextCheckMillis = period.getMillis() + ERROR_RETRY_MILLIS;
+                  }
+                  Runnable deferred = deferredCall;
+                  deferredCall = null;
+                  if (deferred != null) {
+                    deferred.run();
+                  }
+                },
+                period);
+  }
+
+  private void handleResult(List<String> names, Optional<String> missing, Runnable listener) {
+    missingName = missing.orElse(null);
+    if (missingName == null) {
+      foundNames.addAll(names);
+      listener.run();
+    } else {
+      nextCheckMillis = period.getMillis() + MISMATCH_RETRY_MILLIS;
+      LOGGER.warn("job={} does not commit: {}", deployment.job().name(), getMismatch());
+    }
+  }
+
+  private void checkLog() {
+    nextLogCheckMillis = Long.MAX_VALUE;
+    period.continueAfter(
+        new LogRecovery(period, store, deployment).fetchLogId(),
+        logId -> {
+          reachedLogId = logId;
+          nextLogCheckMillis = period.getMillis() + LOG_RETRY_MILLIS;
+        });
+  }
+}

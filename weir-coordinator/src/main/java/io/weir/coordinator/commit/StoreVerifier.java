@@ -1,0 +1,123 @@
+package io.weir.coordinator.commit;
+
+import io.weir.coordinator.period.LeadershipPeriod;
+import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.RefusalException;
+import io.weir.protocol.job.CheckpointIds;
+import io.weir.protocol.job.CheckpointLogs;
+import io.weir.protocol.job.CommitProposal;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.StoreReference;
+import io.weir.state.checkpoint.ReferenceVerifier;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Looks for each checkpoint of a region without a checkpoint log in the leader's store. */
+final class StoreVerifier extends CommitVerifier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreVerifier.class);
+
+  private final LeadershipPeriod period;
+  private final JobStore store;
+  private final Deployment deployment;
+  private long verifiedId;
+  private long nextCheckMillis = Long.MIN_VALUE;
+  private @Nullable String mismatch;
+  private @Nullable String storeError;
+
+  StoreVerifier(LeadershipPeriod period, JobStore store, Deployment deployment) {
+    this.period = period;
+    this.store = store;
+    this.deployment = deployment;
+  }
+
+  @Override
+  void verifyProposal(long committedId, CommitProposal proposal, Runnable listener) {
+    long proposedId = proposal.checkpointId();
+    if ((proposedId <= verifiedId && mismatch == null) || proposedId <= committedId) {
+      listener.run();
+      return;
+    }
+    if (period.getMillis() < nextCheckMillis) {
+      return;
+    }
+    nextCheckMillis = Long.MAX_VALUE;
+    long knownId = Math.max(committedId, verifiedId);
+    // If the log has lost the attempt's commits, its earlier checkpoints are collected.
+    long firstId =
+        CheckpointIds.getAttempt(knownId) == deployment.attempt() ? knownId + 1 : proposedId;
+    boolean suspected = mismatch != null;
+    var _ =
+        period
+            .callStore(() -> findMissingObject(firstId, proposedId, suspected))
+            .whenCompleteAsync(
+                (evidence, failure) -> {
+                  storeError = failure == null ? null : describeStoreError(failure);
+                  if (failure == null) {
+                    mismatch = evidence.map(CommitVerifier::describeMismatch).orElse(null);
+                  }
+                  nextCheckMillis =
+                      mismatch == null
+                          ? Long.MIN_VALUE
+                          : period.getMillis() + MISMATCH_RETRY_MILLIS;
+                  if (mismatch != null) {
+                    LOGGER.warn("job={} does not commit: {}", deployment.job().name(), mismatch);
+                  } else if (failure == null) {
+                    verifiedId = Math.max(verifiedId, proposedId);
+                    listener.run();
+                  }
+                },
+                period);
+  }
+
+  @Override
+  @Nullable String getMismatch() {
+    return mismatch;
+  }
+
+  @Override
+  @Nullable String getStoreError() {
+    return storeError;
+  }
+
+  @Override
+  List<String> listVerifiedNames() {
+    return List.of();
+  }
+
+  @Override
+  long getMaxBaseId(long reportedId) {
+    return mismatch == null ? Long.MAX_VALUE : reportedId;
+  }
+
+  @Override
+  boolean allowsFence(Runnable listener) {
+    return true;
+  }
+
+  /** After a gap or a mismatch, a checkpoint can refer to objects that only the copy has. */
+  private Optional<String> findMissingObject(long firstId, long lastId, boolean suspected)
+      throws IOException {
+    if (!suspected && store.hasCheckpoints(deployment, firstId, lastId)) {
+      return Optional.empty();
+    }
+    long durableId = store.findDurableCheckpoint(deployment, lastId);
+    if (durableId == 0) {
+      // A listing is not atomic, so it can miss both a collected checkpoint and its successor.
+      durableId = store.findDurableCheckpoint(deployment, lastId);
+    }
+    if (durableId == 0) {
+      return Optional.of("checkpoint=" + lastId + " is incomplete");
+    }
+    try {
+      CheckpointObjects.checkComplete(
+          store.getObjectStore(), deployment.job().id(), deployment.createBase(durableId));
+      return Optional.empty();
+    } catch (RefusalException exception) {
+      return Optional.ofNullable(exception.getMessage());
+    }
+  }
+}

@@ -47,3 +47,26 @@ One run each, of the grid job on four workers, one broker and a directory store.
 
 The simulator at first missed a planted bug that trims too much: its attempts rarely reach the 65 checkpoints after which trimming begins. That made the interval a parameter, which it sets to 2 to 8.
 It still missed the bug, since its small regions ran on one worker. With two workers in half of the seeds, it finds it at seed 935.
+
+## Commits without the store
+
+**Problem.** With the design above, a store that was silent for 30 s still delayed alerts by 30 s. A consolidation waited for the previous one, the leader listed each, and a checkpoint over 512 KiB, after a pause or after a failed append went to the store.
+
+| option | finding |
+| --- | --- |
+| Records refer to earlier records, and a recovery copies the chain to the store | One PUT per record. A record and its consolidation would also have one name and different offsets, so a late write could corrupt a restored checkpoint. |
+| Skip the leader's listing while the store is silent | A slow listing would then admit a checkpoint that refers to a copy of the store. |
+| **A record is the object without the blobs of earlier records** | Chosen. The reader rebuilds the exact bytes that the worker would have stored, so any number of writers may store that name, and restores, savepoints and the collector are unchanged. A record of 0.3.0 is a chain of one. |
+
+These replace the rules above about consolidations and the three last records:
+
+- **Announce, verify, use.** If a checkpoint used an object as soon as its PUT returned, an outage that began before the leader's listing would stop the commits. With a consolidation every 320 ms and a listing of 20 ms, that is one outage in sixteen.
+  So a worker announces consolidations, state files and its binding, and uses them after the leader's answer. Only memory pressure installs a flush at once, since P5 forbids waiting for a leader there.
+- **The root schedules consolidations.** Workers that each skip a slot while their PUT is pending can alternate for ever, and the collector needs one checkpoint that all have stored. A worker without sources now waits for the trigger.
+  The collector cannot take the newest complete checkpoint in a listing instead: the leader also copies checkpoints there, which lack the locations of a pending consolidation.
+- **A failed append keeps the binding,** and races a PUT against further appends. Withdrawing and renewing the binding needs the store, so one slow append would have cost the rest of the outage.
+- **A recovery reads the whole log.** Retries can land late in any order, so no suffix proves that it has the newest record. Trimming no longer waits for the store, and keeps the log at about a second.
+
+A wrong guess was that only the commit path used the store. In 5 of the simulator's first 20 outages, a task failed as it read its own waiting records: a spilled blob gave up its local file once a consolidation had it. A region with a log now keeps the file until the blob is released.
+
+Not solved: keyed state is flushed only to the store, so its deltas accumulate during an outage, up to the limit in the manual.

@@ -19,7 +19,8 @@ final class SeedRunner {
     String selection = System.getenv().getOrDefault("SIMULATION_JOB", "");
     List<CheckedJob.Factory> jobs =
         switch (selection) {
-          case "checkpoint-log", "store-outage", "wait-limit", "zones", "sink-matching" -> List.of();
+          case "checkpoint-log", "store-outage", "wait-limit", "zones", "sink-matching" ->
+              List.of();
           case "random" -> List.of(RandomJob::new, RandomJob::createWithDerivedVersions);
           case "versions" -> List.of(RandomJob::createWithDerivedVersions);
           case "order" -> List.of(RandomJob::createWithOrderMarks);

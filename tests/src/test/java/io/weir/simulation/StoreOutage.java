@@ -66,7 +66,10 @@ final class StoreOutage {
   }
 
   private String drawMember(Deployment region) {
-    return region.placement().workers().get(random.nextInt(region.placement().workers().size())).id();
+    return region
+        .placement()
+        .workers()
+        .get(random.nextInt(region.placement().workers().size()))
+        .id();
   }
-
 }

@@ -1,8 +1,5 @@
 package io.weir.coordinator.commit;
 
-import java.util.Collections;
-import io.weir.protocol.job.LogBinding;
-import io.weir.protocol.job.StoreLayout;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.transport.CheckpointLog;
 import io.weir.coordinator.period.LeadershipPeriod;
@@ -12,9 +9,12 @@ import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.LogBinding;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.SecretMask;
+import io.weir.protocol.job.StoreLayout;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

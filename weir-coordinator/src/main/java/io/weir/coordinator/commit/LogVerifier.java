@@ -1,8 +1,8 @@
 package io.weir.coordinator.commit;
 
-import io.weir.protocol.control.StoreProbe;
 import io.weir.coordinator.period.LeadershipPeriod;
 import io.weir.coordinator.state.JobStore;
+import io.weir.protocol.control.StoreProbe;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.LogBinding;
@@ -65,7 +65,8 @@ final class LogVerifier extends CommitVerifier {
     boolean commits =
         proposal.checkpointId() <= committedId
             || (missingName == null && findFirstUnverifiedId() == StoreReference.ANNOUNCED);
-    deferredCall = commits || !checking ? null : () -> verifyProposal(committedId, proposal, listener);
+    deferredCall =
+        commits || !checking ? null : () -> verifyProposal(committedId, proposal, listener);
     List<String> unknownNames = names.stream().filter(name -> !foundNames.contains(name)).toList();
     if (!unknownNames.isEmpty() && !checking && period.getMillis() >= nextCheckMillis) {
       checkStore(unknownNames, commits ? () -> {} : listener);

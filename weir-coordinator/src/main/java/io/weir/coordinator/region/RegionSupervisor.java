@@ -1,10 +1,10 @@
 package io.weir.coordinator.region;
 
-import io.weir.coordinator.health.CrashHistory;
 import io.weir.coordinator.commit.BaseSearch;
 import io.weir.coordinator.commit.CommitLog;
 import io.weir.coordinator.commit.SharedSources;
 import io.weir.coordinator.health.CommitProgress;
+import io.weir.coordinator.health.CrashHistory;
 import io.weir.coordinator.health.LossDetector;
 import io.weir.coordinator.health.TaskReports;
 import io.weir.coordinator.period.LeadershipPeriod;
@@ -325,7 +325,10 @@ public final class RegionSupervisor {
         || (hasOutlivedRequest() && migration.hasEnoughWorkers())
         || (!halts.hasRequest() && migration.hasExcludedMember() && allowsFence())) {
       replaceAttempt(false);
-    } else if (!halts.hasRequest() && updateCount == 0 && attempt.prepareRebalancing() && allowsFence()) {
+    } else if (!halts.hasRequest()
+        && updateCount == 0
+        && attempt.prepareRebalancing()
+        && allowsFence()) {
       replaceAttempt(true);
     } else {
       attempt.runPeriodicChecks();

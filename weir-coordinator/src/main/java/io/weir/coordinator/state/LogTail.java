@@ -1,16 +1,15 @@
 package io.weir.coordinator.state;
 
-import io.weir.state.checkpoint.LoggedCheckpoints;
 import io.weir.api.store.ObjectStore;
 import io.weir.api.transport.CheckpointLog;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.LogBinding;
 import io.weir.protocol.job.StoreLayout;
+import io.weir.state.checkpoint.LoggedCheckpoints;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 

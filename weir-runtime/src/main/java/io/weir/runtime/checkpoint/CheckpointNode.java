@@ -1,6 +1,5 @@
 package io.weir.runtime.checkpoint;
 
-import io.weir.state.checkpoint.LogProgress;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.ByteReader;
@@ -9,7 +8,6 @@ import io.weir.codec.Codecs;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.SharedPosition;
 import io.weir.protocol.job.SourceDirective;
-import io.weir.protocol.job.StoreReference;
 import io.weir.protocol.net.Link;
 import io.weir.runtime.channel.ChannelId;
 import io.weir.runtime.channel.Frames;
@@ -17,6 +15,7 @@ import io.weir.runtime.channel.Marker;
 import io.weir.runtime.operator.source.BacklogLimits;
 import io.weir.runtime.operator.source.SharedSource;
 import io.weir.state.TaskSnapshot;
+import io.weir.state.checkpoint.LogProgress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

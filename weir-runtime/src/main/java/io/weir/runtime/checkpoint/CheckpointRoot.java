@@ -1,8 +1,8 @@
 package io.weir.runtime.checkpoint;
 
-import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.CheckpointIds;
+import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.JobHost;
 import io.weir.protocol.job.SharedPosition;

@@ -1,17 +1,16 @@
 package io.weir.runtime.checkpoint;
 
-import io.weir.state.checkpoint.LogProgress;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Placement;
-import io.weir.protocol.job.StoreReference;
 import io.weir.state.CheckpointPart;
 import io.weir.state.TaskSnapshot;
 import io.weir.state.checkpoint.CheckpointLogWriter;
 import io.weir.state.checkpoint.CheckpointOverflow;
 import io.weir.state.checkpoint.JobStorage;
+import io.weir.state.checkpoint.LogProgress;
 import io.weir.state.checkpoint.ReferenceVerifier;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,17 +1,14 @@
 package io.weir.runtime.checkpoint;
 
+import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.LogBinding;
-import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Placement;
-import io.weir.state.checkpoint.CheckpointLogTrimmer;
 import io.weir.state.file.ChecksumMismatchException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

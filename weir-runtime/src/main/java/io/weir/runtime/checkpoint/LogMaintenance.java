@@ -45,7 +45,7 @@ final class LogMaintenance {
     long nowNanos = context.scheduler().getNanoTime();
     if (consolidating
         || (consolidationId != 0
- && checkpointId - consolidationId < consolidationInterval
+            && checkpointId - consolidationId < consolidationInterval
             && nowNanos - consolidationNanos < MAX_CONSOLIDATION_AGE_NANOS)) {
       return false;
     }

@@ -1,11 +1,10 @@
 package io.weir.runtime.checkpoint;
 
-import io.weir.state.checkpoint.LogProgress;
 import io.weir.protocol.job.SharedPosition;
 import io.weir.protocol.job.SourceDirective;
-import io.weir.protocol.job.StoreReference;
 import io.weir.runtime.channel.Marker;
 import io.weir.runtime.operator.source.BacklogLimits;
+import io.weir.state.checkpoint.LogProgress;
 import java.util.List;
 
 /** A message between neighbors in the checkpoint tree, or within a write group. */

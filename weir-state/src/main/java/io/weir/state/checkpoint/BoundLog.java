@@ -1,11 +1,11 @@
 package io.weir.state.checkpoint;
 
-import io.weir.protocol.job.StoreLayout;
+import io.weir.api.io.Backoff;
 import io.weir.api.store.ObjectStore;
 import io.weir.api.transport.CheckpointLog;
-import io.weir.api.io.Backoff;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.LogBinding;
+import io.weir.protocol.job.StoreLayout;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -209,7 +209,8 @@ final class BoundLog {
 
   private synchronized void finishWithFailure(Health next, Exception cause) {
     boolean withdraws = next == Health.UNAVAILABLE && binding != null;
-    long backoffMillis = withdraws || failureCount++ == 0 ? 0 : BACKOFF.computeDelayMillis(failureCount - 2);
+    long backoffMillis =
+        withdraws || failureCount++ == 0 ? 0 : BACKOFF.computeDelayMillis(failureCount - 2);
     nextProbeNanos = scheduler.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(backoffMillis);
     LOGGER.warn(
         "job={} writes its checkpoints to the store until its log is available: {}",

@@ -1,6 +1,5 @@
 package io.weir.state.checkpoint;
 
-import java.util.Objects;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
 import io.weir.api.transport.CheckpointLog;
@@ -10,6 +9,7 @@ import io.weir.state.TaskSnapshot;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;

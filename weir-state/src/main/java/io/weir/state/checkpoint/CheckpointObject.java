@@ -1,9 +1,7 @@
 package io.weir.state.checkpoint;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
+
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
@@ -22,9 +20,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.weir.state.checkpoint;
 
+import io.weir.api.io.Backoff;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
-import io.weir.api.io.Backoff;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.StoreLayout;
 import java.io.IOException;

@@ -2,6 +2,7 @@ package io.weir.state.checkpoint;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.protocol.job.StoreLayout;
+import io.weir.state.file.Checksums;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,7 +13,6 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import io.weir.state.file.Checksums;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,8 @@ public final class LoggedCheckpoints {
     fragments.put(fragment.fragmentIndex(), content);
     if (fragments.size() == fragment.fragmentCount()) {
       fragmentsByRecord.remove(key);
-      var bytes = ByteBuffer.allocate(fragments.values().stream().mapToInt(part -> part.length).sum());
+      var bytes =
+          ByteBuffer.allocate(fragments.values().stream().mapToInt(part -> part.length).sum());
       fragments.values().forEach(bytes::put);
       recordsByObjectIndex
           .computeIfAbsent(key.objectIndex(), _ -> new TreeMap<>())

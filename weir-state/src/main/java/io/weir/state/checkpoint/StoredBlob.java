@@ -1,7 +1,7 @@
 package io.weir.state.checkpoint;
 
-import io.weir.state.file.Checksums;
 import io.weir.state.Blob;
+import io.weir.state.file.Checksums;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
@@ -104,8 +104,8 @@ final class StoredBlob implements Blob {
   }
 
   /**
-   * Records that the blob is durable. The write of an abandoned
-   * attempt may end after a later one, whose object the collector spares instead.
+   * Records that the blob is durable. The write of an abandoned attempt may end after a later one,
+   * whose object the collector spares instead.
    */
   synchronized void markStored(BlobLocation stored) {
     if (location == null || location.checkpointId() < stored.checkpointId()) {

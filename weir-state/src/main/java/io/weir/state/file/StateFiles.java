@@ -1,7 +1,5 @@
 package io.weir.state.file;
 
-import java.util.List;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.protocol.job.SavepointLink;
@@ -17,10 +15,12 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

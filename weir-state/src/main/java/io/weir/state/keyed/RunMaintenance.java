@@ -191,7 +191,10 @@ final class RunMaintenance implements AutoCloseable {
   /** A flush lists the runs that it started with, so a result is installed only between two. */
   private void advanceCompaction(long checkpointId) {
     Compaction completed = compaction;
-    if (completed != null && completed.isComplete() && flush == null && allowsInstallation(completed.listStoredFiles())) {
+    if (completed != null
+        && completed.isComplete()
+        && flush == null
+        && allowsInstallation(completed.listStoredFiles())) {
       manifest.replaceManifest(
           manifest.getManifest().replaceRuns(completed::replaceRuns), completed.getFiles());
       for (Namespace namespace : directory.listRetainedNamespaces()) {

@@ -10,6 +10,11 @@ public interface Blob {
   /** Returns the bytes, which the caller must not modify. Blocks if they are not in memory. */
   byte[] readBytes();
 
+  /** Returns true if both are one blob, or were read from the same range of a stored object. */
+  default boolean hasLocationOf(Blob other) {
+    return equals(other);
+  }
+
   /** Moves the bytes from memory to local disk or, if that fails, with the next checkpoint. */
   void spillBytes();
 

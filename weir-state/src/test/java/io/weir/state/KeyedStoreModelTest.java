@@ -10,6 +10,7 @@ import io.weir.state.checkpoint.JobStorage;
 import io.weir.state.checkpoint.StateBackend;
 import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
+import io.weir.state.keyed.StoreLoader;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,7 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares keyed stores with a map, across checkpoints, flushes, compactions, damage to the disk
- * cache, drains, garbage collection, rollbacks, restores and rescalings.
+ * cache, drains, garbage collection, rollbacks, preloads, restores and rescalings.
  */
 final class KeyedStoreModelTest {
   private static final int MAX_LIST_LENGTH = 3;
@@ -44,6 +45,10 @@ final class KeyedStoreModelTest {
   private final ManualScheduler scheduler = new ManualScheduler();
   private final MemoryStore objects = new MemoryStore(() -> storeCallCount++);
   private final List<KeyedStore> stores = new ArrayList<>();
+
+  /** Those of the next restore. They also preload checkpoints that a rollback discards. */
+  private final List<StoreLoader> loaders = new ArrayList<>();
+
   private Map<EntryId, List<Integer>> model = new HashMap<>();
   private int rollbackCount;
   private JobStorage storage;
@@ -63,6 +68,7 @@ final class KeyedStoreModelTest {
         new StateBackend(
             objects, directory, 8192 << random.nextInt(8), random.nextInt(4) * 30_000L, scheduler);
     storage = backend.openJob("job");
+    createLoaders(1 + random.nextInt(3));
     restoreStores();
     // With few keys, an interval changes most entries of a namespace.
     int keyCount = 1 + random.nextInt(seed % 24 < 16 ? 3000 : 60);
@@ -87,6 +93,7 @@ final class KeyedStoreModelTest {
     checkEntries(model);
     assertThat(rollbackCount).isPositive();
     stores.forEach(KeyedStore::close);
+    loaders.forEach(StoreLoader::close);
     scheduler.runActions(Integer.MAX_VALUE);
     assertThat(backend.getUsedMemoryBytes()).isZero();
   }
@@ -170,6 +177,30 @@ final class KeyedStoreModelTest {
     if (checkpointId % 2 == 0) {
       stores.forEach(store -> store.handleCommit(checkpoints.getFirst().checkpointId()));
     }
+    if (random.nextInt(3) == 0) {
+      List<KeyedSnapshot> stored = readSnapshots(checkpointId);
+      for (int index = 0; index < loaders.size(); index++) {
+        loaders.get(index).preloadSnapshots(selectSnapshots(stored, index));
+      }
+    }
+  }
+
+  private List<KeyedSnapshot> readSnapshots(long storedId) throws IOException {
+    return storage.readCheckpoint(storedId, 0).stream().map(TaskSnapshot::keyedState).toList();
+  }
+
+  private List<KeyedSnapshot> selectSnapshots(List<KeyedSnapshot> checkpoint, int loaderIndex) {
+    KeyGroupRange range = KeyGroupRange.getTaskRange(loaderIndex, loaders.size());
+    return checkpoint.stream().filter(snapshot -> snapshot.range().overlapsRange(range)).toList();
+  }
+
+  private void createLoaders(int parallelism) {
+    loaders.clear();
+    for (int index = 0; index < parallelism; index++) {
+      loaders.add(
+          storage.createStoreLoader(
+              KeyGroupRange.getTaskRange(index, parallelism), "task-" + index));
+    }
   }
 
   /** Rolls back in place, or restores a checkpoint that the stores no longer reach. */
@@ -195,30 +226,17 @@ final class KeyedStoreModelTest {
 
   private void restoreStores() throws IOException {
     Checkpoint base = checkpoints.isEmpty() ? null : checkpoints.getLast();
-    List<KeyedSnapshot> checkpoint =
-        base == null
-            ? List.of()
-            : storage.readCheckpoint(base.checkpointId(), 0).stream()
-                .map(TaskSnapshot::keyedState)
-                .toList();
+    List<KeyedSnapshot> checkpoint = base == null ? List.of() : readSnapshots(base.checkpointId());
     checkpoints.clear();
     if (base != null) {
       checkpoints.add(new Checkpoint(base.checkpointId(), checkpoint, base.model()));
     }
-    int parallelism =
-        random.nextBoolean() || checkpoint.isEmpty() ? 1 + random.nextInt(3) : checkpoint.size();
     stores.forEach(KeyedStore::close);
     stores.clear();
-    for (int index = 0; index < parallelism; index++) {
-      KeyGroupRange range = KeyGroupRange.getTaskRange(index, parallelism);
-      stores.add(
-          storage.openKeyedStore(
-              range,
-              checkpoint.stream()
-                  .filter(snapshot -> snapshot.range().overlapsRange(range))
-                  .toList(),
-              "task-" + index));
+    for (int index = 0; index < loaders.size(); index++) {
+      stores.add(loaders.get(index).openStore(selectSnapshots(checkpoint, index)));
     }
+    createLoaders(random.nextBoolean() ? 1 + random.nextInt(3) : stores.size());
     resetModel(base == null ? Map.of() : base.model());
   }
 

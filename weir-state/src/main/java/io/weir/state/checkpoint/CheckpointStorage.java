@@ -19,9 +19,8 @@ import io.weir.state.cache.ThrottledStore;
 import io.weir.state.file.FileCaches;
 import io.weir.state.file.StateFiles;
 import io.weir.state.keyed.BulkLoader;
-import io.weir.state.keyed.KeyedStore;
-import io.weir.state.keyed.LayeredStore;
 import io.weir.state.keyed.StateResources;
+import io.weir.state.keyed.StoreLoader;
 import io.weir.state.memory.NativeMemory;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -89,9 +88,8 @@ public final class CheckpointStorage implements JobStorage {
   }
 
   @Override
-  public KeyedStore openKeyedStore(
-      KeyGroupRange range, List<KeyedSnapshot> snapshots, String taskName) {
-    return new LayeredStore(resources, range, snapshots, taskName);
+  public StoreLoader createStoreLoader(KeyGroupRange range, String taskName) {
+    return new StoreLoader(resources, range, taskName);
   }
 
   @Override

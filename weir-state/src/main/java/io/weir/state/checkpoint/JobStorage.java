@@ -10,6 +10,7 @@ import io.weir.state.TaskSnapshot;
 import io.weir.state.cache.ReadLimit;
 import io.weir.state.keyed.BulkLoader;
 import io.weir.state.keyed.KeyedStore;
+import io.weir.state.keyed.StoreLoader;
 import java.io.IOException;
 import java.util.List;
 
@@ -31,7 +32,13 @@ public interface JobStorage {
    * @param snapshots with disjoint ranges; none for an empty store
    * @param taskName unique within the attempt, and a valid object name segment
    */
-  KeyedStore openKeyedStore(KeyGroupRange range, List<KeyedSnapshot> snapshots, String taskName);
+  default KeyedStore openKeyedStore(
+      KeyGroupRange range, List<KeyedSnapshot> snapshots, String taskName) {
+    return createStoreLoader(range, taskName).openStore(snapshots);
+  }
+
+  /** Returns a loader that does {@link #openKeyedStore} in steps. Performs no I/O. */
+  StoreLoader createStoreLoader(KeyGroupRange range, String taskName);
 
   /** Starts to build one task's keyed state for a checkpoint. See {@link #openKeyedStore}. */
   BulkLoader createBulkLoader(long checkpointId, KeyGroupRange range, String taskName);

@@ -65,6 +65,14 @@ final class StoredBlob implements Blob {
   }
 
   @Override
+  public boolean hasLocationOf(Blob other) {
+    return equals(other)
+        || (other instanceof StoredBlob stored
+            && getLocation() instanceof BlobLocation own
+            && own.equals(stored.getLocation()));
+  }
+
+  @Override
   public synchronized void spillBytes() {
     if (bytes != null && location == null && retention != Retention.REFUSED_BY_DISK) {
       spillRange = storage.getSpillFiles().writeRange(bytes);

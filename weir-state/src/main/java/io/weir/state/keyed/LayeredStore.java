@@ -20,19 +20,13 @@ public final class LayeredStore implements KeyedStore {
   private final KeyGroupRange range;
   private final NamespaceDirectory directory;
   private final RunMaintenance maintenance;
+  private final StoreRestorer restorer;
   private long scanNanos;
   private long snapshotId;
   private boolean closed;
 
-  /**
-   * Opens a store with the entries of {@code snapshots}, whose ranges are disjoint, that lie in
-   * {@code range}. Blocks.
-   */
-  public LayeredStore(
-      StateResources resources,
-      KeyGroupRange range,
-      List<KeyedSnapshot> snapshots,
-      String taskName) {
+  /** Creates a store that {@link #loadSnapshots} must fill before its use. */
+  LayeredStore(StateResources resources, KeyGroupRange range, String taskName) {
     this.memory = resources.memory();
     this.range = range;
     this.scanNanos = resources.scheduler().getNanoTime();
@@ -40,13 +34,12 @@ public final class LayeredStore implements KeyedStore {
     this.maintenance = new RunMaintenance(directory, range, taskName);
     directory.setSpillAction(maintenance::spillChanges);
     memory.getHeapBudget().addStores(1);
-    try {
-      new StoreRestorer(directory, range, maintenance.manifest, maintenance.spills)
-          .restoreSnapshots(snapshots);
-    } catch (RuntimeException exception) {
-      close();
-      throw exception;
-    }
+    restorer = new StoreRestorer(directory, range, maintenance.manifest, maintenance.spills);
+  }
+
+  /** See {@link StoreRestorer#loadSnapshots}. */
+  boolean loadSnapshots(List<KeyedSnapshot> snapshots, boolean finishing) {
+    return restorer.loadSnapshots(snapshots, finishing);
   }
 
   @Override
@@ -157,6 +150,7 @@ public final class LayeredStore implements KeyedStore {
   public void close() {
     memory.getHeapBudget().addStores(closed ? 0 : -1);
     closed = true;
+    restorer.closeParts();
     directory.close();
     maintenance.close();
   }

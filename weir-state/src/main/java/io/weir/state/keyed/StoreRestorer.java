@@ -11,17 +11,26 @@ import io.weir.state.memory.ListParts;
 import io.weir.state.memory.MemoryTable;
 import io.weir.state.memory.NativeMemory;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Fills an empty store from snapshots, within the worker's memory budget. */
 final class StoreRestorer {
+  /** The entries of one former task: in {@code target} if its range is that of the store. */
+  private record Part(NamespaceDirectory directory, DeltaReplay replay) {}
+
   private final NamespaceDirectory target;
   private final StateResources resources;
   private final KeyGroupRange range;
   private final CurrentManifest manifest;
   private final SpilledRuns spills;
   private final ByteWriter selected = new ByteWriter();
+  private final Map<KeyGroupRange, Part> partsByRange = new LinkedHashMap<>();
+  private long memoryLimitBytes;
 
   StoreRestorer(
       NamespaceDirectory target,
@@ -35,36 +44,86 @@ final class StoreRestorer {
     this.spills = spills;
   }
 
-  /** Blocks. */
-  void restoreSnapshots(List<KeyedSnapshot> snapshots) {
-    if (snapshots.size() == 1 && snapshots.getFirst().range().equals(range)) {
-      continueSnapshot(snapshots.getFirst());
-    } else {
-      combineSnapshots(snapshots);
+  /**
+   * Loads the entries of {@code snapshots}, whose ranges are disjoint, that lie in the store's
+   * range. Returns false if the store must be discarded, since an earlier call has loaded what they
+   * do not continue. Blocks.
+   *
+   * @param finishing true for the last call, after which the store can be used
+   */
+  boolean loadSnapshots(List<KeyedSnapshot> snapshots, boolean finishing) {
+    NativeMemory memory = resources.memory();
+    memoryLimitBytes = finishing ? memory.getBudgetBytes() : memory.getBudgetBytes() / 4 * 3;
+    List<KeyGroupRange> ranges = snapshots.stream().map(KeyedSnapshot::range).toList();
+    if (!partsByRange.isEmpty() && !partsByRange.keySet().equals(Set.copyOf(ranges))) {
+      return false;
     }
-    target.listNamespaces().forEach(Namespace::markRestored);
+    if (!ranges.equals(List.of(range))) {
+      combineSnapshots(snapshots, finishing);
+    } else if (!continueSnapshot(snapshots.getFirst(), finishing)) {
+      return false;
+    }
+    if (finishing) {
+      partsByRange.clear();
+      target.listNamespaces().forEach(Namespace::markRestored);
+    }
+    return true;
+  }
+
+  /** Frees the entries that have not reached the store. */
+  void closeParts() {
+    partsByRange.values().stream()
+        .map(Part::directory)
+        .filter(directory -> !directory.equals(target))
+        .forEach(NamespaceDirectory::close);
+    partsByRange.clear();
   }
 
   /** Takes over the manifest and the log, and loads the namespaces that the log has changed. */
-  private void continueSnapshot(KeyedSnapshot snapshot) {
-    manifest.restoreManifest(snapshot.manifest());
-    long[] unpackedBytes = replaySnapshot(snapshot, manifest.getManifest(), target);
-    for (int index = 0; index < unpackedBytes.length; index++) {
-      target.log.addRestoredBlob(snapshot.deltas().get(index), unpackedBytes[index]);
+  private boolean continueSnapshot(KeyedSnapshot snapshot, boolean finishing) {
+    Part part = partsByRange.get(range);
+    if (part == null) {
+      manifest.restoreManifest(snapshot.manifest());
+      part = openPart(snapshot, manifest.getManifest(), target);
     }
-    target.history.addPoint(new RollbackPoint(0, snapshot, target.log.getInterval(), false), 1);
+    if (!part.replay().advanceTo(snapshot)) {
+      return false;
+    }
+    spillIfMemoryIsShort(target, 0);
+    if (finishing) {
+      for (int index = 0; index < snapshot.deltas().size(); index++) {
+        target.log.addRestoredBlob(
+            snapshot.deltas().get(index), part.replay().getUnpackedBytes(index));
+      }
+      target.history.addPoint(new RollbackPoint(0, snapshot, target.log.getInterval(), false), 1);
+    }
     target.listNamespaces().forEach(namespace -> namespace.layers.loadIfHot());
+    return true;
   }
 
   /** Shares the snapshots' runs, and logs their recent entries again in the first delta. */
-  private void combineSnapshots(List<KeyedSnapshot> snapshots) {
+  private void combineSnapshots(List<KeyedSnapshot> snapshots, boolean finishing) {
     for (KeyedSnapshot snapshot : snapshots) {
-      try (var part = new NamespaceDirectory(resources)) {
-        replaySnapshot(snapshot, Manifest.readFrom(snapshot.manifest().readBytes()), part);
-        spillIfMemoryIsShort(part, part.getMemoryBytes() + computeGrowthBytes(target));
-        part.listNamespaces().forEach(this::moveNamespace);
+      Part part = partsByRange.get(snapshot.range());
+      while (part == null || !part.replay().advanceTo(snapshot)) {
+        closePart(snapshot.range());
+        Manifest stored = Manifest.readFrom(snapshot.manifest().readBytes());
+        part = openPart(snapshot, stored, new NamespaceDirectory(resources));
+      }
+      NamespaceDirectory source = part.directory();
+      spillIfMemoryIsShort(
+          source, finishing ? source.getMemoryBytes() + computeGrowthBytes(target) : 0);
+      if (finishing) {
+        source.listNamespaces().forEach(this::moveNamespace);
+        closePart(snapshot.range());
       }
     }
+    if (finishing) {
+      logCombinedEntries();
+    }
+  }
+
+  private void logCombinedEntries() {
     var namespaces = new ArrayList<Manifest.NamespaceRuns>();
     for (Namespace namespace : target.listNamespaces()) {
       logRecentEntries(namespace);
@@ -76,23 +135,32 @@ final class StoreRestorer {
     manifest.replaceManifest(new Manifest(namespaces), List.of());
   }
 
-  /** Returns the bytes of entries in each delta. */
-  private long[] replaySnapshot(KeyedSnapshot snapshot, Manifest stored, NamespaceDirectory part) {
+  private Part openPart(KeyedSnapshot snapshot, Manifest stored, NamespaceDirectory directory) {
     for (Manifest.NamespaceRuns namespace : stored.namespaces()) {
-      Layers layers = part.openNamespace(namespace.id()).layers;
+      Layers layers = directory.openNamespace(namespace.id()).layers;
       layers.restoreRuns(namespace.runs());
       layers.drain.setPosition(namespace.drainedThrough());
     }
     boolean filtered =
         snapshot.range().start() < range.start() || snapshot.range().end() > range.end();
-    var unpackedBytes = new long[snapshot.deltas().size()];
-    try (var prefetcher = new BlobPrefetcher(resources, snapshot.deltas())) {
-      for (int index = 0; index < unpackedBytes.length; index++) {
-        unpackedBytes[index] = replayDelta(new ByteReader(prefetcher.readBlob()), filtered, part);
-        spillIfMemoryIsShort(part, computeGrowthBytes(part));
-      }
+    var replay =
+        new DeltaReplay(
+            resources,
+            snapshot,
+            input -> {
+              long unpackedBytes = replayDelta(input, filtered, directory);
+              spillIfMemoryIsShort(directory, computeGrowthBytes(directory));
+              return unpackedBytes;
+            });
+    var part = new Part(directory, replay);
+    partsByRange.put(snapshot.range(), part);
+    return part;
+  }
+
+  private void closePart(KeyGroupRange partRange) {
+    if (partsByRange.remove(partRange) instanceof Part part) {
+      part.directory().close();
     }
-    return unpackedBytes;
   }
 
   /** Skips the entries outside the store's range if {@code filtered} is set. */
@@ -142,10 +210,12 @@ final class StoreRestorer {
 
   /** Spills the tables of {@code part} unless the budget has room for {@code requiredBytes}. */
   private void spillIfMemoryIsShort(NamespaceDirectory part, long requiredBytes) {
-    NativeMemory memory = resources.memory();
-    if (memory.getUsedBytes() + requiredBytes > memory.getBudgetBytes() && part.holdsMemory()) {
+    if (resources.memory().getUsedBytes() + requiredBytes > memoryLimitBytes
+        && part.holdsMemory()) {
       spills.spillTables(part.listNamespaces());
-      spills.deleteUnusedFiles(List.of(target, part));
+      spills.deleteUnusedFiles(
+          Stream.concat(Stream.of(target), partsByRange.values().stream().map(Part::directory))
+              .toList());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.weir.simulation;
 
+import io.weir.coordinator.state.RegionRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -22,5 +23,7 @@ final class CancelFailureTest {
     run.waitUntil(cancellation::isDone);
 
     assertThat(cancellation).isCompleted();
+    assertThat(run.cluster.getLastRecord().state()).isEqualTo(RegionRecord.State.CANCELLED);
+    assertThat(run.cluster.getLastRecord().deployment().base().unpublished()).isFalse();
   }
 }

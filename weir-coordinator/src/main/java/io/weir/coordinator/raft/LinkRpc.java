@@ -268,7 +268,7 @@ final class LinkRpc implements RaftServerRpc {
           local.startLeaderElection(RaftProtos.StartLeaderElectionRequestProto.parseFrom(body));
       case LAST_ENTRY -> toProto(getLastEntry());
       case TERM -> toProto(TermIndex.valueOf(witness.getCurrentTerm(), 0));
-      case REPLY, ERROR -> throw new IOException("kind=" + kind + " is no request");
+      case KEEPALIVE, REPLY, ERROR -> throw new IOException("kind=" + kind + " is no request");
     };
   }
 

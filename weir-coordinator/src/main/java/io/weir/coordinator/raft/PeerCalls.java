@@ -38,6 +38,8 @@ final class PeerCalls {
     LAST_ENTRY,
     /** Its handler does not block, so it need not wait behind the other requests. */
     TERM,
+    /** Has no reply. Its body is the id of the leader that the sender has lost. */
+    KEEPALIVE,
     REPLY,
     ERROR
   }
@@ -56,6 +58,7 @@ final class PeerCalls {
   private final Map<String, String> zonesById = new ConcurrentHashMap<>();
   private final Mailbox requests;
   private final SilentPeers silentPeers;
+  private final LeaderMonitor leaderMonitor;
   private final AtomicLong callCount = new AtomicLong(System.nanoTime());
   private final Map<Long, CompletableFuture<Envelope>> calls = new ConcurrentHashMap<>();
 
@@ -66,6 +69,21 @@ final class PeerCalls {
     this.requests = new Mailbox(scheduler::executeBlocking);
     silentPeers = new SilentPeers(scheduler::getNanoTime);
     network.addPeerListener(silentPeers);
+    leaderMonitor =
+        new LeaderMonitor(
+            listPeerIds(), () -> TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime()));
+  }
+
+  LeaderMonitor getLeaderMonitor() {
+    return leaderMonitor;
+  }
+
+  /** See {@link LeaderMonitor#recordKeepalive}. */
+  void sendKeepalives(String suspectId) {
+    var keepalive = new Envelope(Kind.KEEPALIVE, 0, suspectId.getBytes(StandardCharsets.UTF_8));
+    listPeerIds().stream()
+        .filter(id -> !silentPeers.isSilent(id))
+        .forEach(id -> sendEnvelope(id, keepalive));
   }
 
   /** Returns the zone of this replica, or that in the last message of another. */
@@ -97,6 +115,9 @@ final class PeerCalls {
               CODEC.readValue(new ByteReader().wrapRange(message, 1, message.length - 1));
           if (envelope.kind() == Kind.REPLY || envelope.kind() == Kind.ERROR) {
             calls.getOrDefault(envelope.callId(), new CompletableFuture<>()).complete(envelope);
+          } else if (envelope.kind() == Kind.KEEPALIVE) {
+            leaderMonitor.recordKeepalive(
+                sender.id(), new String(envelope.body(), StandardCharsets.UTF_8));
           } else if (peers.containsKey(sender.id())) {
             Executor executor = envelope.kind() == Kind.TERM ? scheduler::executeAction : requests;
             executor.execute(() -> sendEnvelope(sender.id(), createReply(handler, envelope)));

@@ -1,5 +1,8 @@
 package io.weir.coordinator.raft;
 
+import io.weir.protocol.control.KeepaliveHistory;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Objects;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.ReplicatedLog;
@@ -72,6 +75,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private final DivisionInfo info;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong callCount = new AtomicLong();
+  private final AtomicBoolean replacingLeader = new AtomicBoolean();
   private volatile boolean closed;
 
   /**
@@ -168,6 +172,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   private void startMonitoring(Network network) {
     scheduler.executeBlocking(this::updateWitness);
+    exchangeKeepalives();
     network.addPeerListener(
         new PeerListener() {
           @Override
@@ -176,7 +181,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
           @Override
           public void handleLinkFailure(Link link, boolean processEnded) {
             if (processEnded && isFollowerOf(link.getPeer().id())) {
-              scheduler.executeBlocking(() -> replaceLeader(link.getPeer().id()));
+              startReplacement(link.getPeer().id());
             }
           }
         });
@@ -275,8 +280,33 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     return info.isFollower() && RaftPeerId.valueOf(id).equals(info.getLeaderId());
   }
 
+  private void exchangeKeepalives() {
+    if (closed) {
+      return;
+    }
+    LeaderMonitor monitor = calls.getLeaderMonitor();
+    String leaderId = Objects.toString(info.getLeaderId(), LeaderMonitor.NO_SUSPECT);
+    boolean silent = info.isFollower() && monitor.isSilent(leaderId);
+    calls.sendKeepalives(silent ? leaderId : LeaderMonitor.NO_SUSPECT);
+    if (silent && monitor.isSuspectedByMajority(leaderId)) {
+      startReplacement(leaderId);
+    }
+    scheduler.scheduleAction(
+        TimeUnit.MILLISECONDS.toNanos(KeepaliveHistory.INTERVAL_MILLIS), this::exchangeKeepalives);
+  }
+
+  private void startReplacement(String leaderId) {
+    if (replacingLeader.compareAndSet(false, true)) {
+      scheduler.executeBlocking(
+          () -> {
+            replaceLeader(leaderId);
+            replacingLeader.set(false);
+          });
+    }
+  }
+
   /**
-   * Skips the election timeout for a leader whose process has ended. Only the survivor with the
+   * Skips the election timeout for a leader that has ended or is silent. Only the survivor with the
    * longest log stands, so that the vote is not split.
    */
   private void replaceLeader(String leaderId) {
@@ -362,7 +392,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     var properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new LinkRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
-    // These apply to a silent leader only: see replaceLeader.
+    // These apply only if replaceLeader starts no election, or that election fails.
     RaftServerConfigKeys.Rpc.setTimeoutMin(
         properties, TimeDuration.valueOf(1200, TimeUnit.MILLISECONDS));
     RaftServerConfigKeys.Rpc.setTimeoutMax(

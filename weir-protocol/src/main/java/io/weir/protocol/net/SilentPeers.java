@@ -23,10 +23,12 @@ public final class SilentPeers implements PeerListener {
   }
 
   public boolean allowsRepetition(String replicaId, int messageBytes) {
+    return messageBytes <= MAX_SMALL_BYTES || !isSilent(replicaId);
+  }
+
+  public boolean isSilent(String replicaId) {
     Long reportNanos = reportNanosById.get(replicaId);
-    return messageBytes <= MAX_SMALL_BYTES
-        || reportNanos == null
-        || clockNanos.getAsLong() - reportNanos >= REPORT_LIFETIME_NANOS;
+    return reportNanos != null && clockNanos.getAsLong() - reportNanos < REPORT_LIFETIME_NANOS;
   }
 
   @Override

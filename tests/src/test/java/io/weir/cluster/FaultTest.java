@@ -8,6 +8,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -85,6 +90,32 @@ final class FaultTest {
     waitForCommit();
     cluster.restartBroker();
     waitForCommit();
+  }
+
+  @Test
+  void ignoresAnAlertWorkerThatWakesAfterItsStandbyHasPublished() throws IOException {
+    JsonNode before =
+        Polling.waitUntilPresent(
+            TestCluster.TIMEOUT,
+            "the alert region has no standby",
+            () -> Optional.of(getAlertRegion()).filter(each -> !each.path("standbys").isEmpty()));
+    JsonNode worker = cluster.findNode(before.path("workers").path(0).asText());
+    assertThat(before.path("workers")).doesNotContainAnyElementsOf(before.path("standbys"));
+
+    cluster.sendSignal("STOP", worker);
+    Polling.waitUntil(
+        TestCluster.TIMEOUT,
+        "the standby does not take over",
+        () -> getAlertRegion().path("workers").equals(before.path("standbys")));
+    long endOffsetSum = sumEndOffsets("alerts");
+    Polling.waitUntil(
+        TestCluster.TIMEOUT,
+        "the standby publishes nothing",
+        () -> sumEndOffsets("alerts") > endOffsetSum + 50);
+    cluster.sendSignal("CONT", worker);
+
+    waitForCommit();
+    assertThat(getAlertRegion().path("workers")).isEqualTo(before.path("standbys"));
   }
 
   @Test
@@ -175,6 +206,30 @@ final class FaultTest {
       cluster.sendSignal("KILL", worker);
       Path dataDirectory = Path.of(worker.path("data_directory").asText());
       Files.move(dataDirectory, Files.createTempDirectory(cluster.directory, null).resolve("lost"));
+    }
+  }
+
+  private JsonNode getAlertRegion() throws IOException {
+    return cluster.getJobStatus("grid").path("regions").path(1);
+  }
+
+  /** Counts the records and the markers that a reader of committed data has passed. */
+  private long sumEndOffsets(String topic) {
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            cluster.bootstrapServers,
+            "enable.metrics.push",
+            false,
+            "isolation.level",
+            "read_committed");
+    try (var consumer =
+        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+      List<TopicPartition> partitions =
+          consumer.partitionsFor(topic).stream()
+              .map(info -> new TopicPartition(topic, info.partition()))
+              .toList();
+      return consumer.endOffsets(partitions).values().stream().mapToLong(Long::longValue).sum();
     }
   }
 

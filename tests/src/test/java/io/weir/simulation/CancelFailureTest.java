@@ -1,8 +1,8 @@
 package io.weir.simulation;
 
-import io.weir.coordinator.state.RegionRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.coordinator.state.RegionRecord;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 

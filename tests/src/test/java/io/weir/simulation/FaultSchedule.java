@@ -2,9 +2,12 @@ package io.weir.simulation;
 
 import static io.weir.simulation.SimulatedCluster.COORDINATOR_IDS;
 
+import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
+import io.weir.protocol.net.Network;
+import io.weir.protocol.net.NodeAddress;
 import io.weir.store.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 
 /**
@@ -47,7 +51,11 @@ final class FaultSchedule {
     DRAIN_WORKER,
     SAVEPOINT,
     REPAIR,
-    STOP_JOB;
+    STOP_JOB,
+    /** A worker of a declared region misses its keepalives, and usually goes on working. */
+    FALSE_SUSPICION,
+    /** A standby or the target of a move fails soon after one of the messages that it needs. */
+    FAILED_PREPARATION;
 
     /** Returns true if it can affect coordinators alone. */
     boolean suitsCoordinators() {
@@ -262,7 +270,62 @@ final class FaultSchedule {
       case STOP_JOB -> {
         var _ = cluster.callLeader(leader -> leader.stopJob("job"));
       }
+      case FALSE_SUSPICION -> causeSuspicion(400 + durationMillis % 3000);
+      case FAILED_PREPARATION ->
+          failReceiverOf(
+              drawElement(
+                  List.of(
+                      ControlMessage.WarmUpRequest.class,
+                      ControlMessage.RequestKeepalives.class,
+                      ControlMessage.Deploy.class)));
     }
+  }
+
+  private void causeSuspicion(int durationMillis) {
+    List<NodeAddress> members =
+        cluster.listRecords().stream()
+            .filter(record -> record.deployment().job().region().isDeclared())
+            .flatMap(record -> record.deployment().placement().workers().stream())
+            .toList();
+    if (members.isEmpty()) {
+      return;
+    }
+    SimulatedNode member = cluster.nodes.get(drawElement(members).id());
+    long endNanos = queue.getNanos() + TimeUnit.MILLISECONDS.toNanos(durationMillis);
+    if (random.nextInt(3) == 0) {
+      member.pausedUntilNanos = endNanos;
+      return;
+    }
+    // Without the leader's messages, it runs beside its successor.
+    boolean learnsOfSuccessor = random.nextInt(3) == 0;
+    for (String coordinatorId : COORDINATOR_IDS) {
+      SimulatedNode coordinator = cluster.nodes.get(coordinatorId);
+      cutLink(member, coordinator, endNanos);
+      if (!learnsOfSuccessor) {
+        cutLink(coordinator, member, endNanos);
+      }
+    }
+  }
+
+  /** Injects a fault into the next worker that receives a message of {@code type}. */
+  private void failReceiverOf(Class<? extends ControlMessage> type) {
+    var injected = new AtomicBoolean();
+    Kind kind =
+        drawElement(
+            List.of(Kind.KILL_NODE, Kind.PAUSE_NODE, Kind.ISOLATE_NODE, Kind.NODE_STORE_OUTAGE));
+    int delayMillis = random.nextInt(1 << random.nextInt(8));
+    cluster.nodes.forEach(
+        (id, node) ->
+            node.messageListener =
+                node.messageListener.andThen(
+                    message -> {
+                      if (!injected.get()
+                          && message[0] == Network.COORDINATOR_PROTOCOL
+                          && type.isInstance(ControlMessage.decodeMessage(message))) {
+                        injected.set(true);
+                        queue.scheduleAfterMillis(delayMillis, () -> injectFault(kind, id));
+                      }
+                    }));
   }
 
   /** Skips a job without a base checkpoint, which accepts any change while it fails. */

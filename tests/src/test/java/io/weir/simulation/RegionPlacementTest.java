@@ -48,6 +48,7 @@ final class RegionPlacementTest {
   private UnaryOperator<String> zones = _ -> NodeAddress.NO_ZONE;
 
   private long heapBytes = 1L << 30;
+  private boolean usesStandby = true;
 
   @Test
   void spreadsAWideRegionOverTheZonesAndKeepsASmallOneInOne() {
@@ -194,7 +195,8 @@ final class RegionPlacementTest {
   }
 
   @Test
-  void toleratesPausesOfOneSecondAndLeavesASilentWorkerWithinTwo() {
+  void toleratesPausesOfOneSecondAndLeavesASilentWorkerWithinTwoWithoutAStandby() {
+    usesStandby = false;
     startJob(5, 1, 60, 2);
     NodeAddress first = getSmallWorker();
     for (int index = 0; index < 50; index++) {
@@ -408,7 +410,11 @@ final class RegionPlacementTest {
         hostCount,
         workersPerHost,
         parallelism,
-        Map.of(ScriptedWorker.REGION_PARAMETER, Integer.toString(smallParallelism)));
+        Map.of(
+            ScriptedWorker.REGION_PARAMETER,
+            Integer.toString(smallParallelism),
+            RuntimeParameters.STANDBY,
+            Boolean.toString(usesStandby)));
     try {
       store.putObject(
           StoreLayout.getCheckpointObject(getDeployment(true).job().id(), 1, 0),

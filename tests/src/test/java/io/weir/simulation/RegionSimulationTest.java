@@ -50,6 +50,11 @@ final class RegionSimulationTest {
     new Simulation(seed, directory, RegionJob::createWithCounters).runSimulation();
   }
 
+  @SeededTest(seedCount = 30)
+  void keepsPromisesUnderFalseSuspicionsAndFailedPreparations(long seed) {
+    new Simulation(seed, directory, RegionJob::createWithCounters).runWithMoves();
+  }
+
   private void runUpdates(long seed, CheckedJob.Factory jobFactory) {
     var queue = new EventQueue(seed);
     var cluster = new SimulatedCluster(queue, directory, jobFactory);

@@ -8,6 +8,7 @@ import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.StoreLayout;
+import io.weir.protocol.net.NodeAddress;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,9 +42,14 @@ final class ScriptedCluster {
   }
 
   ScriptedWorker addWorker() {
-    workers.add(
-        new ScriptedWorker(
-            createNode("worker-" + workers.size()), SimulatedCluster.COORDINATOR_IDS));
+    return addWorker("host", NodeAddress.NO_ZONE);
+  }
+
+  ScriptedWorker addWorker(String hostLabel, String zone) {
+    String id = "worker-" + workers.size();
+    var node =
+        new SimulatedNode(queue, nodes, new CreditLedger(queue), id, hostLabel, zone, Map.of());
+    workers.add(new ScriptedWorker(node, SimulatedCluster.COORDINATOR_IDS));
     return workers.getLast();
   }
 

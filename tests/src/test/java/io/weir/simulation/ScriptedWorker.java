@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** A worker whose tasks only report counters. They never reach a checkpoint by themselves. */
@@ -43,6 +44,8 @@ final class ScriptedWorker implements JobHost {
   boolean reachesStore = true;
   boolean reachesConnectors = true;
   int connectionCheckCount;
+  boolean failsWarmUp;
+  int warmUpMillis;
   String planError;
   boolean halted;
   String stallCause;
@@ -182,7 +185,12 @@ final class ScriptedWorker implements JobHost {
 
   @Override
   public CompletableFuture<?> warmUpJob(Deployment next) {
-    return CompletableFuture.completedFuture(null);
+    if (failsWarmUp) {
+      return CompletableFuture.failedFuture(new IOException("injected failure of a read"));
+    }
+    var result = new CompletableFuture<Void>();
+    node.scheduleAction(TimeUnit.MILLISECONDS.toNanos(warmUpMillis), () -> result.complete(null));
+    return result;
   }
 
   @Override

@@ -19,7 +19,7 @@ final class SeedRunner {
     String selection = System.getenv().getOrDefault("SIMULATION_JOB", "");
     List<CheckedJob.Factory> jobs =
         switch (selection) {
-          case "checkpoint-log", "store-outage", "wait-limit", "zones", "sink-matching" ->
+          case "checkpoint-log", "store-outage", "wait-limit", "zones", "moves", "sink-matching" ->
               List.of();
           case "random" -> List.of(RandomJob::new, RandomJob::createWithDerivedVersions);
           case "versions" -> List.of(RandomJob::createWithDerivedVersions);
@@ -61,6 +61,10 @@ final class SeedRunner {
               }
               if (selection.isEmpty() || selection.equals("zones")) {
                 eventCount.addAndGet(Simulation.runWithZoneLosses(seed, directory));
+              }
+              if (selection.isEmpty() || selection.equals("moves")) {
+                eventCount.addAndGet(
+                    new Simulation(seed, directory, RegionJob::createWithCounters).runWithMoves());
               }
               if (selection.equals("sink-matching")) {
                 runSinkMatching(seed, directory.resolve("seed-" + seed));

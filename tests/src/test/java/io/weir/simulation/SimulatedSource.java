@@ -185,7 +185,8 @@ final class SimulatedSource<T> implements Source<T> {
 
     @Override
     public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
-      hasReader = true;
+      // A warm-up, whose attempt is 0, creates a reader and never polls it.
+      hasReader |= context.attempt() > 0;
       if (context.jobSequence() > jobSequence) {
         // A job from a savepoint reuses the attempt numbers that follow the savepoint's.
         jobSequence = context.jobSequence();

@@ -18,6 +18,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Runs one seed on one thread. The simulated sources, sinks, links, store and log check the
@@ -153,9 +154,36 @@ final class Simulation {
 
   /** Runs with declared regions that append their checkpoints to logs. */
   long runWithCheckpointLog() {
+    selectCheckpointLog();
+    return runSimulation();
+  }
+
+  private void selectCheckpointLog() {
     parameters.put(RuntimeParameters.CHECKPOINT_LOG, SimulatedLogTransport.NAME);
     parameters.put(RuntimeParameters.CONSOLIDATION_INTERVAL, Long.toString(2 + seed % 7));
-    return runSimulation();
+  }
+
+  /** Runs with enough workers for standbys, and with the faults and operations that move tasks. */
+  long runWithMoves() {
+    IntStream.range(0, 2).forEach(_ -> cluster.addWorker());
+    if (seed % 4 == 3) {
+      selectCheckpointLog();
+    }
+    return runScenario(
+        () -> {
+          List<String> nodeIds = List.copyOf(cluster.nodes.keySet());
+          faults.scheduleFaults(List.of(FaultSchedule.Kind.FALSE_SUSPICION), nodeIds);
+          faults.scheduleFaults(
+              List.of(
+                  FaultSchedule.Kind.FAILED_PREPARATION,
+                  FaultSchedule.Kind.KILL_NODE,
+                  FaultSchedule.Kind.DRAIN_WORKER,
+                  FaultSchedule.Kind.RESCALE,
+                  FaultSchedule.Kind.UPGRADE,
+                  FaultSchedule.Kind.LOSE_MAJORITY),
+              nodeIds);
+          finishJob();
+        });
   }
 
   /** Like {@link #runWithCheckpointLog}, with a {@link StoreOutage} before the other faults. */

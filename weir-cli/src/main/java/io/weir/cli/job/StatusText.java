@@ -158,7 +158,15 @@ final class StatusText {
 
   private static String formatRegions(List<JobStatus.Region> regions) {
     return formatTable(
-        List.of("REGION", "STATE", "ATTEMPT", "WORKERS", "COMMIT AGE", "SOURCE LAG", "VERTICES"),
+        List.of(
+            "REGION",
+            "STATE",
+            "ATTEMPT",
+            "WORKERS",
+            "STANDBY",
+            "COMMIT AGE",
+            "SOURCE LAG",
+            "VERTICES"),
         regions.stream()
             .map(
                 region ->
@@ -167,6 +175,7 @@ final class StatusText {
                         region.state().name(),
                         Integer.toString(region.attempt()),
                         Integer.toString(region.workers().size()),
+                        region.standbys().isEmpty() ? "-" : String.join(",", region.standbys()),
                         formatMillis(region.commitAgeMillis()),
                         formatCount(region.sourceLag()),
                         String.join(",", region.vertices()))));

@@ -114,6 +114,7 @@ public final class WorkerTable {
 
   private final CrashHistory crashes = new CrashHistory(this);
 
+  private final KeepaliveTable keepalives = new KeepaliveTable(this);
   private final Scheduler scheduler;
   private final Map<NodeAddress, Worker> workers = new LinkedHashMap<>();
 
@@ -240,6 +241,10 @@ public final class WorkerTable {
 
   public List<NodeAddress> listAvailableAddresses() {
     return listAvailable().stream().map(worker -> worker.address).toList();
+  }
+
+  public KeepaliveTable getKeepalives() {
+    return keepalives;
   }
 
   public CrashHistory getCrashes() {
@@ -409,6 +414,13 @@ public final class WorkerTable {
       if (getMillis() - worker.lastSeenMillis > SILENCE_MILLIS / 2) {
         worker.lastSeenMillis = Math.min(worker.lastSeenMillis, getMillis() - SILENCE_MILLIS);
       }
+    }
+  }
+
+  /** Makes a worker that has missed its keepalives unavailable, until its next heartbeat. */
+  public void expireWorker(NodeAddress address) {
+    if (workers.get(address) instanceof Worker worker) {
+      worker.lastSeenMillis = Math.min(worker.lastSeenMillis, getMillis() - SILENCE_MILLIS);
     }
   }
 

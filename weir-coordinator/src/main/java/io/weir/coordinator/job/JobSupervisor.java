@@ -347,7 +347,9 @@ public final class JobSupervisor implements ParentJob {
         status.committedCheckpointId(),
         status.commitAgeMillis(),
         Optional.ofNullable(findRefusal()).or(status::stallCause).orElse(null),
-        status.reports().reports());
+        status.reports().reports(),
+        status.standbys(),
+        List.of());
   }
 
   private boolean hasActiveRegion() {

@@ -2,6 +2,7 @@ package io.weir.coordinator.job;
 
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.AttemptReport;
+import io.weir.protocol.net.NodeAddress;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     this leader has seen neither
  * @param stallCause why a job that should run makes no progress, or null
  * @param reports by worker index; null where none has arrived, or the worker is silent
+ * @param standbys the workers that are prepared to take over the tasks of a failed one
  * @param regions empty unless the job has several; {@code record} and {@code reports} are then
  *     those of the main one
  */
@@ -24,8 +26,9 @@ public record JobView(
     @Nullable Long commitAgeMillis,
     @Nullable String stallCause,
     List<@Nullable AttemptReport> reports,
+    List<NodeAddress> standbys,
     List<JobView> regions) {
-  /** Creates the view of one region. */
+  /** Creates the view of one region without a standby. */
   public JobView(
       RegionRecord record,
       boolean running,
@@ -33,7 +36,15 @@ public record JobView(
       @Nullable Long commitAgeMillis,
       @Nullable String stallCause,
       List<@Nullable AttemptReport> reports) {
-    this(record, running, committedCheckpointId, commitAgeMillis, stallCause, reports, List.of());
+    this(
+        record,
+        running,
+        committedCheckpointId,
+        commitAgeMillis,
+        stallCause,
+        reports,
+        List.of(),
+        List.of());
   }
 
   /** Returns the views of the regions, the main one first. */
@@ -66,6 +77,7 @@ public record JobView(
                 .findFirst()
                 .orElse(null),
             main.reports,
+            main.standbys,
             regions);
   }
 }

@@ -192,6 +192,15 @@ public final class RegionPlacer {
     return WriteGroups.assignObjects(placement, spec);
   }
 
+  /** Returns the one of {@code candidates} to which the tasks of a lost {@code member} go. */
+  NodeAddress selectReplacement(
+      Deployment deployment, NodeAddress member, List<NodeAddress> candidates) {
+    Set<NodeAddress> reserved = listReserved(listSmallSiblings(deployment.job()));
+    return selectFewWorkers(
+            deployment.job(), deployment.plan(), candidates, Set.of(member), reserved)
+        .getFirst();
+  }
+
   /**
    * Keeps the available {@code members}. A further worker is on another host than theirs, which has
    * failed or is saturated. A running region prefers one that runs a copy of its sources, whose

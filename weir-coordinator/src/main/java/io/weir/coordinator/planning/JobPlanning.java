@@ -36,6 +36,7 @@ public final class JobPlanning {
   private static final long CONNECTION_CHECK_TIMEOUT_SECONDS = 60;
   private static final long WARM_UP_TIMEOUT_SECONDS = 10;
 
+  private static final long PREPARATION_TIMEOUT_SECONDS = 30;
   private static final long SLOW_PLAN_MILLIS = 2000;
 
   /** A request that silences its workers must not pass through all of them. */
@@ -180,6 +181,19 @@ public final class JobPlanning {
                       ? warmUpAll(spec, plan, current)
                       : CompletableFuture.completedFuture(null));
             });
+  }
+
+  /**
+   * Has {@code worker} load its part of {@code next}, which has a base. The result is false if it
+   * fails, becomes unavailable or takes too long.
+   */
+  public CompletableFuture<Boolean> prepareAttempt(NodeAddress worker, Deployment next) {
+    return callWorker(
+            worker,
+            requestId -> new ControlMessage.WarmUpRequest(requestId, next),
+            PREPARATION_TIMEOUT_SECONDS,
+            true)
+        .handle((_, failure) -> failure == null);
   }
 
   /** See {@link io.weir.protocol.job.JobHost#checkRestore}. */

@@ -1,13 +1,11 @@
 package io.weir.coordinator.raft;
 
-import io.weir.protocol.control.KeepaliveHistory;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Objects;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.ReplicatedLog;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.concurrent.Scheduler;
+import io.weir.protocol.control.KeepaliveHistory;
 import io.weir.protocol.job.StoredFormat;
 import io.weir.protocol.net.Link;
 import io.weir.protocol.net.Network;
@@ -24,11 +22,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.ratis.RaftConfigKeys;

@@ -8,7 +8,10 @@ import io.weir.coordinator.health.WorkerTable;
 import io.weir.coordinator.placement.MigrationPolicy;
 import io.weir.coordinator.placement.RegionPlacer;
 import io.weir.coordinator.planning.JobPlanning;
+import io.weir.protocol.control.Exclusion;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.net.NodeAddress;
+import java.util.HashSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,7 @@ final class Attempt {
   private final Deployment deployment;
   private final LossDetector losses;
   private final MigrationPolicy migration;
+  private final MoveController moves;
   private final Deployer deployer;
   private final RootSession root;
 
@@ -29,6 +33,7 @@ final class Attempt {
       JobPlanning planning,
       Deployment deployment,
       MigrationPolicy migration,
+      MoveController moves,
       Deployer deployer,
       RootSession root) {
     this.workers = workers;
@@ -36,6 +41,7 @@ final class Attempt {
     this.planning = planning;
     this.deployment = deployment;
     this.migration = migration;
+    this.moves = moves;
     this.deployer = deployer;
     this.root = root;
     losses = new LossDetector(workers, deployment, RegionPlacer.isSmall(deployment));
@@ -47,6 +53,10 @@ final class Attempt {
 
   MigrationPolicy getMigrationPolicy() {
     return migration;
+  }
+
+  MoveController getMoves() {
+    return moves;
   }
 
   Deployer getDeployer() {
@@ -86,13 +96,25 @@ final class Attempt {
 
   /** Returns why the attempt has lost a worker, or null. */
   LossDetector.@Nullable Loss findLoss(boolean committed, CommitProgress progress) {
+    if (moves.getStandbys().findSilentMember() instanceof NodeAddress member) {
+      workers.expireWorker(member);
+      return new LossDetector.Loss(member.id() + " is silent", false);
+    }
     return losses.findLoss(
         getAgeMillis(), committed, progress, placer.listAvoided(deployment.job()));
   }
 
-  /** Returns true if the tasks should move, and the workers have loaded the job's code. */
+  /**
+   * Returns true if the tasks must leave an excluded member now. Those of a drained one, which is
+   * healthy, stay until their next workers are prepared.
+   */
+  boolean prepareEvacuation() {
+    return migration.hasExcludedMember() && (hasUnhealthyMember() || moves.prepareMove(false));
+  }
+
+  /** Returns true if the tasks should move, and their next workers are prepared. */
   boolean prepareRebalancing() {
-    return migration.needsRebalancing() && warmUpWorkers().isDone();
+    return migration.needsRebalancing() && warmUpWorkers().isDone() && moves.prepareMove(true);
   }
 
   /** Repeats a lost deployment, excludes a slow worker and warms up a joining one, when due. */
@@ -104,6 +126,15 @@ final class Attempt {
         var _ = warmUpWorkers();
       }
     }
+  }
+
+  private boolean hasUnhealthyMember() {
+    var unavailable = new HashSet<>(deployment.placement().workers());
+    workers.listAvailableAddresses().forEach(unavailable::remove);
+    return unavailable.stream()
+        .map(workers::getWorker)
+        .anyMatch(
+            worker -> worker == null || worker.getHeartbeat().exclusion() != Exclusion.DRAINED);
   }
 
   private CompletableFuture<?> warmUpWorkers() {

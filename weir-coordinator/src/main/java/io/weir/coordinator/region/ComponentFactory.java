@@ -14,6 +14,7 @@ import io.weir.coordinator.health.WorkerTable;
 import io.weir.coordinator.period.LeadershipPeriod;
 import io.weir.coordinator.placement.MigrationPolicy;
 import io.weir.coordinator.placement.RegionPlacer;
+import io.weir.coordinator.placement.StandbySelector;
 import io.weir.coordinator.planning.JobPlanning;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.RegionRecord;
@@ -61,12 +62,16 @@ public final class ComponentFactory {
       RegionRecord record, CommitGroup group, HaltState halts, CommitProgress progress) {
     Deployment deployment = record.deployment();
     var verifier = CommitVerifier.createVerifier(period, store, deployment);
+    var preparer = new Preparer(period, store, commitLog, planning, deployment);
+    var selector = new StandbySelector(workers, placer, deployment);
+    var standbys = new Standbys(workers, links, selector, preparer, deployment);
     return new Attempt(
         workers,
         placer,
         planning,
         deployment,
         new MigrationPolicy(workers, placer, draining, deployment),
+        new MoveController(workers, placer, preparer, standbys, deployment),
         new Deployer(workers, links, deployment),
         new RootSession(commitLog, links, verifier, group, halts, progress, record));
   }

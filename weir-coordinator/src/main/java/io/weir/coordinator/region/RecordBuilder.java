@@ -10,6 +10,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.Placement;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,17 @@ public final class RecordBuilder {
   /** {@code siblings} are the records that the job's other regions will have. */
   public RegionRecord createNextRecord(Outcome outcome, int attempt, List<RegionRecord> siblings) {
     return buildRecord(outcome, attempt, listDeployments(siblings));
+  }
+
+  /**
+   * Returns the deployment, without a base, that an update would give a region now.
+   *
+   * @param previous null for an added region
+   */
+  public Deployment previewDeployment(
+      RegionChange region, @Nullable Deployment previous, List<Deployment> siblings) {
+    return new Deployment(
+        region.spec(), 0, region.plan(), placeRegion(region, siblings, previous, false), null);
   }
 
   /** Assumes that the job's other regions keep their placements. */
@@ -91,7 +103,9 @@ public final class RecordBuilder {
                   target.spec(),
                   attempt,
                   target.plan(),
-                  placeRegion(target, siblings, fenced, outcome.rebalance()),
+                  Objects.requireNonNullElseGet(
+                      outcome.region().findPreparedPlacement(target),
+                      () -> placeRegion(target, siblings, fenced, outcome.rebalance())),
                   base == null
                       ? null
                       : base.withPlan(base.plan().adoptDescriptions(target.statePlan())))

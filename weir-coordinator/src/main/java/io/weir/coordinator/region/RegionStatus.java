@@ -1,6 +1,8 @@
 package io.weir.coordinator.region;
 
 import io.weir.coordinator.health.TaskReports;
+import io.weir.protocol.net.NodeAddress;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param commitAgeMillis the time since the region last committed or had nothing to commit, or null
  *     if this leader has seen neither
  * @param reports without those of silent workers
+ * @param standbys those that are prepared to take over
  */
 public record RegionStatus(
     boolean running,
     long committedCheckpointId,
     @Nullable Long commitAgeMillis,
     Optional<String> stallCause,
-    TaskReports reports) {}
+    TaskReports reports,
+    List<NodeAddress> standbys) {}

@@ -9,6 +9,7 @@ import io.weir.coordinator.health.LossDetector;
 import io.weir.coordinator.health.TaskReports;
 import io.weir.coordinator.period.LeadershipPeriod;
 import io.weir.coordinator.placement.MigrationPolicy;
+import io.weir.coordinator.planning.RegionChange;
 import io.weir.coordinator.region.RegionState.AwaitingRestart;
 import io.weir.coordinator.region.RegionState.AwaitingSiblings;
 import io.weir.coordinator.region.RegionState.Fencing;
@@ -26,6 +27,7 @@ import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
+import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.RegionRole;
 import io.weir.protocol.net.NodeAddress;
 import java.util.List;
@@ -119,7 +121,8 @@ public final class RegionSupervisor {
         progress.findExactCommitAgeMillis(),
         new StallDiagnosis(state, history, attempt, progress, backoff)
             .findCause(stalls, period.getEpochMillis()),
-        attempt.readCurrentReports());
+        attempt.readCurrentReports(),
+        attempt.getMoves().getStandbys().listPrepared());
   }
 
   /**
@@ -247,6 +250,21 @@ public final class RegionSupervisor {
     var _ = update.whenComplete((_, _) -> updateCount--);
   }
 
+  /**
+   * Has the workers of {@code placement} load the state of an update while a healthy attempt
+   * continues. The result completes in the mailbox, and does not fail.
+   */
+  public CompletableFuture<?> prepareUpdate(RegionChange change, Placement placement) {
+    return state instanceof Running && !isStalled()
+        ? attempt.getMoves().prepareUpdate(change, placement)
+        : CompletableFuture.completedFuture(null);
+  }
+
+  /** Returns a placement of {@code change} whose workers have prepared it, or null. */
+  @Nullable Placement findPreparedPlacement(RegionChange change) {
+    return attempt.getMoves().findPreparedPlacement(change);
+  }
+
   public boolean isBeingUpdated() {
     return updateCount > 0;
   }
@@ -306,6 +324,9 @@ public final class RegionSupervisor {
     boolean committed = readHistory().hasCommitted();
     progress.observeAttempt(committed);
     prober.advanceRound(record.deployment());
+    if (state instanceof Running) {
+      attempt.getMoves().advanceStandbys();
+    }
     if (state instanceof Running
         && attempt.findLoss(committed, progress) instanceof LossDetector.Loss loss) {
       if (!loss.networkFault()) {
@@ -323,7 +344,7 @@ public final class RegionSupervisor {
       }
     } else if (stopping
         || (hasOutlivedRequest() && migration.hasEnoughWorkers())
-        || (!halts.hasRequest() && migration.hasExcludedMember() && allowsFence())) {
+        || (!halts.hasRequest() && attempt.prepareEvacuation() && allowsFence())) {
       replaceAttempt(false);
     } else if (!halts.hasRequest()
         && updateCount == 0

@@ -96,6 +96,7 @@ public final class JobUpdate {
                         .thenCompose(
                             planned ->
                                 warmUpWorkers(planned)
+                                    .thenCompose(_ -> prepareRegions(planned))
                                     .thenCompose(_ -> replaceRegions(previous, planned, resumes))
                                     .thenApply(_ -> planned.describeJob())));
     job.listRegions().forEach(region -> region.trackUpdate(result));
@@ -138,6 +139,20 @@ public final class JobUpdate {
     RegionChange main = planned.regions().getFirst();
     return planning.warmUpWorkers(
         main.spec(), main.plan(), job.getMainRegion().getRecord().deployment());
+  }
+
+  private CompletableFuture<?> prepareRegions(PlannedRegions planned) {
+    var previews = new ArrayList<Deployment>();
+    var preparations = new ArrayList<CompletableFuture<?>>();
+    for (RegionChange change : planned.listInPlacementOrder()) {
+      RegionSupervisor region = job.findRegion(change.spec().id());
+      Deployment current = region == null ? null : region.getRecord().deployment();
+      previews.add(builder.previewDeployment(change, current, List.copyOf(previews)));
+      if (region != null) {
+        preparations.add(region.prepareUpdate(change, previews.getLast().placement()));
+      }
+    }
+    return CompletableFuture.allOf(preparations.toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<?> replaceRegions(

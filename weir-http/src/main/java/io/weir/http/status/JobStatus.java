@@ -118,6 +118,7 @@ public record JobStatus(
    * One region, with the ids of its workers and vertices.
    *
    * @param recentFailureCount its failed attempts in the last 10 minutes, up to 8
+   * @param standbys the workers that are prepared to replace one of {@code workers}
    */
   public record Region(
       String name,
@@ -128,6 +129,7 @@ public record JobStatus(
       @Nullable Long sourceLag,
       int recentFailureCount,
       List<String> workers,
+      List<String> standbys,
       List<String> vertices) {}
 
   /**

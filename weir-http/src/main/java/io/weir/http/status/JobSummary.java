@@ -61,6 +61,7 @@ final class JobSummary {
             deployed
                 ? deployment.placement().workers().stream().map(NodeAddress::id).toList()
                 : List.of(),
+            view.standbys().stream().map(NodeAddress::id).toList(),
             vertices.stream().map(JobStatus.Vertex::id).toList());
     return new JobStatus(
         deployment.job().id(),

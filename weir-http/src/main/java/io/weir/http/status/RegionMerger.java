@@ -142,6 +142,7 @@ final class RegionMerger {
         region.sourceLag(),
         region.recentFailureCount(),
         region.workers(),
+        region.standbys(),
         region.vertices().stream().map(this::qualifyId).toList());
   }
 

@@ -41,6 +41,12 @@ public sealed interface ControlMessage {
       List<AttemptReport> reports)
       implements ControlMessage {}
 
+  /** Sent every {@link KeepaliveHistory#INTERVAL_MILLIS}, for the regions that request it. */
+  record Keepalive(List<String> regionIds) implements ControlMessage {}
+
+  /** Sent to a standby after each of its warm-ups, and to the worker that it would replace. */
+  record RequestKeepalives(String regionId) implements ControlMessage {}
+
   /** {@code job} is null after an {@code error}. See {@link RefusalRequest} for {@code refusal}. */
   record PlanResponse(long requestId, @Nullable PlannedJob job, String error, String refusal)
       implements ControlMessage {}

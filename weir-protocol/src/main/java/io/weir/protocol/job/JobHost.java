@@ -2,6 +2,7 @@ package io.weir.protocol.job;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * idempotent.
  */
 public interface JobHost {
+  /** How long a worker keeps the state that {@link #warmUpJob} has loaded. */
+  long WARM_UP_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   /**
    * Builds the job's graph and plans it. Fails with a message for the user if the job is invalid,
    * or if it cannot restore state written under {@code previousPlan}.
@@ -40,7 +44,11 @@ public interface JobHost {
   /** Fails unless this worker can connect to the servers of the region {@code job}. */
   CompletableFuture<?> checkConnections(JobSpec job);
 
-  /** Loads the classes that the tasks of {@code deployment} need, without running any. */
+  /**
+   * Loads the classes that the tasks of {@code deployment} need, without running any. If it has a
+   * base, it also loads the keyed state of the tasks that this worker would get, so that an attempt
+   * from a later base reads only the changes. Fails if that state cannot be read.
+   */
   CompletableFuture<?> warmUpJob(Deployment deployment);
 
   /**

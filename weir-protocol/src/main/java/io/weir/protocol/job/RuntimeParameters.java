@@ -60,6 +60,9 @@ public final class RuntimeParameters {
   /** The least worker count of each small region, for an input that one machine cannot receive. */
   public static final String SMALL_REGION_MIN_WORKERS = "weir.small-region-min-workers";
 
+  /** With {@code false}, small regions have no standby, and keep the longer failure timeout. */
+  public static final String STANDBY = "weir.standby";
+
   public static final String STORE_READ_MEGABYTES = "weir.store-read-megabytes-per-second";
   public static final String STORE_READ_REQUESTS = "weir.store-read-requests-per-second";
 
@@ -101,6 +104,7 @@ public final class RuntimeParameters {
           REPARTITION_SINKS,
           RESET_SINKS,
           SMALL_REGION_MIN_WORKERS,
+          STANDBY,
           STORE_READ_MEGABYTES,
           STORE_READ_REQUESTS,
           WRITE_GROUP_MIN_WORKERS);
@@ -153,6 +157,10 @@ public final class RuntimeParameters {
 
   public static int readSmallRegionMinWorkers(Map<String, String> jobParameters) {
     return new Parameters(jobParameters).getInt(SMALL_REGION_MIN_WORKERS, 1, 1);
+  }
+
+  public static boolean readStandby(Map<String, String> jobParameters) {
+    return new Parameters(jobParameters).getChoice(STANDBY, "true", "false").equals("true");
   }
 
   static boolean affectsResults(String name) {

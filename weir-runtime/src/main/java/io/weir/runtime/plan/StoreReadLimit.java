@@ -49,6 +49,11 @@ public final class StoreReadLimit {
         .scaleBy((0.5 / deployment.placement().workers().size() + extraShare) / regionCount);
   }
 
+  /** Returns the share of a worker that loads state before it has a task of the region. */
+  public static ReadLimit computePreloadShare(Deployment next) {
+    return computeSteadyShare(next, 1).scaleBy(0.5);
+  }
+
   /** Returns none if the plan has changed, since then all workers restore alike. */
   private static Set<Integer> findRestoringWorkers(Deployment deployment) {
     var restoring = new HashSet<Integer>();

@@ -67,6 +67,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
   private final Mailbox mailbox;
   private final StallMeter stallMeter;
   private final SilentPeers silentCoordinators;
+  private final KeepaliveSender keepalives;
 
   /** The priority scheduler once this worker has run a declared region, whose commits pass here. */
   private volatile Scheduler mailboxScheduler;
@@ -107,6 +108,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
     this.mailbox = new Mailbox(action -> mailboxScheduler.executeAction(action));
     this.stallMeter = new StallMeter(scheduler);
     this.silentCoordinators = new SilentPeers(scheduler::getNanoTime);
+    this.keepalives = new KeepaliveSender(scheduler, this::sendKeepalive);
   }
 
   /** Returns the store for the worker's tasks, whose stalled writes this session reports. */
@@ -235,6 +237,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
       case ControlMessage.Stop stop -> {
         if (lastAttempts.merge(stop.jobId(), stop.attempt(), Math::max) == stop.attempt()) {
           attempts.remove(stop.jobId());
+          keepalives.setDeployed(stop.jobId(), false);
           lastRequestIds.remove(stop.jobId());
           jobHost.stopJob(stop.jobId(), stop.attempt());
         }
@@ -264,10 +267,12 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
           ControlMessage.ConnectionCheckRequest _ ->
           new PlanResponder(jobHost, response -> sendReply(sender, response))
               .answerRequest(decoded);
+      case ControlMessage.RequestKeepalives(String regionId) -> keepalives.handleRequest(regionId);
       case ControlMessage.ProbeStore _ -> probeStore(sender);
       case ControlMessage.ProbeLargeWrite(long sizeBytes) -> probeLargeWrite(sender, sizeBytes);
       case ControlMessage.CrashRecorded _ -> {}
       case ControlMessage.Heartbeat _,
+          ControlMessage.Keepalive _,
           ControlMessage.CrashReport _,
           ControlMessage.PlanResponse _,
           ControlMessage.LargeWriteResult _,
@@ -341,6 +346,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
       attempts.remove(jobId);
       lastRequestIds.remove(jobId);
       int localIndex = deployment.placement().workers().indexOf(network.getLocalAddress());
+      keepalives.setDeployed(jobId, localIndex >= 0);
       if (localIndex >= 0) {
         if (deployment.job().region().isDeclared()) {
           mailboxScheduler = scheduler.getPriorityScheduler();
@@ -405,6 +411,14 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
                     TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - timed.startNanos()),
                     linkCount))
         .toList();
+  }
+
+  private void sendKeepalive(byte[] message) {
+    for (NodeAddress coordinator : coordinators) {
+      if (!silentCoordinators.isSilent(coordinator.id())) {
+        network.getLink(coordinator, Network.AUTO_TRANSPORT).sendMessage(message);
+      }
+    }
   }
 
   private void sendHeartbeat(List<NodeAddress> targets, List<AttemptReport> reports) {

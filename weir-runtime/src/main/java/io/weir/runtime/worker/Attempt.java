@@ -59,6 +59,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
 
   final Deployment deployment;
   final JobStorage storage;
+  private final StoreLoaders loaders;
   private final JobScope scope;
   private final WorkerServices services;
   private final Executor jobMailbox;
@@ -80,6 +81,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
       WorkerServices shared,
       Executor jobMailbox,
       JobStorage storage,
+      StoreLoaders loaders,
       Deployment deployment,
       int workerIndex) {
     scope =
@@ -89,13 +91,14 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
     this.jobMailbox = jobMailbox;
     this.deployment = deployment;
     this.storage = storage;
+    this.loaders = loaders;
     startNanos = services.scheduler().getNanoTime();
     initialReadBytes = storage.getReadBytes();
     base = new BaseCheckpoint(deployment, storage);
     links = new AttemptLinks(services, deployment, workerIndex);
     localIndex = workerIndex;
     relay = new FrameRelay(deployment, links);
-    List<TaskId> taskIds = listLocalTasks(workerIndex);
+    List<TaskId> taskIds = TaskId.listOnWorker(deployment.placement(), workerIndex);
     var loadExecutor = new BoundedExecutor(services.scheduler(), MAX_CONCURRENT_LOADS);
     // Under another plan, a task loads its state before it starts.
     startExecutor =
@@ -105,7 +108,14 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
     services.buffers().addTasks(taskIds.size());
     var slotContext =
         new TaskSlot.Context(
-            services, this, deployment, storage, base, loadExecutor, this::limitStoreReads);
+            services,
+            this,
+            deployment,
+            storage,
+            base,
+            loaders,
+            loadExecutor,
+            this::limitStoreReads);
     var channelMemory = new ChannelMemory(deployment.plan(), taskIds, services.buffers());
     taskIds.forEach(
         id -> slots.put(id, new TaskSlot(slotContext, id, channelMemory.createLimit(id))));
@@ -155,6 +165,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
     services.buffers().removeTasks(slots.size());
     var states = new LinkedHashMap<TaskId, CompletableFuture<LocalTaskState>>();
     slots.forEach((id, slot) -> states.put(id, slot.stopTask()));
+    loaders.closeLoaders();
     links.closeLogs();
     checkpointNode.abandonCheckpoint();
     return states;
@@ -379,19 +390,6 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
     return deployment.plan().vertices().get(id.vertexIndex()).kind();
   }
 
-  private List<TaskId> listLocalTasks(int workerIndex) {
-    var taskIds = new ArrayList<TaskId>();
-    List<List<Integer>> workerIndexes = deployment.placement().workerIndexes();
-    for (int vertexIndex = 0; vertexIndex < workerIndexes.size(); vertexIndex++) {
-      for (int taskIndex = 0; taskIndex < workerIndexes.get(vertexIndex).size(); taskIndex++) {
-        if (workerIndexes.get(vertexIndex).get(taskIndex) == workerIndex) {
-          taskIds.add(new TaskId(vertexIndex, taskIndex));
-        }
-      }
-    }
-    return taskIds;
-  }
-
   private void startTask(TaskSlot slot, LocalTaskState inherited, long reserveBytes) {
     startExecutor.execute(() -> slot.startTask(inherited, reserveBytes, this::countStartedTask));
   }
@@ -406,6 +404,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
 
   private void countStartedTask() {
     if (startedCount.incrementAndGet() == slots.size() && !stopped) {
+      loaders.closeLoaders();
       LOGGER.info(
           "job={} attempt={} runs taskCount={} from checkpoint={} after {} ms: rolledBackTaskCount={} storeReadBytes={}",
           deployment.job().name(),

@@ -126,7 +126,8 @@ final class BaseCheckpoint {
         : holderIds.getFirst();
   }
 
-  private RestoredState readVertexState(TaskId task) throws IOException {
+  /** Like {@link #readState}, without the state that moves between vertices. It only reads. */
+  RestoredState readVertexState(TaskId task) throws IOException {
     Deployment.Base base = deployment.base();
     JobPlan.Vertex vertex = deployment.plan().vertices().get(task.vertexIndex());
     int baseVertex = base == null ? -1 : base.plan().findVertex(vertex.id());

@@ -3,8 +3,10 @@ package io.weir.runtime.worker;
 import io.weir.protocol.concurrent.Mailbox;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobHost;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.checkpoint.CheckpointRoot;
+import io.weir.runtime.plan.StoreReadLimit;
 import io.weir.state.checkpoint.JobStorage;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,6 +33,13 @@ final class JobRuntime {
   private final List<byte[]> earlyFrames = new ArrayList<>();
 
   private int lastAttempt;
+
+  private @Nullable Preparation preparation;
+
+  /** The end of the last call of {@link #prepareAttempt}. It does not fail. */
+  private CompletableFuture<?> lastRound = CompletableFuture.completedFuture(null);
+
+  private long roundCount;
 
   JobRuntime(WorkerServices services) {
     this.services = services;
@@ -70,6 +79,13 @@ final class JobRuntime {
     }
   }
 
+  /** Has the {@link Preparation} advance to {@code next}, after the earlier calls. */
+  synchronized CompletableFuture<?> prepareAttempt(Deployment next) {
+    CompletableFuture<?> round = lastRound.thenComposeAsync(_ -> startRound(next), mailbox);
+    lastRound = round.handleAsync((_, _) -> scheduleExpiry(), mailbox);
+    return round;
+  }
+
   void deployAttempt(Deployment deployment) {
     if (deployment.job().region().isDeclared()) {
       scheduler = services.scheduler().getPriorityScheduler();
@@ -82,6 +98,7 @@ final class JobRuntime {
         () -> {
           if (attempt >= lastAttempt) {
             discardStates(stopCurrentAttempt());
+            discardPreparation();
             // A deployment of this attempt that is still on its way must not start it again.
             publishAttempt(attempt, null);
           }
@@ -105,19 +122,65 @@ final class JobRuntime {
   }
 
   private Attempt createAttempt(Deployment deployment, int workerIndex) {
-    Attempt previous = current;
-    JobStorage storage =
-        previous == null
-            ? services
-                .stateBackend()
-                .openJob(deployment.job().id(), services.logTransports().values())
-            : previous.storage;
+    Preparation prepared = openPreparation(deployment);
+    preparation = null;
     return new Attempt(
         services.withResources(scheduler, services.buffers()),
         mailbox,
-        storage,
+        prepared.getStorage(),
+        prepared.getLoaders(),
         deployment,
         workerIndex);
+  }
+
+  /** Successive attempts share one storage, like the stores that they take over. */
+  private Preparation openPreparation(Deployment deployment) {
+    if (preparation == null) {
+      Attempt running = current;
+      JobStorage storage =
+          running == null
+              ? services
+                  .stateBackend()
+                  .openJob(deployment.job().id(), services.logTransports().values())
+              : running.storage;
+      preparation =
+          new Preparation(services, storage, running == null ? null : running.deployment.job());
+    }
+    return preparation;
+  }
+
+  private CompletableFuture<?> startRound(Deployment next) {
+    roundCount++;
+    if (next.attempt() <= lastAttempt) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Preparation prepared = openPreparation(next);
+    if (current == null) {
+      prepared.getStorage().setReadLimit(StoreReadLimit.computePreloadShare(next));
+    }
+    return prepared.advanceTo(next);
+  }
+
+  /** Returns the number of the round that has ended. */
+  private long scheduleExpiry() {
+    long endedRound = roundCount;
+    scheduler.scheduleAction(
+        JobHost.WARM_UP_LIFETIME_NANOS,
+        () ->
+            mailbox.execute(
+                () -> {
+                  if (roundCount == endedRound) {
+                    discardPreparation();
+                  }
+                }));
+    return endedRound;
+  }
+
+  private void discardPreparation() {
+    if (preparation != null) {
+      preparation.getLoaders().closeLoaders();
+      preparation = null;
+    }
   }
 
   private Map<TaskId, CompletableFuture<LocalTaskState>> stopCurrentAttempt() {

@@ -1,14 +1,10 @@
 package io.weir.runtime.worker;
 
-import static java.util.Objects.requireNonNull;
-
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
-import io.weir.protocol.job.KeyGroupRange;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.OperatorException;
-import io.weir.runtime.operator.join.TemporalJoinOperator;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.snapshot.RestoredState;
@@ -17,7 +13,6 @@ import io.weir.runtime.task.Task;
 import io.weir.runtime.task.TaskActor;
 import io.weir.runtime.task.TaskHost;
 import io.weir.runtime.task.TaskSetup;
-import io.weir.state.KeyedSnapshot;
 import io.weir.state.TaskSnapshot;
 import io.weir.state.checkpoint.JobStorage;
 import io.weir.state.keyed.KeyedStore;
@@ -39,6 +34,7 @@ final class TaskSlot {
       Deployment deployment,
       JobStorage storage,
       BaseCheckpoint base,
+      StoreLoaders loaders,
       Executor loadExecutor,
       Consumer<PhysicalGraph> graphListener) {}
 
@@ -255,22 +251,7 @@ final class TaskSlot {
   }
 
   private KeyedStore openStore(RestoredState restored) {
-    List<TaskSnapshot> snapshots =
-        restored.getSnapshots().stream().filter(snapshot -> snapshot.keyedState() != null).toList();
-    // Each task of a broadcast join has all keys.
-    if (snapshots.size() > 1
-        && requireNonNull(snapshots.getFirst().keyedState()).range().equals(KeyGroupRange.ALL)) {
-      snapshots = List.of(TemporalJoinOperator.selectLeastPruned(snapshots));
-    }
-    List<KeyedSnapshot> keyedStates =
-        snapshots.stream().map(snapshot -> requireNonNull(snapshot.keyedState())).toList();
-    KeyGroupRange range =
-        getVertex().kind() == JobPlan.VertexKind.SOURCE
-            ? KeyGroupRange.ALL
-            : KeyGroupRange.getTaskRange(id.taskIndex(), getVertex().parallelism());
-    return context
-        .storage()
-        .openKeyedStore(range, keyedStates, id.vertexIndex() + "-" + id.taskIndex());
+    return context.loaders().openStore(context.deployment().plan(), id, restored);
   }
 
   private JobPlan.Vertex getVertex() {

@@ -153,6 +153,7 @@ final class WarmUp {
             deployment,
             storage,
             new BaseCheckpoint(deployment, storage),
+            new StoreLoaders(storage, scheduler),
             scheduler::executeBlocking,
             _ -> {});
     for (int vertexIndex = 0; vertexIndex < plan.vertices().size(); vertexIndex++) {

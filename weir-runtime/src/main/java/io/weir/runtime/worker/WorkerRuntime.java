@@ -136,6 +136,7 @@ public final class WorkerRuntime implements JobHost {
                 RelayTable.readMinWorkerCount(job.parameters());
                 WriteGroups.readMinWorkerCount(job.parameters());
                 RuntimeParameters.readSmallRegionMinWorkers(job.parameters());
+                RuntimeParameters.readStandby(job.parameters());
                 if (CheckpointLogs.isSelected(job)) {
                   CheckpointLogs.openLog(services.logTransports().values(), job).close();
                 }
@@ -233,6 +234,9 @@ public final class WorkerRuntime implements JobHost {
 
   @Override
   public CompletableFuture<?> warmUpJob(Deployment deployment) {
+    if (deployment.base() != null) {
+      return getJob(deployment.job().getFrameKey()).prepareAttempt(deployment);
+    }
     WorkerServices scoped = services.withScope(deployment.job());
     return CompletableFuture.runAsync(
         () -> WarmUp.loadJob(scoped, deployment), scoped.scheduler()::executeBlocking);

@@ -36,6 +36,11 @@
       <version>1.11.2</version>
     </dependency>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>1.5.7-17</version>
+    </dependency>
+    <dependency>
       <groupId>io.weir</groupId>
       <artifactId>weir-testing</artifactId>
       <scope>test</scope>

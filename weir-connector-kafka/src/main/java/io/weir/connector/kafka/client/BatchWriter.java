@@ -75,6 +75,7 @@ public final class BatchWriter {
       case NONE ->
           output.writeBytes(records.getArray(), BatchFormat.RECORDS, end - BatchFormat.RECORDS);
       case LZ4 -> Lz4Frames.writeFrame(records.getArray(), BatchFormat.RECORDS, end, output);
+      case ZSTD -> ZstdFrames.writeFrame(records.getArray(), BatchFormat.RECORDS, end, output);
       default -> compressRecords(compression, output);
     }
     sealBatch(output, start, compression.type());

@@ -9,8 +9,7 @@ import org.slf4j.LoggerFactory;
 
 /** Selects the compression of a sink's batches. */
 final class Compressions {
-  /** Level 1 halves the size of LZ4 on JSON records, and higher levels gain nothing there. */
-  private static final Compression ZSTD = Compression.zstd().level(1).build();
+  private static final Compression ZSTD = Compression.zstd().level(ZstdFrames.LEVEL).build();
 
   /** Loads the native library on first use. */
   private static final class Default {

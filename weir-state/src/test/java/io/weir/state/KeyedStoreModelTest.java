@@ -1,5 +1,6 @@
 package io.weir.state;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.io.ByteReader;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 final class KeyedStoreModelTest {
   private static final int MAX_LIST_LENGTH = 3;
+  private static final int MAX_MERGED_LENGTH = 6;
 
   private record EntryId(String table, long namespace, int key) {}
 
@@ -121,11 +123,37 @@ final class KeyedStoreModelTest {
       list.addAll(values);
       model.put(
           id, List.copyOf(list.subList(Math.max(0, list.size() - MAX_LIST_LENGTH), list.size())));
+    } else if (random.nextBoolean()) {
+      mergeEntry(id, values, bytes);
     } else {
       getTable(id)
           .putValue(id.namespace(), createKey(key), bytes.getArray(), 0, bytes.getPosition());
       model.put(id, values);
     }
+  }
+
+  /** Concatenates the values, or takes the new one if the stored one is long. */
+  private void mergeEntry(EntryId id, List<Integer> values, ByteWriter bytes) {
+    boolean found =
+        getTable(id)
+            .mergeValue(
+                id.namespace(),
+                createKey(id.key()),
+                new ByteReader(bytes.toByteArray()),
+                (stored, addition) -> {
+                  if (stored.getPosition() > MAX_MERGED_LENGTH * Integer.BYTES) {
+                    stored.setPosition(0);
+                  }
+                  stored.writeBytes(addition.readBytes(addition.getRemaining()));
+                });
+    assertThat(found).isEqualTo(model.containsKey(id));
+    model.merge(
+        id,
+        values,
+        (stored, addition) ->
+            stored.size() > MAX_MERGED_LENGTH
+                ? addition
+                : Stream.concat(stored.stream(), addition.stream()).toList());
   }
 
   private void checkEntry(EntryId id) {
@@ -256,12 +284,15 @@ final class KeyedStoreModelTest {
         .getTable(id.table(), id.table().equals("lists") ? MAX_LIST_LENGTH : KeyedStore.NO_LIST);
   }
 
-  /** Pairs of keys share a hash. */
+  /** Half of the keys have their own hash, and pairs of the others share one. */
   private static StateKey createKey(int key) {
     var bytes = new byte[Integer.BYTES];
     Bytes.putInt(bytes, 0, key);
-    return new StateKey()
-        .wrapRange(new SplittableRandom(key / 2).nextLong(), bytes, 0, bytes.length);
+    long hash =
+        key % 4 < 2
+            ? new SplittableRandom(key / 2).nextLong()
+            : KeyHash.computeHash(bytes, 0, bytes.length);
+    return new StateKey().wrapRange(hash, bytes, 0, bytes.length);
   }
 
   private static List<Integer> decodeValue(EntryId id, ByteWriter value) {

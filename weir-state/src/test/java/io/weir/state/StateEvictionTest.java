@@ -36,7 +36,7 @@ final class StateEvictionTest extends TieredStateFixture {
   @Test
   void evictsANamespaceWithoutLookupsAndKeepsOneWithLookups() throws IOException {
     startWorker(0);
-    int keyCount = 2700;
+    int keyCount = 3300;
     for (int key = 0; key < keyCount; key++) {
       table.putValue(1, createKey(key), createValue(key, 0).getArray(), 0, VALUE_BYTES);
     }
@@ -59,7 +59,7 @@ final class StateEvictionTest extends TieredStateFixture {
   @Test
   void keepsHotValuesWhileAnotherStoreHoldsColdOnesUnlessOverBudget() throws IOException {
     startWorker(0);
-    int keyCount = 2500;
+    int keyCount = 3100;
     try (KeyedStore other = storage.openKeyedStore(KeyGroupRange.ALL, List.of(), "other")) {
       for (int key = 0; key < keyCount; key++) {
         other
@@ -79,11 +79,11 @@ final class StateEvictionTest extends TieredStateFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"2500, false", "5000, true"})
+  @CsvSource({"3100, false", "6200, true"})
   void flushesDuringADrainEarlyOrNotAtAll(int addedCount, boolean flushExpected)
       throws IOException {
     startWorker(0);
-    int drainedCount = 2500;
+    int drainedCount = 3100;
     for (int key = 0; key < drainedCount; key++) {
       table.putValue(1, createKey(key), createValue(key, 0).getArray(), 0, VALUE_BYTES);
     }

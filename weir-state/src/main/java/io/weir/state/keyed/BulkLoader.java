@@ -7,6 +7,7 @@ import io.weir.state.file.Run;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;
 import io.weir.state.memory.MemoryTable;
+import io.weir.state.memory.NativeEntry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -50,7 +51,7 @@ public final class BulkLoader implements AutoCloseable {
         address,
         key,
         appends ? Entry.APPEND : Entry.PUT,
-        appends && address != MemoryTable.NO_ENTRY ? MemoryTable.getValueLength(address) : 0,
+        appends && address != MemoryTable.NO_ENTRY ? NativeEntry.getValueLength(address) : 0,
         value.getArray(),
         0,
         value.getPosition());

@@ -116,7 +116,12 @@ final class DeltaLog {
 
   /** Returns true if further entries belong in a new section. */
   boolean isSectionFull() {
-    return buffer.getPosition() - entriesStart >= SECTION_BYTES;
+    return buffer.getPosition() >= getSectionLimit();
+  }
+
+  /** Returns the position of the buffer at which the section is full. */
+  int getSectionLimit() {
+    return entriesStart + SECTION_BYTES;
   }
 
   void finishSection() {

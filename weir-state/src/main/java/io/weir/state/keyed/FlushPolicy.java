@@ -24,6 +24,9 @@ final class FlushPolicy {
   /** A restore replays lists that are in the log, but reads none that are in runs. */
   private static final long MAX_IDLE_LIST_BYTES = 32 * 1024 * 1024;
 
+  /** The fixed cost of an entry in a flush or a replay, as a number of its bytes. */
+  private static final int ENTRY_COST_BYTES = 48;
+
   private final NamespaceDirectory directory;
   private final NativeMemory memory;
   private final long minLogBytes;
@@ -101,13 +104,13 @@ final class FlushPolicy {
       return true;
     }
     long logBytes = directory.log.getUnpackedBytes();
-    long memoryBytes = directory.getMemoryBytes();
+    long flushCost = directory.streamHotNamespaces().mapToLong(FlushPolicy::estimateCost).sum();
     for (Namespace namespace : loggedNamespaces) {
       logBytes -= namespace.ownBlobs.unpackedBytes;
-      memoryBytes -= namespace.layers.getMemoryBytes();
+      flushCost -= estimateCost(namespace);
     }
     int deferral = forecast != null || nowNanos - deferralEndNanos < 0 ? 3 : 1;
-    return logBytes >= deferral * stagger * Math.max(memoryBytes, minLogBytes)
+    return logBytes >= deferral * stagger * Math.max(flushCost, minLogBytes)
         || idleListBytes >= deferral * stagger * MAX_IDLE_LIST_BYTES
         || directory.log.getBlobCount() - loggedBlobCount >= deferral * MAX_LOG_LENGTH;
   }
@@ -131,6 +134,11 @@ final class FlushPolicy {
   void setColdBytes(long byteCount) {
     memory.addColdBytes(byteCount - reportedBytes);
     reportedBytes = byteCount;
+  }
+
+  /** Returns the cost of a flush or a replay of the tables, in bytes. */
+  private static long estimateCost(Namespace namespace) {
+    return namespace.layers.getMemoryBytes() + ENTRY_COST_BYTES * namespace.layers.getEntryCount();
   }
 
   private void updateForecast() {
@@ -169,11 +177,11 @@ final class FlushPolicy {
     }
     if (namespace.id.maxListLength() != KeyedStore.NO_LIST
         && layers.recentLookupCount == layers.lookupCountAtSnapshot) {
-      idleListBytes += byteCount;
+      idleListBytes += estimateCost(namespace);
     }
     DeltaLog.Owner blobs = namespace.ownBlobs;
     if (namespace.isRestorableAlone()
-        && blobs.unpackedBytes <= 3 * byteCount
+        && blobs.unpackedBytes <= 3 * estimateCost(namespace)
         && blobs.blobCount <= MAX_LOG_LENGTH / 4
         && loggedBlobCount + blobs.blobCount <= MAX_LOG_LENGTH) {
       loggedNamespaces.add(namespace);

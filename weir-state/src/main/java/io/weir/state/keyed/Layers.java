@@ -10,6 +10,7 @@ import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;
 import io.weir.state.memory.ListParts;
 import io.weir.state.memory.MemoryTable;
+import io.weir.state.memory.NativeEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -69,14 +70,18 @@ final class Layers {
   }
 
   boolean getValue(StateKey key, ByteWriter value) {
+    return readValue(active == null ? MemoryTable.NO_ENTRY : active.findEntry(key), key, value);
+  }
+
+  /** Like {@link #getValue}, given the key's {@code address} in the active table. */
+  boolean readValue(long address, StateKey key, ByteWriter value) {
     recentLookupCount++;
     if (drain.coversKey(key)) {
       return false;
     }
-    long address = active == null ? MemoryTable.NO_ENTRY : active.findEntry(key);
     if (address != MemoryTable.NO_ENTRY && maxListLength == KeyedStore.NO_LIST) {
-      MemoryTable.copyValue(address, value);
-      return MemoryTable.getKind(address) == Entry.PUT;
+      NativeEntry.copyValue(address, value);
+      return NativeEntry.getKind(address) == Entry.PUT;
     }
     if (!mayHaveEntries(address)) {
       return false;
@@ -303,6 +308,12 @@ final class Layers {
   long getMemoryBytes() {
     return (active == null ? 0 : active.getSizeBytes())
         + (frozen == null ? 0 : frozen.getSizeBytes());
+  }
+
+  /** Returns the number of entries in memory. */
+  long getEntryCount() {
+    return (active == null ? 0 : active.getEntryCount())
+        + (frozen == null ? 0 : frozen.getEntryCount());
   }
 
   long getSizeBytes() {

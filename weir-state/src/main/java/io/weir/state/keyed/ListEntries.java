@@ -3,6 +3,7 @@ package io.weir.state.keyed;
 import io.weir.state.StateKey;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.MemoryTable;
+import io.weir.state.memory.NativeEntry;
 import io.weir.state.memory.NativeLists;
 
 /**
@@ -22,17 +23,17 @@ final class ListEntries {
     if (address == MemoryTable.NO_ENTRY) {
       return table.writeEntry(address, key, Entry.APPEND, 0, array, offset, length);
     }
-    int kind = MemoryTable.getKind(address) == Entry.APPEND ? Entry.APPEND : Entry.PUT;
+    int kind = NativeEntry.getKind(address) == Entry.APPEND ? Entry.APPEND : Entry.PUT;
     if (needsTrimming(address, length)) {
       NativeLists.trimList(address, maxListLength);
     }
     return table.writeEntry(
-        address, key, kind, MemoryTable.getValueLength(address), array, offset, length);
+        address, key, kind, NativeEntry.getValueLength(address), array, offset, length);
   }
 
   boolean needsTrimming(long address, int addedLength) {
     return address != MemoryTable.NO_ENTRY
-        && MemoryTable.getValueLength(address) + addedLength > MemoryTable.getValueCapacity(address)
-        && MemoryTable.getValueLength(address) > maxListLength;
+        && NativeEntry.getValueLength(address) + addedLength > NativeEntry.getValueCapacity(address)
+        && NativeEntry.getValueLength(address) > maxListLength;
   }
 }

@@ -2,15 +2,17 @@ package io.weir.state.keyed;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.state.StateKey;
 import io.weir.state.file.Run;
 import io.weir.state.file.StoredKey;
+import io.weir.state.memory.ChangedEntries;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;
 import io.weir.state.memory.MemoryTable;
+import io.weir.state.memory.NativeEntry;
 import io.weir.state.memory.UndoLog;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,10 @@ final class Namespace {
   final Layers layers;
   final DeltaLog.Owner ownBlobs = new DeltaLog.Owner();
   private final NamespaceDirectory directory;
-  private LongArrayList changedAddresses = new LongArrayList();
+
+  /** The entries of the active table that this interval has replaced, if there are any. */
+  private @Nullable ChangedEntries replaced;
+
   private ByteWriter appendLog = new ByteWriter(0);
   private boolean changed;
 
@@ -54,17 +59,24 @@ final class Namespace {
 
   /** Puts or deletes. */
   void writeValue(StateKey key, int kind, byte[] array, int offset, int length) {
-    prepareWrite();
-    MemoryTable table = layers.openActive();
+    MemoryTable table = prepareWrite();
+    replaceEntry(table, table.findEntry(key), key, kind, array, offset, length);
+  }
+
+  /** See {@link StateTable#mergeValue}. */
+  boolean mergeValue(StateKey key, ByteReader addition, MergeOperator operator) {
+    MemoryTable table = prepareWrite();
     long address = table.findEntry(key);
-    markChanged();
-    UndoLog undoLog = isTracked(address) ? null : openUndoLog();
-    if (undoLog != null) {
-      undoLog.recordEntry(address, key);
+    ByteWriter value = directory.reads.openValueBuffer();
+    boolean found = layers.readValue(address, key, value);
+    if (found) {
+      operator.mergeValues(value, addition);
+    } else {
+      value.writeBytes(addition.getArray(), addition.getPosition(), addition.getRemaining());
     }
-    long written = table.writeEntry(address, key, kind, 0, array, offset, length);
-    trackEntry(written);
-    countAllocation(address, written);
+    replaceEntry(table, address, key, Entry.PUT, value.getArray(), 0, value.getPosition());
+    directory.reads.recycleValueBuffer();
+    return found;
   }
 
   void removeEntry(StateKey key) {
@@ -75,16 +87,15 @@ final class Namespace {
 
   /** Appends encoded elements, and logs only them. */
   void appendElements(StateKey key, byte[] array, int offset, int length) {
-    prepareWrite();
-    MemoryTable table = layers.openActive();
+    MemoryTable table = prepareWrite();
     long address = table.findEntry(key);
-    markChanged();
-    if (isTracked(address) && MemoryTable.getValueLength(address) > Entry.LIST_PART_BYTES) {
+    if (ChangedEntries.containsEntry(address)
+        && NativeEntry.getValueLength(address) > Entry.LIST_PART_BYTES) {
       writeReplacedList(address);
     }
-    if (isTracked(address)) {
+    if (ChangedEntries.containsEntry(address)) {
       long written = layers.lists.appendElements(table, address, key, array, offset, length);
-      trackEntry(written);
+      trackEntry(table, written);
       countAllocation(address, written);
     } else {
       UndoLog undoLog = openUndoLog();
@@ -118,8 +129,11 @@ final class Namespace {
   /** Writes the changes so far, after which the active table may leave memory. */
   void writeChangesEarly() {
     releaseAppendBuffer();
-    writeEntries(null);
-    changedAddresses = new LongArrayList();
+    layers.markUnflushed();
+    sharesBlobs = true;
+    if (replaced != null) {
+      writeEntries(replaced, null);
+    }
   }
 
   /** See {@link StateTable#openCursor(long, StateKey, int)}. */
@@ -147,8 +161,8 @@ final class Namespace {
     if (appendLog.getPosition() > 0 || layers.drain.hasStarted()) {
       writeAppends();
     }
-    if (!changedAddresses.isEmpty()) {
-      writeEntries(prepareOwnBlobs() ? ownBlobs : null);
+    if (replaced != null) {
+      writeEntries(replaced, prepareOwnBlobs(replaced) ? ownBlobs : null);
     }
     forgetChanges();
   }
@@ -167,6 +181,7 @@ final class Namespace {
 
   /** Reverts one interval, after all later ones. */
   void undoChanges(RollbackPoint.NamespaceUndo interval) {
+    clearReplaced();
     MemoryTable active = layers.getActive();
     if (active != null) {
       interval.log.undoChanges(active);
@@ -186,6 +201,7 @@ final class Namespace {
       layers.releaseTables();
     } else {
       undo.dropped = true;
+      clearReplaced();
     }
     if (stored) {
       directory.log.markObsolete(ownBlobs);
@@ -225,19 +241,18 @@ final class Namespace {
     if (appendLog.getPosition() > 0) {
       writeAppends();
     }
-    MemoryTable.copyEntry(address, startSection(null, null));
+    NativeEntry.copyEntry(address, startSection(null, null));
     directory.log.finishSection();
-    MemoryTable.setEpoch(address, 0);
+    ChangedEntries.removeEntry(address);
   }
 
-  private void writeEntries(DeltaLog.@Nullable Owner owner) {
+  private void writeEntries(ChangedEntries entries, DeltaLog.@Nullable Owner owner) {
     DeltaLog log = directory.log;
-    for (int position = 0; position < changedAddresses.size(); log.finishSection()) {
+    for (; entries.hasNextEntry(); log.finishSection()) {
       ByteWriter section = startSection(null, owner);
-      do {
-        position = layers.openActive().copyEntries(changedAddresses, position, section);
-      } while (position < changedAddresses.size() && !log.isSectionFull());
+      entries.copyEntries(section, log.getSectionLimit());
     }
+    replaced = null;
     layers.markUnflushed();
     sharesBlobs |= owner == null;
   }
@@ -246,11 +261,9 @@ final class Namespace {
    * Returns true if the changed values are worth blobs of their own. It then adds the unchanged
    * ones if they cost little beside the earlier blobs, which become obsolete.
    */
-  private boolean prepareOwnBlobs() {
-    long changedCount = changedAddresses.size();
-    if (id.maxListLength() != KeyedStore.NO_LIST
-        || !directory.isLarge(
-            changedCount * MemoryTable.getEntryLength(changedAddresses.getLong(0)))) {
+  private boolean prepareOwnBlobs(ChangedEntries entries) {
+    long changedCount = entries.getAddedCount();
+    if (id.maxListLength() != KeyedStore.NO_LIST || !directory.isLarge(entries.estimateBytes())) {
       return false;
     }
     MemoryTable table = layers.openActive();
@@ -260,13 +273,12 @@ final class Namespace {
         && !layers.isFlushing()
         && layers.listAdjacentSpills().isEmpty()
         && !layers.drain.hasStarted()) {
-      changedAddresses.clear();
-      table.listEntries(changedAddresses);
+      entries.addUnchangedEntries();
       directory.log.markObsolete(ownBlobs);
       sharesBlobs = false;
       loggedEntryCount = 0;
     }
-    loggedEntryCount += changedAddresses.size();
+    loggedEntryCount += entries.getAddedCount();
     return true;
   }
 
@@ -284,28 +296,49 @@ final class Namespace {
     return undo == null || undo.created ? null : undo.log;
   }
 
-  /**
-   * Returns true if the entry has been replaced in this interval, so that its before-image exists.
-   */
-  private boolean isTracked(long address) {
-    return address != MemoryTable.NO_ENTRY && MemoryTable.getEpoch(address) == directory.getEpoch();
-  }
-
-  private void prepareWrite() {
+  /** Returns the active table. */
+  private MemoryTable prepareWrite() {
     cursorEpoch = 0;
     directory.spillIfWriterCannotPause();
+    markChanged();
+    return layers.openActive();
+  }
+
+  /** An entry that has been replaced in this interval already has its before-image. */
+  private void replaceEntry(
+      MemoryTable table,
+      long address,
+      StateKey key,
+      int kind,
+      byte[] array,
+      int offset,
+      int length) {
+    UndoLog undoLog = ChangedEntries.containsEntry(address) ? null : openUndoLog();
+    if (undoLog != null) {
+      undoLog.recordEntry(address, key);
+    }
+    long written = table.writeEntry(address, key, kind, 0, array, offset, length);
+    trackEntry(table, written);
+    countAllocation(address, written);
   }
 
   private void countAllocation(long previousAddress, long address) {
     if (address != previousAddress) {
-      directory.addEntryBytes(MemoryTable.getEntryLength(address));
+      directory.addEntryBytes(NativeEntry.getEntryLength(address));
     }
   }
 
-  private void trackEntry(long address) {
-    if (MemoryTable.getEpoch(address) != directory.getEpoch()) {
-      MemoryTable.setEpoch(address, directory.getEpoch());
-      changedAddresses.addLong(address);
+  private void trackEntry(MemoryTable table, long address) {
+    if (replaced == null) {
+      replaced = new ChangedEntries(table);
+    }
+    replaced.addEntry(address);
+  }
+
+  private void clearReplaced() {
+    if (replaced != null) {
+      replaced.clearEntries();
+      replaced = null;
     }
   }
 
@@ -326,8 +359,7 @@ final class Namespace {
   private void forgetChanges() {
     changed = false;
     undo = null;
-    // A namespace may never change again, so it keeps no buffers.
+    // A namespace may never change again, so it keeps no buffer.
     appendLog = new ByteWriter(0);
-    changedAddresses = new LongArrayList();
   }
 }

@@ -79,6 +79,12 @@ final class NamespaceTable implements StateTable {
   }
 
   @Override
+  public boolean mergeValue(
+      long namespace, StateKey key, ByteReader addition, MergeOperator operator) {
+    return openNamespace(namespace).mergeValue(key, addition, operator);
+  }
+
+  @Override
   public void appendElement(long namespace, StateKey key, byte[] array, int offset, int length) {
     element.setPosition(0);
     element.writeVarInt(length);

@@ -4,7 +4,7 @@ import io.weir.api.io.ByteWriter;
 import io.weir.state.ScratchBuffers;
 import io.weir.state.file.PendingReads;
 import io.weir.state.memory.Entry;
-import io.weir.state.memory.MemoryTable;
+import io.weir.state.memory.NativeEntry;
 import io.weir.state.memory.NativeLists;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -22,13 +22,14 @@ final class ReadContext {
   final ValueMerger merger = new ValueMerger();
   private final SequencedSet<Layers> reading = new LinkedHashSet<>();
   private ByteWriter entryBytes = new ByteWriter();
+  private ByteWriter valueBuffer = new ByteWriter();
   private final Entry entry = new Entry();
   private final Set<String> usedTables = new HashSet<>();
 
   /** Adds a memory table's entry to {@code merger}, in parts if it is a long list. */
   void mergeEntry(long address, boolean isList) {
-    if (!isList || MemoryTable.getValueLength(address) <= Entry.LIST_PART_BYTES) {
-      MemoryTable.copyEntry(address, entryBytes);
+    if (!isList || NativeEntry.getValueLength(address) <= Entry.LIST_PART_BYTES) {
+      NativeEntry.copyEntry(address, entryBytes);
       mergeCopy();
       return;
     }
@@ -50,6 +51,16 @@ final class ReadContext {
     merger.startKey();
     entryBytes = ScratchBuffers.recycleBuffer(entryBytes);
     entry.key.wrapRange(0, entryBytes.getArray(), 0, 0);
+  }
+
+  /** Returns an empty buffer for a value that is being merged. */
+  ByteWriter openValueBuffer() {
+    valueBuffer.setPosition(0);
+    return valueBuffer;
+  }
+
+  void recycleValueBuffer() {
+    valueBuffer = ScratchBuffers.recycleBuffer(valueBuffer);
   }
 
   void registerTable(String name) {

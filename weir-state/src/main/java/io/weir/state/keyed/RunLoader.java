@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the runs of a namespace back into memory. */
 final class RunLoader {
-  /** An entry's prefix and its share of the slots. */
-  private static final int ENTRY_OVERHEAD_BYTES = 64;
+  /** The most that an entry and its share of the slots exceed its size in a run. */
+  private static final int ENTRY_OVERHEAD_BYTES = 24;
 
   private RunLoader() {}
 

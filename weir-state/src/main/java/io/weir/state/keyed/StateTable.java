@@ -52,6 +52,12 @@ public interface StateTable {
   void putValue(long namespace, StateKey key, byte[] array, int offset, int length);
 
   /**
+   * Merges {@code addition} into a value with one lookup, or sets it as the value. Returns true if
+   * there was a value. That stays unchanged if {@code operator} throws.
+   */
+  boolean mergeValue(long namespace, StateKey key, ByteReader addition, MergeOperator operator);
+
+  /**
    * Appends a list element without reading or logging the list, and drops the oldest beyond the
    * table's maximum length.
    */

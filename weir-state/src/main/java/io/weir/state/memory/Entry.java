@@ -8,7 +8,7 @@ import io.weir.state.StateKey;
 import java.util.Arrays;
 
 /**
- * A view of one entry, whose binary form is the same in memory, in deltas and in files.
+ * A view of one entry, whose binary form is the same in deltas and in files.
  *
  * <pre>long hash, int valueLength, int keyLength (low 24 bits) and kind (high 8 bits), key, value
  * </pre>

@@ -1,26 +1,33 @@
 package io.weir.state.memory;
 
 /**
- * An off-heap table of (order, entry address) with linear probing. A slot's home is the top bits of
- * its order, and insertion keeps each cluster sorted, so a scan of the slots is a sorted scan.
+ * An off-heap table with linear probing. A slot is one word: its high bits are a <i>prefix</i> of
+ * an entry's order, and its low bits the entry's reference. The home slot grows with the prefix,
+ * and insertion keeps each cluster sorted, so a scan of the slots is a sorted scan. The caller
+ * orders the entries of one prefix.
  */
 final class HashIndex {
-  private static final int SLOT_BYTES = 16;
-  private static final int INITIAL_BITS = 3;
-  private static final int CLEARED_SLOTS_PER_STEP = 256;
-  private static final int LINEAR_PROBE_COUNT = 8;
+  /** Has no prefix, and follows every other slot in unsigned order. */
+  static final long EMPTY = -1;
+
+  private static final int INITIAL_HOME_COUNT = 8;
+  private static final int INITIAL_REFERENCE_BITS = 24;
+  private static final int CLEARED_SLOTS_PER_STEP = 512;
+
+  /** The slots that a probe compares at once. As many empty ones follow the last entry. */
+  private static final int PROBE_WIDTH = 4;
 
   /** An insertion into a longer cluster grows the table early, down to a load of 1/32. */
   private static final int MAX_CLUSTER_LENGTH = 256;
 
-  /** A smaller table doubles without noticeable page faults. */
-  private static final int MIN_PREPARED_BITS = 17;
-
   private final NativeMemory memory;
   private long slots;
   private long slotCount;
-  private int shift;
+  private long homeCount;
   private long entryCount;
+
+  /** Widens with the references, at the expense of the prefixes. */
+  private long referenceMask = (1L << INITIAL_REFERENCE_BITS) - 1;
 
   /** The slot after the last entry. */
   private long endSlot;
@@ -28,48 +35,155 @@ final class HashIndex {
   /** Slots are cleared on demand, so insertions in sorted order spread their page faults. */
   private long clearedCount;
 
-  private long maxOrder = -1;
-
-  /** The slots for the next doubling, or 0. The insertions before it touch their pages. */
-  private long nextSlots;
-
-  private long nextBytes;
+  private long maxPrefix = -1;
 
   HashIndex(NativeMemory memory) {
     this.memory = memory;
-    allocateSlots(INITIAL_BITS, 0);
+    allocateSlots(INITIAL_HOME_COUNT, 0);
+  }
+
+  /** Returns the prefix of an order or of a slot's word. That of {@link #EMPTY} is negative. */
+  long getPrefix(long order) {
+    return order & ~referenceMask;
+  }
+
+  long getReference(long word) {
+    return word & referenceMask;
+  }
+
+  /** Returns the first slot from the home of {@code prefix} that is empty or has at least it. */
+  long findSlot(long prefix) {
+    long home = getHomeSlot(prefix);
+    if (prefix > maxPrefix) {
+      return Math.max(home, endSlot);
+    }
+    long slot = skipPrecedingSlots(home, prefix);
+    return slot < home + PROBE_WIDTH ? slot : searchCluster(slot, prefix);
+  }
+
+  /** Loads the slots that {@link #findSlot} starts with, and returns a value that needs them. */
+  long loadSlots(long prefix) {
+    long address = slots + Math.min(getHomeSlot(prefix), endSlot) * Long.BYTES;
+    return NativeMemory.getLong(address)
+        + NativeMemory.getLong(address + (PROBE_WIDTH - 1) * Long.BYTES);
+  }
+
+  /** The last slot is always {@link #EMPTY}. */
+  long getWord(long slot) {
+    return slot < endSlot ? NativeMemory.getLong(slots + slot * Long.BYTES) : EMPTY;
+  }
+
+  long getEndSlot() {
+    return endSlot;
+  }
+
+  long getEntryCount() {
+    return entryCount;
+  }
+
+  long getSizeBytes() {
+    return (slotCount + PROBE_WIDTH) * Long.BYTES;
+  }
+
+  /** Returns true if {@code reference} did not fit, so that slot numbers are no longer valid. */
+  boolean reserveReference(long reference) {
+    if (reference <= referenceMask) {
+      return false;
+    }
+    long oldMask = referenceMask;
+    referenceMask = 4 * Long.highestOneBit(reference) - 1;
+    rebuildSlots(homeCount, oldMask);
+    return true;
+  }
+
+  void setSlot(long slot, long word) {
+    NativeMemory.putLong(slots + slot * Long.BYTES, word);
+  }
+
+  /** Inserts at {@code slot}, after which slot numbers are no longer valid. */
+  void insertSlot(long slot, long word) {
+    long end = slot;
+    long moved = word;
+    for (long next; (next = getWord(end)) != EMPTY; moved = next) {
+      setSlot(end++, moved);
+    }
+    extendThrough(end);
+    setSlot(end, moved);
+    long prefix = getPrefix(word);
+    maxPrefix = Math.max(maxPrefix, prefix);
+    if (++entryCount > homeCount * 3 / 4
+        || (end - getHomeSlot(prefix) > MAX_CLUSTER_LENGTH && entryCount > homeCount / 32)) {
+      rebuildSlots(homeCount * 3 / 2, referenceMask);
+    } else if (end == slotCount - 1) {
+      rebuildSlots(homeCount, referenceMask);
+    }
+  }
+
+  /** Removes a slot, after which slot numbers are no longer valid. */
+  void removeSlot(long slot) {
+    long target = slot;
+    for (long next;
+        (next = getWord(target + 1)) != EMPTY && getHomeSlot(getPrefix(next)) <= target; ) {
+      setSlot(target++, next);
+    }
+    setSlot(target, EMPTY);
+    entryCount--;
+    while (endSlot > 0 && getWord(endSlot - 1) == EMPTY) {
+      endSlot--;
+    }
+    updateMaxPrefix();
   }
 
   /**
-   * Returns the first slot from the home of {@code order} that is empty or has at least that order.
+   * Makes room for {@code expectedCount} entries. Insertions in sorted order need it, or they would
+   * form one cluster.
    */
-  long findSlot(long order) {
-    long slot = order >>> shift;
-    if (order > maxOrder) {
-      return Math.max(slot, endSlot);
+  void reserveSlots(long expectedCount) {
+    if (expectedCount > homeCount * 3 / 4) {
+      rebuildSlots(Math.max(expectedCount, homeCount) * 3 / 2, referenceMask);
     }
-    for (long end = slot + LINEAR_PROBE_COUNT; slot < end; slot++) {
-      if (!precedesOrder(slot, order)) {
-        return slot;
-      }
-    }
-    return searchCluster(slot, order);
+  }
+
+  void freeSlots() {
+    memory.freeBytes(slots, getSizeBytes());
+  }
+
+  private long getHomeSlot(long prefix) {
+    return Math.multiplyHigh(prefix, 2 * homeCount);
+  }
+
+  /** Skips up to {@link #PROBE_WIDTH} slots without a branch, which would be mispredicted. */
+  private long skipPrecedingSlots(long slot, long prefix) {
+    long address = slots + slot * Long.BYTES;
+    return slot
+        + countPreceding(NativeMemory.getLong(address), prefix)
+        + countPreceding(NativeMemory.getLong(address + Long.BYTES), prefix)
+        + countPreceding(NativeMemory.getLong(address + 2 * Long.BYTES), prefix)
+        + countPreceding(NativeMemory.getLong(address + 3 * Long.BYTES), prefix);
+  }
+
+  /** Returns 1 if {@code word} has a lower prefix, and 0 otherwise. */
+  private static long countPreceding(long word, long prefix) {
+    return ((word - prefix) & ~word) >>> (Long.SIZE - 1);
   }
 
   /**
    * Insertions in sorted order, as during a drain, build one long cluster, which needs a
    * logarithmic search.
    */
-  private long searchCluster(long start, long order) {
-    long low = start;
-    long high = start;
-    for (long step = LINEAR_PROBE_COUNT; precedesOrder(high, order); step *= 2) {
+  private long searchCluster(long start, long prefix) {
+    long low = skipPrecedingSlots(start, prefix);
+    if (low < start + PROBE_WIDTH) {
+      return low;
+    }
+    long high = low;
+    for (long step = PROBE_WIDTH; countPreceding(getWord(high), prefix) == 1; step *= 2) {
       low = high + 1;
-      high = Math.min(slotCount - 1, high + step);
+      high += step;
     }
     while (low < high) {
       long middle = (low + high) >>> 1;
-      if (precedesOrder(middle, order)) {
+      if (countPreceding(getWord(middle), prefix) == 1) {
         low = middle + 1;
       } else {
         high = middle;
@@ -78,160 +192,51 @@ final class HashIndex {
     return low;
   }
 
-  private boolean precedesOrder(long slot, long order) {
-    return getAddress(slot) != 0 && getOrder(slot) < order;
-  }
-
-  long getHomeSlot(long order) {
-    return order >>> shift;
-  }
-
-  /** Returns 0 for an empty slot. The last slot is always empty. */
-  long getAddress(long slot) {
-    return slot < endSlot ? NativeMemory.getLong(slots + slot * SLOT_BYTES + Long.BYTES) : 0;
-  }
-
-  long getOrder(long slot) {
-    return NativeMemory.getLong(slots + slot * SLOT_BYTES);
-  }
-
-  long getEndSlot() {
-    return endSlot;
-  }
-
-  long getSizeBytes() {
-    return slotCount * SLOT_BYTES;
-  }
-
-  void setSlot(long slot, long order, long address) {
-    NativeMemory.putLong(slots + slot * SLOT_BYTES, order);
-    NativeMemory.putLong(slots + slot * SLOT_BYTES + Long.BYTES, address);
-  }
-
-  /** Inserts at {@code slot}, after which slot numbers are no longer valid. */
-  void insertSlot(long slot, long order, long address) {
-    long end = slot;
-    while (getAddress(end) != 0) {
-      end++;
-    }
-    extendThrough(end);
-    maxOrder = Math.max(maxOrder, order);
-    for (long target = end; target > slot; target--) {
-      setSlot(target, getOrder(target - 1), getAddress(target - 1));
-    }
-    setSlot(slot, order, address);
-    int bits = Long.SIZE - 1 - shift;
-    if (++entryCount
-        > (end - getHomeSlot(order) > MAX_CLUSTER_LENGTH ? 1L << bits : 20L << bits) / 32) {
-      rebuildSlots(bits + 1);
-    } else if (end == slotCount - 1) {
-      rebuildSlots(bits);
-    } else if (bits >= MIN_PREPARED_BITS && entryCount > (18L << bits) / 32) {
-      prepareDoubling(bits);
-    }
-  }
-
-  /** Removes a slot, after which slot numbers are no longer valid. */
-  void removeSlot(long slot) {
-    long target = slot;
-    for (; getAddress(target + 1) != 0 && getHomeSlot(getOrder(target + 1)) <= target; target++) {
-      setSlot(target, getOrder(target + 1), getAddress(target + 1));
-    }
-    setSlot(target, 0, 0);
-    entryCount--;
-    while (endSlot > 0 && getAddress(endSlot - 1) == 0) {
-      endSlot--;
-    }
-    maxOrder = endSlot == 0 ? -1 : getOrder(endSlot - 1);
-  }
-
-  /**
-   * Makes room for {@code expectedCount} entries. Insertions in sorted order need it, or they would
-   * form one cluster.
-   */
-  void reserveSlots(long expectedCount) {
-    int bits = Long.SIZE - Long.numberOfLeadingZeros(expectedCount * 8 / 5);
-    if (bits > Long.SIZE - 1 - shift) {
-      rebuildSlots(bits);
-    }
-  }
-
-  long getEntryCount() {
-    return entryCount;
-  }
-
-  void freeSlots() {
-    memory.freeBytes(slots, getSizeBytes());
-    freeNextSlots();
-  }
-
   /** Must precede the first write of {@code slot}. */
   private void extendThrough(long slot) {
     endSlot = Math.max(endSlot, slot + 1);
-    if (slot >= clearedCount) {
-      long count = Math.min(slotCount, slot + CLEARED_SLOTS_PER_STEP) - clearedCount;
-      NativeMemory.clearBytes(slots + clearedCount * SLOT_BYTES, count * SLOT_BYTES);
-      clearedCount += count;
+    if (slot + PROBE_WIDTH >= clearedCount) {
+      clearSlots(Math.min(slotCount + PROBE_WIDTH, slot + CLEARED_SLOTS_PER_STEP));
     }
   }
 
-  /**
-   * Spreads the page faults of the next slots over the insertions from a load of 18/32 to 20/32.
-   */
-  private void prepareDoubling(int bits) {
-    if (nextSlots == 0) {
-      nextBytes = countSlots(bits + 1, getOverflowCount()) * SLOT_BYTES;
-      nextSlots = memory.allocateBytes(nextBytes);
-    }
-    NativeMemory.putByte(nextSlots + (entryCount * 32 - (18L << bits)) * SLOT_BYTES, (byte) 0);
+  private void clearSlots(long end) {
+    NativeMemory.fillBytes(
+        slots + clearedCount * Long.BYTES, (end - clearedCount) * Long.BYTES, (byte) EMPTY);
+    clearedCount = end;
   }
 
-  private void freeNextSlots() {
-    if (nextSlots != 0) {
-      memory.freeBytes(nextSlots, nextBytes);
-      nextSlots = 0;
-    }
+  private void updateMaxPrefix() {
+    maxPrefix = endSlot == 0 ? -1 : getPrefix(getWord(endSlot - 1));
   }
 
-  private void rebuildSlots(int bits) {
+  private void rebuildSlots(long newHomeCount, long oldReferenceMask) {
     long oldSlots = slots;
     long oldBytes = getSizeBytes();
-    long oldEnd = oldSlots + endSlot * SLOT_BYTES;
-    allocateSlots(bits, (endSlot == slotCount ? 2 : 1) * getOverflowCount());
-    for (long source = oldSlots; source < oldEnd; source += SLOT_BYTES) {
-      copySlot(source);
+    long oldEnd = oldSlots + endSlot * Long.BYTES;
+    allocateSlots(newHomeCount, (endSlot == slotCount ? 2 : 1) * (slotCount - homeCount));
+    long keptBits = ~referenceMask | oldReferenceMask;
+    for (long source = oldSlots; source < oldEnd; source += Long.BYTES) {
+      long word = NativeMemory.getLong(source);
+      if (word != EMPTY) {
+        long slot = Math.max(endSlot, getHomeSlot(getPrefix(word)));
+        extendThrough(slot);
+        setSlot(slot, word & keptBits);
+      }
     }
+    updateMaxPrefix();
     memory.freeBytes(oldSlots, oldBytes);
   }
 
-  private void copySlot(long source) {
-    long address = NativeMemory.getLong(source + Long.BYTES);
-    if (address != 0) {
-      long order = NativeMemory.getLong(source);
-      long slot = Math.max(endSlot, getHomeSlot(order));
-      extendThrough(slot);
-      setSlot(slot, order, address);
-    }
-  }
-
-  private void allocateSlots(int bits, long overflowCount) {
-    shift = Long.SIZE - 1 - bits;
-    slotCount = countSlots(bits, overflowCount);
+  /** Probes do not wrap around, so at least {@code overflowCount} slots follow the last home. */
+  private void allocateSlots(long newHomeCount, long overflowCount) {
+    homeCount = newHomeCount;
+    slotCount =
+        homeCount
+            + Math.max(overflowCount, 2L * (Long.SIZE - Long.numberOfLeadingZeros(homeCount)));
+    slots = memory.allocateBytes(getSizeBytes());
     endSlot = 0;
     clearedCount = 0;
-    if (nextBytes != getSizeBytes()) {
-      freeNextSlots();
-    }
-    slots = nextSlots == 0 ? memory.allocateBytes(getSizeBytes()) : nextSlots;
-    nextSlots = 0;
-  }
-
-  private long getOverflowCount() {
-    return slotCount - (1L << (Long.SIZE - 1 - shift));
-  }
-
-  /** Probes do not wrap around, so {@code overflowCount} slots follow the last home. */
-  private static long countSlots(int bits, long overflowCount) {
-    return (1L << bits) + Math.max(overflowCount, 2L * bits);
+    clearSlots(PROBE_WIDTH);
   }
 }

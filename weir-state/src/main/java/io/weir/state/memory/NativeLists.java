@@ -10,8 +10,8 @@ public final class NativeLists {
 
   /** Drops the oldest elements of the entry at {@code address} beyond {@code maxLength}. */
   public static void trimList(long address, int maxLength) {
-    long start = getValueAddress(address);
-    long end = start + MemoryTable.getValueLength(address);
+    long start = NativeEntry.getValueAddress(address);
+    long end = start + NativeEntry.getValueLength(address);
     int count = 0;
     for (long element = start; element < end; element = skipElement(element)) {
       count++;
@@ -21,13 +21,13 @@ public final class NativeLists {
       kept = skipElement(kept);
     }
     NativeMemory.moveBytes(kept, (int) (end - kept), start);
-    NativeMemory.putInt(address + Entry.VALUE_LENGTH, (int) (end - kept));
+    NativeEntry.setKindAndLength(address, NativeEntry.getKind(address), (int) (end - kept));
   }
 
   /** Returns the offsets in the value at which its parts start, and then its length. */
   public static IntArrayList findPartOffsets(long address) {
-    long start = getValueAddress(address);
-    int length = MemoryTable.getValueLength(address);
+    long start = NativeEntry.getValueAddress(address);
+    int length = NativeEntry.getValueLength(address);
     var offsets = new IntArrayList();
     for (int offset = 0; offset < length; offset = (int) (skipElement(start + offset) - start)) {
       if (offset == 0 || offset - offsets.getInt(offsets.size() - 1) >= Entry.LIST_PART_BYTES) {
@@ -40,18 +40,14 @@ public final class NativeLists {
 
   /** Writes an entry with the elements between two offsets in the value. */
   public static void copyPart(long address, int startOffset, int endOffset, ByteWriter output) {
-    long value = getValueAddress(address);
+    long value = NativeEntry.getValueAddress(address);
     int position = output.getPosition();
-    NativeMemory.readBytes(address, (int) (value - address), output);
+    NativeEntry.copyPrefix(address, 0, output);
     NativeMemory.readBytes(value + startOffset, endOffset - startOffset, output);
     Bytes.putInt(output.getArray(), position + Entry.VALUE_LENGTH, endOffset - startOffset);
     if (startOffset > 0) {
       output.getArray()[position + Entry.KIND] = Entry.APPEND;
     }
-  }
-
-  private static long getValueAddress(long address) {
-    return address + MemoryTable.getEntryLength(address) - MemoryTable.getValueLength(address);
   }
 
   /** Returns the address after an element, which starts with its length as a varint. */

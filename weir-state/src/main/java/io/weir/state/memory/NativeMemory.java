@@ -1,6 +1,7 @@
 package io.weir.state.memory;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.api.io.Bytes;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -126,8 +127,8 @@ public final class NativeMemory {
     usedBytes.addAndGet(-byteCount);
   }
 
-  static void clearBytes(long address, long byteCount) {
-    ADDRESS_SPACE.asSlice(address, byteCount).fill((byte) 0);
+  static void fillBytes(long address, long byteCount, byte value) {
+    ADDRESS_SPACE.asSlice(address, byteCount).fill(value);
   }
 
   static long getLong(long address) {
@@ -164,12 +165,22 @@ public final class NativeMemory {
         : ADDRESS_SPACE.get(ValueLayout.JAVA_BYTE, address);
   }
 
-  static void putByte(long address, byte value) {
-    if (UNCHECKED) {
-      UnsafeApi.putByte(null, address, value);
-    } else {
-      ADDRESS_SPACE.set(ValueLayout.JAVA_BYTE, address, value);
+  static boolean equalBytes(long address, byte[] array, int offset, int length) {
+    if (length < Long.BYTES) {
+      int difference = 0;
+      for (int index = 0; index < length; index++) {
+        difference |= getByte(address + index) ^ array[offset + index];
+      }
+      return difference == 0;
     }
+    int last = length - Long.BYTES;
+    long difference =
+        (getLong(address) ^ Bytes.getLong(array, offset))
+            | (getLong(address + last) ^ Bytes.getLong(array, offset + last));
+    for (int index = Long.BYTES; index < last; index += Long.BYTES) {
+      difference |= getLong(address + index) ^ Bytes.getLong(array, offset + index);
+    }
+    return difference == 0;
   }
 
   static void writeBytes(byte[] array, int offset, int length, long address) {
@@ -194,14 +205,16 @@ public final class NativeMemory {
   }
 
   static void readBytes(long address, int length, ByteWriter output) {
-    byte[] array = output.reserveBytes(length);
-    int offset = output.getPosition();
+    readBytes(address, length, output.reserveBytes(length), output.getPosition());
+    output.setPosition(output.getPosition() + length);
+  }
+
+  static void readBytes(long address, int length, byte[] array, int offset) {
     if (UNCHECKED) {
       copyRange(null, address, array, computeObjectOffset(array, offset, length), length);
     } else {
       MemorySegment.copy(ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, array, offset, length);
     }
-    output.setPosition(offset + length);
   }
 
   /** Copies between ranges that do not overlap. The offset in a null array is an address. */

@@ -31,7 +31,7 @@ final class TableCursor implements EntryCursor {
     this.parts = parts;
     this.table = table;
     this.index = index;
-    slot = index.findSlot(minOrder);
+    slot = index.findSlot(index.getPrefix(minOrder));
     batchBytes = Math.clamp(bufferBytes / 2, 1, BATCH_BYTES);
     int slotCount = Math.ceilDiv(BATCH_SLOTS * batchBytes, BATCH_BYTES);
     addresses = new long[(int) Math.min(slotCount, index.getEndSlot())];
@@ -55,10 +55,10 @@ final class TableCursor implements EntryCursor {
     buffer.setPosition(0);
     while (copiedCount < addressCount && buffer.getPosition() < batchBytes) {
       if (parts != ListParts.WHOLE
-          && MemoryTable.getValueLength(addresses[copiedCount]) > Entry.LIST_PART_BYTES) {
+          && NativeEntry.getValueLength(addresses[copiedCount]) > Entry.LIST_PART_BYTES) {
         copyPart(addresses[copiedCount]);
       } else {
-        MemoryTable.copyEntry(addresses[copiedCount++], buffer);
+        NativeEntry.copyEntry(addresses[copiedCount++], buffer);
       }
     }
     return buffer.getPosition() > 0;
@@ -81,11 +81,14 @@ final class TableCursor implements EntryCursor {
   private void scanSlots() {
     int count = 0;
     for (long end = Math.min(index.getEndSlot(), slot + addresses.length); slot < end; slot++) {
-      long address = index.getAddress(slot);
-      addresses[count] = address;
-      count += Long.signum(address) & 1;
+      long word = index.getWord(slot);
+      addresses[count] = word;
+      count += (int) (~word >>> (Long.SIZE - 1));
     }
-    table.loadEntries(addresses, count);
+    for (int position = 0; position < count; position++) {
+      addresses[position] = table.getAddress(addresses[position]);
+    }
+    table.loadEntries(addresses, 0, count);
     addressCount = count;
     copiedCount = 0;
   }

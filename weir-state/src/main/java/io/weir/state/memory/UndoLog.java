@@ -5,34 +5,27 @@ import io.weir.state.StateKey;
 import org.agrona.collections.LongArrayList;
 
 /**
- * The off-heap before-images of one memory table's changes. A record has the form of an {@link
- * Entry}. Records identify entries by key, so they stay valid when an entry moves.
+ * The off-heap before-images of one memory table's changes. A record is a {@link NativeEntry}
+ * without spare capacity. A flagged one has only the earlier length of the value, in place of the
+ * value. Records identify entries by key, so they stay valid when an entry moves.
  */
 public final class UndoLog {
-  /**
-   * Added to the kind of a record that holds only the earlier length of the value, in place of the
-   * value.
-   */
-  private static final int LENGTH_ONLY = 0x40;
-
-  private static final int MIN_PAGE_BYTES = 128;
   private static final int MAX_PAGE_BYTES = 64 * 1024;
 
   /** Stores with large logs give up their before-images first. */
   private static final double SMALL_LOG_LIMIT_RATIO = 1.25;
 
   private final NativeMemory memory;
+  private final EntryPages pages;
 
-  /** The address, size and end of the records of each page. The last page ends at freeAddress. */
-  private final LongArrayList pages = new LongArrayList();
+  /** What {@code memory} knows of the size of {@code pages}. */
+  private long reportedBytes;
 
-  private long freeAddress;
-  private long pageEnd;
-  private long sizeBytes;
   private boolean overLimit;
 
   public UndoLog(NativeMemory memory) {
     this.memory = memory;
+    this.pages = new EntryPages(memory, MAX_PAGE_BYTES);
   }
 
   /** Returns true if this log grew while the worker had too many before-images. */
@@ -40,12 +33,12 @@ public final class UndoLog {
     return overLimit;
   }
 
-  /** Records the entry at {@code address}, or that {@code key} has none. */
+  /** Records the unflagged entry at {@code address}, or that {@code key} has none. */
   public void recordEntry(long address, StateKey key) {
     if (address == MemoryTable.NO_ENTRY) {
-      writeHeader(key, Entry.ABSENT, 0);
+      writeKey(key, Entry.ABSENT, 0);
     } else {
-      int length = MemoryTable.getEntryLength(address);
+      int length = getRecordLength(address);
       NativeMemory.copyBytes(address, length, allocateRecord(length));
     }
   }
@@ -55,9 +48,9 @@ public final class UndoLog {
     if (address == MemoryTable.NO_ENTRY) {
       recordEntry(address, key);
     } else {
-      NativeMemory.putInt(
-          writeHeader(key, MemoryTable.getKind(address) | LENGTH_ONLY, Integer.BYTES),
-          MemoryTable.getValueLength(address));
+      long record = writeKey(key, NativeEntry.getKind(address), Integer.BYTES);
+      NativeEntry.setFlagged(record, true);
+      NativeMemory.putInt(NativeEntry.getValueAddress(record), NativeEntry.getValueLength(address));
     }
   }
 
@@ -71,16 +64,10 @@ public final class UndoLog {
       readRecord(record, buffer, entry);
       if (entry.kind == Entry.ABSENT) {
         table.removeEntry(entry.key);
-      } else if ((entry.kind & LENGTH_ONLY) != 0) {
-        int keptLength = NativeMemory.getInt(record + entry.getValueOffset());
+      } else if (NativeEntry.isFlagged(record)) {
+        int keptLength = NativeMemory.getInt(NativeEntry.getValueAddress(record));
         table.writeEntry(
-            table.findEntry(entry.key),
-            entry.key,
-            entry.kind & ~LENGTH_ONLY,
-            keptLength,
-            entry.key.array,
-            0,
-            0);
+            table.findEntry(entry.key), entry.key, entry.kind, keptLength, entry.key.array, 0, 0);
       } else {
         table.putEntry(entry);
       }
@@ -107,62 +94,55 @@ public final class UndoLog {
   }
 
   public void freePages() {
-    for (int index = 0; index < pages.size(); index += 3) {
-      memory.freeBytes(pages.getLong(index), pages.getLong(index + 1));
-    }
-    pages.clear();
-    memory.addUndoBytes(-sizeBytes);
-    sizeBytes = 0;
+    pages.freePages();
+    memory.addUndoBytes(-reportedBytes);
+    reportedBytes = 0;
   }
 
   private static void readRecord(long record, ByteWriter buffer, Entry entry) {
     buffer.setPosition(0);
-    MemoryTable.copyEntry(record, buffer);
+    NativeEntry.copyEntry(record, buffer);
     entry.wrapEntry(buffer.getArray(), 0);
+  }
+
+  private static int getRecordLength(long record) {
+    return (int) (NativeEntry.getValueAddress(record) - record)
+        + NativeEntry.getValueLength(record);
   }
 
   private LongArrayList listRecords() {
     var records = new LongArrayList();
-    for (int index = 0; index < pages.size(); index += 3) {
-      long end = index + 3 == pages.size() ? freeAddress : pages.getLong(index + 2);
-      for (long record = pages.getLong(index);
+    for (int page = 0; page < pages.getPageCount(); page++) {
+      long end = pages.getPageEnd(page);
+      for (long record = pages.getPageStart(page);
           record < end;
-          record += MemoryTable.getEntryLength(record)) {
+          record += getRecordLength(record)) {
         records.addLong(record);
       }
     }
     return records;
   }
 
-  /** Returns the address of the new record's value. */
-  private long writeHeader(StateKey key, int kind, int valueLength) {
-    long record = allocateRecord(Entry.HEADER_BYTES + key.length + valueLength);
-    NativeMemory.putLong(record, key.hash);
-    NativeMemory.putInt(record + Entry.VALUE_LENGTH, valueLength);
-    NativeMemory.putInt(record + Entry.KEY_LENGTH, kind << 24 | key.length);
-    NativeMemory.writeBytes(key.array, key.offset, key.length, record + Entry.HEADER_BYTES);
-    return record + Entry.HEADER_BYTES + key.length;
+  /** Returns the address of a new record, whose value the caller must write. */
+  private long writeKey(StateKey key, int kind, int valueLength) {
+    int header = NativeEntry.createHeader(key, valueLength);
+    long record = allocateRecord(NativeEntry.getKeyOffset(header) + key.length + valueLength);
+    NativeEntry.writeKey(record, header, key, valueLength);
+    NativeEntry.setKindAndLength(record, kind, valueLength);
+    return record;
   }
 
   private long allocateRecord(int length) {
-    if (length > pageEnd - freeAddress) {
-      addPage(Math.max(length, Math.clamp(sizeBytes, MIN_PAGE_BYTES, MAX_PAGE_BYTES)));
+    long record = pages.allocateBytes(length);
+    if (pages.getSizeBytes() != reportedBytes) {
+      reportGrowth();
     }
-    freeAddress += length;
-    return freeAddress - length;
+    return record;
   }
 
-  private void addPage(int pageBytes) {
-    if (!pages.isEmpty()) {
-      pages.setLong(pages.size() - 1, freeAddress);
-    }
-    freeAddress = memory.allocateBytes(pageBytes);
-    pageEnd = freeAddress + pageBytes;
-    sizeBytes += pageBytes;
-    overLimit =
-        memory.addUndoBytes(pageBytes) > (sizeBytes > MAX_PAGE_BYTES ? 1 : SMALL_LOG_LIMIT_RATIO);
-    pages.addLong(freeAddress);
-    pages.addLong(pageBytes);
-    pages.addLong(freeAddress);
+  private void reportGrowth() {
+    double ratio = memory.addUndoBytes(pages.getSizeBytes() - reportedBytes);
+    reportedBytes = pages.getSizeBytes();
+    overLimit = ratio > (reportedBytes > MAX_PAGE_BYTES ? 1 : SMALL_LOG_LIMIT_RATIO);
   }
 }

@@ -14,7 +14,6 @@ final class MemoryTableTest {
   private static final byte[] EMPTY = new byte[0];
   private static final Comparator<Long> KEY_ORDER = Comparator.comparingLong(Entry::toOrder);
 
-  /** At 78,000 and 155,000 entries, the slots of the next doubling are already allocated. */
   @ParameterizedTest
   @CsvSource({"3, 0", "78000, 0", "155000, 0", "155000, 155000", "100000, 50000"})
   void findsAndScansEntriesAcrossGrowthAndRemoval(int entryCount, int sortedCount) {

@@ -8,12 +8,13 @@ import io.weir.api.function.KeyedContext;
 import io.weir.api.function.WindowFunction;
 import io.weir.api.graph.Operation;
 import io.weir.api.io.ByteReader;
-import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
+import io.weir.codec.Handles;
 import io.weir.runtime.operator.keyed.KeyedSetup;
-import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.KeyedStore;
+import io.weir.state.keyed.MergeOperator;
+import java.lang.invoke.MethodHandles;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BinaryOperator;
@@ -21,12 +22,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Panes with one accumulator for each key. */
 final class AccumulatorPanes implements Panes {
+  private static final ClassValue<Class<?>> MERGER_CLASSES =
+      new ClassValue<>() {
+        @Override
+        protected Class<?> computeValue(Class<?> type) {
+          return Handles.copyClass(MethodHandles.lookup(), InlinedMergeOperator.class, type);
+        }
+      };
+
   private final PaneTable table;
   private final Codec<Object> codec;
   private final BinaryOperator<Object> mergeAccumulators;
   private final WindowFunction<Object, Object, Object> function;
-  private ByteWriter buffer = new ByteWriter();
-  private final ByteReader reader = new ByteReader();
+  private final MergeOperator merger;
   private @Nullable Object accumulator;
 
   AccumulatorPanes(
@@ -37,6 +45,10 @@ final class AccumulatorPanes implements Panes {
     table = PaneTable.openWindows(setup, name, KeyedStore.NO_LIST, windows);
     codec = setup.createValueCodec(0);
     mergeAccumulators = operation.aggregation().mergeAccumulators();
+    merger =
+        (MergeOperator)
+            Handles.callConstructor(
+                MERGER_CLASSES.get(operation.aggregation().type()), codec, mergeAccumulators);
     function = operation.function();
   }
 
@@ -52,17 +64,7 @@ final class AccumulatorPanes implements Panes {
 
   @Override
   public void storeEntry(int port, long pane, StateKey key, ByteReader value) {
-    buffer.setPosition(0);
-    if (table.getPartialValue(pane, key, buffer)) {
-      Object stored = codec.readValue(reader.wrapRange(buffer.getArray(), 0, buffer.getPosition()));
-      buffer.setPosition(0);
-      codec.writeValue(mergeAccumulators.apply(stored, codec.readValue(value)), buffer);
-      table.putValue(pane, key, buffer.getArray(), 0, buffer.getPosition());
-      buffer = ScratchBuffers.recycleBuffer(buffer);
-      ScratchBuffers.releaseArray(reader);
-    } else {
-      table.putValue(pane, key, value.getArray(), value.getPosition(), value.getRemaining());
-    }
+    table.mergeValue(pane, key, value, merger);
   }
 
   @Override

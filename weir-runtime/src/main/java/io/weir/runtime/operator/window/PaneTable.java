@@ -10,6 +10,7 @@ import io.weir.state.KeyHash;
 import io.weir.state.StateKey;
 import io.weir.state.file.StoredKey;
 import io.weir.state.keyed.KeyedStore;
+import io.weir.state.keyed.MergeOperator;
 import io.weir.state.keyed.StateTable;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;
@@ -105,9 +106,12 @@ public final class PaneTable {
     return getTable(level).getValue(getNamespace(level, pane), getKey(level, pane, key), value);
   }
 
-  /** Reads the value that {@link #putValue} would replace. Unpacking yields the key's others. */
-  boolean getPartialValue(long pane, StateKey key, ByteWriter value) {
-    return getValue(selectLevel(pane), pane, key, value);
+  /** Merges into the key's value on one level. Unpacking yields the key's others. */
+  void mergeValue(long pane, StateKey key, ByteReader addition, MergeOperator operator) {
+    int level = selectLevel(pane);
+    getTable(level)
+        .mergeValue(getNamespace(level, pane), getKey(level, pane, key), addition, operator);
+    recordWrite(level, pane);
   }
 
   void putValue(long pane, StateKey key, byte[] array, int offset, int length) {

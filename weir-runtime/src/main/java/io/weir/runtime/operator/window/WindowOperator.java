@@ -2,6 +2,7 @@ package io.weir.runtime.operator.window;
 
 import io.weir.api.Window;
 import io.weir.api.Windows;
+import io.weir.api.io.ByteReader;
 import io.weir.api.state.StateSpec;
 import io.weir.runtime.channel.TaskSignals;
 import io.weir.runtime.operator.Operator;
@@ -9,9 +10,11 @@ import io.weir.runtime.operator.keyed.InputWatermarks;
 import io.weir.runtime.operator.keyed.KeyedEmitter;
 import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.runtime.record.CurrentRecord;
+import io.weir.runtime.record.RecordBatch;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
+import io.weir.state.StateKey;
 import io.weir.state.keyed.StateTable;
 import java.util.List;
 
@@ -32,13 +35,13 @@ final class WindowOperator implements Operator {
   private final TaskSignals signals;
   private final long sizeMillis;
   private final long slideMillis;
-  private final PaneAssigner assigner;
   private final Panes panes;
   private final PaneTable[] tables;
   private final InputWatermarks watermarks;
   private final WindowFiring firing;
   private final StatePrefetcher prefetcher;
-  private final long[] hashes = new long[RECORDS_PER_CALL];
+  private final RecordBatch batch = new RecordBatch(RECORDS_PER_CALL);
+  private final PaneBatch paneBatch;
 
   /** A lower bound on the panes with records. */
   private long firstPane;
@@ -54,7 +57,7 @@ final class WindowOperator implements Operator {
     this.signals = setup.context().signals();
     this.sizeMillis = windows.sizeMillis();
     this.slideMillis = windows.slideMillis();
-    this.assigner = new PaneAssigner(windows.paneMillis());
+    this.paneBatch = new PaneBatch(batch, windows.paneMillis());
     this.panes = panes;
     this.tables = panes.getTables().toArray(PaneTable[]::new);
     this.watermarks = new InputWatermarks(setup);
@@ -75,21 +78,32 @@ final class WindowOperator implements Operator {
 
   @Override
   public void processRecords(int port, RecordCursor cursor) {
-    int count = cursor.peekKeyHashes(hashes);
-    long expectedPane = assigner.findPane(cursor.peekTimestamp());
-    if (!tables[port].unpacked.prefetchEntries(expectedPane, hashes, count)) {
+    int count = cursor.peekBatch(batch);
+    if (count == 0 || !paneBatch.prefetchEntries(tables[port].unpacked, count)) {
       return;
     }
-    for (int index = 0; index < count && cursor.advance(); index++) {
-      long pane = assigner.findPane(current.timestamp);
-      panes.storeRecord(
-          port, pane, cursor.getKey(hashes[index]), current.timestamp, cursor.getValue());
-      if (pane < firstPane) {
-        findNextWindow();
-      }
-      if (signals.isUrgent()) {
-        return;
-      }
+    byte[] array = cursor.getArray();
+    var key = new StateKey();
+    var value = new ByteReader(array);
+    int startedCount = 0;
+    try {
+      do {
+        int index = startedCount++;
+        int keyStart = batch.keyStarts[index];
+        int valueStart = batch.valueStarts[index];
+        long pane = paneBatch.getPane(index);
+        panes.storeRecord(
+            port,
+            pane,
+            key.wrapRange(batch.hashes[index], array, keyStart, valueStart - keyStart),
+            batch.timestamps[index],
+            value.wrapRange(array, valueStart, batch.valueEnds[index] - valueStart));
+        if (pane < firstPane) {
+          findNextWindow();
+        }
+      } while (startedCount < count && !signals.isUrgent());
+    } finally {
+      cursor.skipRecords(batch, startedCount);
     }
   }
 

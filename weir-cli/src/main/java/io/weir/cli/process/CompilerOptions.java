@@ -78,7 +78,7 @@ final class CompilerOptions {
           "state.memory.HashIndex::insertSlot",
           "state.memory.MemoryTable::writeEntry",
           "state.memory.NativeMemory::allocateBytes",
-          "state.memory.NativeMemory::clearBytes",
+          "state.memory.NativeMemory::fillBytes",
           "state.memory.NativeMemory::freeBytes");
 
   private CompilerOptions() {}

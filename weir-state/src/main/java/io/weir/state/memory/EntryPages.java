@@ -11,14 +11,13 @@ final class EntryPages {
   static final int PADDING_BYTES = 128;
 
   /** A larger page has only one entry. */
-  private static final int OFFSET_BITS = 21;
+  private static final int MAX_PAGE_BYTES = NativeAllocator.HUGE_PAGE_BYTES;
 
-  static final int MAX_PAGE_BYTES = 1 << OFFSET_BITS;
+  private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(MAX_PAGE_BYTES);
   private static final int MIN_PAGE_BYTES = 256;
   private static final long[] NO_PAGES = new long[0];
 
   private final NativeMemory memory;
-  private final int maxPageBytes;
   private long[] starts = NO_PAGES;
   private long[] sizes = NO_PAGES;
 
@@ -30,9 +29,8 @@ final class EntryPages {
   private long pageEnd;
   private long sizeBytes;
 
-  EntryPages(NativeMemory memory, int maxPageBytes) {
+  EntryPages(NativeMemory memory) {
     this.memory = memory;
-    this.maxPageBytes = maxPageBytes;
   }
 
   long getSizeBytes() {
@@ -66,7 +64,8 @@ final class EntryPages {
     if (byteCount > pageEnd - freeAddress) {
       addPage(
           Math.max(
-              byteCount + PADDING_BYTES, Math.clamp(sizeBytes / 4, MIN_PAGE_BYTES, maxPageBytes)));
+              byteCount + PADDING_BYTES,
+              Math.clamp(sizeBytes / 4, MIN_PAGE_BYTES, MAX_PAGE_BYTES)));
     }
     freeAddress += byteCount;
     return freeAddress - byteCount;

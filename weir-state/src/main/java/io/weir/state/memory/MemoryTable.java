@@ -29,7 +29,7 @@ public final class MemoryTable {
   private long loadedSum;
 
   public MemoryTable(NativeMemory memory) {
-    this.pages = new EntryPages(memory, EntryPages.MAX_PAGE_BYTES);
+    this.pages = new EntryPages(memory);
     this.index = new HashIndex(memory);
   }
 

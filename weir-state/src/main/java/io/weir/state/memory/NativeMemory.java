@@ -2,20 +2,14 @@ package io.weir.state.memory;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Allocates and accounts for a worker's off-heap state memory. It uses the C allocator, because
- * closing a shared arena stops every thread and a table moves between threads.
- */
+/** Allocates, accounts for and accesses a worker's off-heap state memory. */
 @SuppressWarnings("restricted")
 public final class NativeMemory {
   private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
@@ -32,10 +26,6 @@ public final class NativeMemory {
       UNCHECKED ? UnsafeApi.arrayBaseOffset(byte[].class) : 0;
   private static final int MAX_WORD_COPY_BYTES = 64;
   private static final long MIN_UNDO_LIMIT_BYTES = 4 * 1024 * 1024;
-  private static final MethodHandle MALLOC =
-      findFunction("malloc", FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
-  private static final MethodHandle FREE =
-      findFunction("free", FunctionDescriptor.ofVoid(ValueLayout.JAVA_LONG));
 
   private final long maxBudgetBytes;
   private final AtomicLong usedBytes = new AtomicLong();
@@ -56,14 +46,7 @@ public final class NativeMemory {
 
   /** Returns the allocator's free pages to the system, if it is that of glibc. */
   public static void releaseFreePages() {
-    if (Linker.nativeLinker().defaultLookup().find("malloc_trim").isPresent()) {
-      try {
-        findFunction("malloc_trim", FunctionDescriptor.ofVoid(ValueLayout.JAVA_LONG))
-            .invokeExact(0L);
-      } catch (Throwable failure) {
-        throw new LinkageError("malloc_trim failed", failure);
-      }
-    }
+    NativeAllocator.releaseFreePages();
   }
 
   /** Sets the budget, to at least half and at most all of the initial one. */
@@ -105,12 +88,7 @@ public final class NativeMemory {
   }
 
   long allocateBytes(long byteCount) {
-    long address;
-    try {
-      address = (long) MALLOC.invokeExact(byteCount);
-    } catch (Throwable failure) {
-      throw new LinkageError("malloc failed", failure);
-    }
+    long address = NativeAllocator.allocateBlock(byteCount);
     if (address == 0) {
       throw new OutOfMemoryError("cannot allocate byteCount=" + byteCount + " of state memory");
     }
@@ -119,11 +97,7 @@ public final class NativeMemory {
   }
 
   void freeBytes(long address, long byteCount) {
-    try {
-      FREE.invokeExact(address);
-    } catch (Throwable failure) {
-      throw new LinkageError("free failed", failure);
-    }
+    NativeAllocator.freeBlock(address, byteCount);
     usedBytes.addAndGet(-byteCount);
   }
 
@@ -242,10 +216,5 @@ public final class NativeMemory {
   /** Checks a range of {@code array}, and returns its distance from the object's header. */
   private static long computeObjectOffset(byte[] array, int offset, int length) {
     return ARRAY_BASE_OFFSET + Objects.checkFromIndexSize(offset, length, array.length);
-  }
-
-  private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
-    return Linker.nativeLinker()
-        .downcallHandle(Linker.nativeLinker().defaultLookup().findOrThrow(name), descriptor);
   }
 }

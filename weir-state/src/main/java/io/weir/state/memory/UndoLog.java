@@ -10,7 +10,7 @@ import org.agrona.collections.LongArrayList;
  * value. Records identify entries by key, so they stay valid when an entry moves.
  */
 public final class UndoLog {
-  private static final int MAX_PAGE_BYTES = 64 * 1024;
+  private static final int SMALL_LOG_BYTES = 64 * 1024;
 
   /** Stores with large logs give up their before-images first. */
   private static final double SMALL_LOG_LIMIT_RATIO = 1.25;
@@ -25,7 +25,7 @@ public final class UndoLog {
 
   public UndoLog(NativeMemory memory) {
     this.memory = memory;
-    this.pages = new EntryPages(memory, MAX_PAGE_BYTES);
+    this.pages = new EntryPages(memory);
   }
 
   /** Returns true if this log grew while the worker had too many before-images. */
@@ -143,6 +143,6 @@ public final class UndoLog {
   private void reportGrowth() {
     double ratio = memory.addUndoBytes(pages.getSizeBytes() - reportedBytes);
     reportedBytes = pages.getSizeBytes();
-    overLimit = ratio > (reportedBytes > MAX_PAGE_BYTES ? 1 : SMALL_LOG_LIMIT_RATIO);
+    overLimit = ratio > (reportedBytes > SMALL_LOG_BYTES ? 1 : SMALL_LOG_LIMIT_RATIO);
   }
 }

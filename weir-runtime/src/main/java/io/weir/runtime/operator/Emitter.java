@@ -54,6 +54,10 @@ public class Emitter implements Collector<Object> {
     return targets.sideOutputs().containsKey(tag);
   }
 
+  public final Targets getTargets() {
+    return targets;
+  }
+
   public final String getOperatorName() {
     return targets.operatorName();
   }

@@ -1,15 +1,13 @@
 package io.weir.runtime.operator.join;
 
-import io.weir.runtime.operator.KeyBatch;
 import io.weir.runtime.operator.KeyWords;
-import io.weir.runtime.operator.TaggedSlots;
 import io.weir.state.StateKey;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cache of the latest lookup of each short key, which is emptied when it is full. Its dense
- * arrays stay in the processor's caches, where a {@link VersionHistory} costs four dependent
- * misses.
+ * A cache of the latest lookup of each short key, which is emptied when it is full. The loads of a
+ * hit depend only on the hash, where a {@link VersionHistory} costs four dependent cache misses.
  */
 final class RecentLookups {
   /** The result of a lookup that the cache does not hold. */
@@ -17,19 +15,18 @@ final class RecentLookups {
 
   private static final int MAX_ENTRY_COUNT = 16 * 1024;
   private static final int SLOTS_PER_ENTRY = 2;
+
+  /** Holds the complement, so that 0 is an empty slot and {@link KeyWords#UNPACKED} never hits. */
   private static final int HIGH_WORD = 1;
+
   private static final int FROM_TIME = 2;
   private static final int UNTIL_TIME = 3;
-  private static final int ENTRY_WORDS = 4;
+  private static final int SLOT_WORDS = 4;
 
-  /** Their values are the indexes of the entries. */
-  private final TaggedSlots slots;
-
-  /** For each entry: its {@link KeyWords}, and the times for which its value holds. */
+  /** For each slot: its {@link KeyWords}, and the times for which its value holds. */
   private final long[] words;
 
   private final @Nullable Object[] values;
-  private final int[] candidates = new int[KeyBatch.MAX_SIZE];
   private int entryCount;
 
   /** Keeps the compiler from removing loads that only warm the cache. */
@@ -38,38 +35,37 @@ final class RecentLookups {
 
   /** {@code keyCount} is a power of two. */
   RecentLookups(int keyCount) {
-    int capacity = Math.min(MAX_ENTRY_COUNT, keyCount);
-    slots = new TaggedSlots(SLOTS_PER_ENTRY * capacity);
-    words = new long[ENTRY_WORDS * capacity];
-    values = new Object[capacity];
+    values = new Object[SLOTS_PER_ENTRY * Math.min(MAX_ENTRY_COUNT, keyCount)];
+    words = new long[SLOT_WORDS * values.length];
   }
 
-  /** Looks up all {@code keys}, in loops whose cache misses overlap. */
-  void findValues(KeyBatch keys, long[] times, @Nullable Object[] results) {
-    int count = keys.getCount();
-    slots.findCandidates(keys.packKeys(), count, candidates);
+  /** Loads the first slot of each hash and its value, in loops whose cache misses overlap. */
+  void prefetchSlots(int[] hashes, int count) {
+    int mask = values.length - 1;
     long sum = 0;
     for (int index = 0; index < count; index++) {
-      int entry = Math.max(0, candidates[index]);
-      sum += words[ENTRY_WORDS * entry] + words[ENTRY_WORDS * entry + UNTIL_TIME];
+      int slot = hashes[index] & mask;
+      sum += words[SLOT_WORDS * slot] + words[SLOT_WORDS * slot + UNTIL_TIME];
+      sum += values[slot] == null ? 0 : 1;
     }
     for (int index = 0; index < count; index++) {
-      sum += values[Math.max(0, candidates[index])] instanceof String ? 1 : 0;
-    }
-    for (int index = 0; index < count; index++) {
-      int entry = candidates[index];
-      results[index] =
-          entry >= 0 && matchesKey(entry, keys.getLowWord(index), keys.getHighWord(index))
-              ? getValue(entry, times[index])
-              : MISS;
+      sum += values[hashes[index] & mask] instanceof String ? 1 : 0;
     }
     loadedSum = sum;
   }
 
   /** Returns the value of {@code key} at {@code time}, or {@link #MISS}. */
   @Nullable Object findValue(StateKey key, long time) {
-    int entry = findEntry(KeyWords.getLowWord(key), KeyWords.getHighWord(key));
-    return entry >= 0 ? getValue(entry, time) : MISS;
+    return findValue(KeyWords.getLowWord(key), KeyWords.getHighWord(key), time);
+  }
+
+  /** Takes the key as its {@link KeyWords}. */
+  @Nullable Object findValue(long lowWord, long highWord, long time) {
+    int slot = findSlot(lowWord, highWord);
+    int start = SLOT_WORDS * slot;
+    return time >= words[start + FROM_TIME] && time < words[start + UNTIL_TIME]
+        ? values[slot]
+        : MISS;
   }
 
   void putValue(StateKey key, long fromTime, long untilTime, @Nullable Object value) {
@@ -78,47 +74,37 @@ final class RecentLookups {
     if (highWord == KeyWords.UNPACKED) {
       return;
     }
-    int entry = findEntry(lowWord, highWord);
-    if (entry < 0) {
-      if (entryCount == values.length) {
-        slots.clearSlots();
+    int slot = findSlot(lowWord, highWord);
+    if (words[SLOT_WORDS * slot + HIGH_WORD] == 0) {
+      if (entryCount == values.length / SLOTS_PER_ENTRY) {
+        Arrays.fill(words, 0);
+        Arrays.fill(values, null);
         entryCount = 0;
+        slot = findSlot(lowWord, highWord);
       }
-      entry = entryCount++;
-      slots.addValue(KeyWords.computeHash(lowWord, highWord), entry);
+      entryCount++;
     }
-    int start = ENTRY_WORDS * entry;
+    int start = SLOT_WORDS * slot;
     words[start] = lowWord;
-    words[start + HIGH_WORD] = highWord;
+    words[start + HIGH_WORD] = ~highWord;
     words[start + FROM_TIME] = fromTime;
     words[start + UNTIL_TIME] = untilTime;
-    values[entry] = value;
+    values[slot] = value;
   }
 
   void removeKey(StateKey key) {
-    if (findEntry(KeyWords.getLowWord(key), KeyWords.getHighWord(key)) >= 0) {
-      putValue(key, 0, 0, null);
-    }
+    int slot = findSlot(KeyWords.getLowWord(key), KeyWords.getHighWord(key));
+    words[SLOT_WORDS * slot + UNTIL_TIME] = words[SLOT_WORDS * slot + FROM_TIME];
+    values[slot] = null;
   }
 
-  private @Nullable Object getValue(int entry, long time) {
-    int start = ENTRY_WORDS * entry;
-    return time >= words[start + FROM_TIME] && time < words[start + UNTIL_TIME]
-        ? values[entry]
-        : MISS;
-  }
-
-  private boolean matchesKey(int entry, long lowWord, long highWord) {
-    return words[ENTRY_WORDS * entry] == lowWord
-        && words[ENTRY_WORDS * entry + HIGH_WORD] == highWord;
-  }
-
-  private int findEntry(long lowWord, long highWord) {
-    int hash = KeyWords.computeHash(lowWord, highWord);
-    for (int slot = slots.findFirstSlot(hash); ; slot = slots.findNextSlot(hash, slot)) {
-      int entry = slots.getValue(slot);
-      if (entry < 0 || matchesKey(entry, lowWord, highWord)) {
-        return entry;
+  /** Returns the key's slot, or else an empty one, whose range of times is empty too. */
+  private int findSlot(long lowWord, long highWord) {
+    int mask = values.length - 1;
+    for (int slot = KeyWords.computeHash(lowWord, highWord) & mask; ; slot = (slot + 1) & mask) {
+      long storedWord = words[SLOT_WORDS * slot + HIGH_WORD];
+      if ((storedWord == ~highWord && words[SLOT_WORDS * slot] == lowWord) || storedWord == 0) {
+        return slot;
       }
     }
   }

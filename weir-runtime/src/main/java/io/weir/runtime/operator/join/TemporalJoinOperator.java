@@ -7,10 +7,10 @@ import io.weir.api.io.Codec;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.runtime.channel.TaskSignals;
+import io.weir.runtime.operator.ClassCopies;
 import io.weir.runtime.operator.Emitter;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
-import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.operator.RecordEncoder;
 import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.plan.StreamProperties;
@@ -25,6 +25,7 @@ import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
 import io.weir.state.TaskSnapshot;
 import io.weir.state.keyed.KeyedStore;
+import java.lang.invoke.MethodHandles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -32,11 +33,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** Joins the records of port 0 with the versions of port 1, once no earlier version can arrive. */
 public final class TemporalJoinOperator implements Operator {
   static final String SECTION = "temporal-join";
+  private static final ClassCopies FUSED_INPUTS =
+ new ClassCopies(MethodHandles.lookup(), FusedJoinInput.class);
   private static final int RECORDS_PER_CALL = 256;
 
   /** The disk budget of waiting records, at which their input pauses. */
@@ -47,20 +49,20 @@ public final class TemporalJoinOperator implements Operator {
    */
   record State(long minLookupTime, List<Integer> waitingBlobs) {}
 
-  private final CurrentRecord current;
+  final CurrentRecord current;
+  final TemporalJoinFunction<Object, Object, Object> function;
+  final VersionTable versions;
   private final TaskSignals signals;
   private final Scheduler scheduler;
-  private final TemporalJoinFunction<Object, Object, Object> function;
   private final Emitter output;
   private final Codec<Object> valueCodec;
   private final long latenessMillis;
   private final long maxWaitingBytes;
-  private final VersionTable versions;
   private final ReplacedVersions replaced;
   private final WaitingRecords waiting;
   private final RecordCursor released;
   private final OutputTimeLimit outputTimeLimit;
-  private @Nullable LookupBatch batch;
+  private Runnable batchJoin = () -> {};
   private long recordTime = Times.UNKNOWN;
   private long versionTime = Times.UNKNOWN;
   private long minLookupTime;
@@ -152,23 +154,25 @@ public final class TemporalJoinOperator implements Operator {
   }
 
   /** Returns the entry point of a broadcast join's port 0, which takes records by direct call. */
+  @SuppressWarnings("unchecked")
   public Consumer<Object> createFusedInput(RecordEncoder encoder) {
-    var lookups =
-        new LookupBatch(encoder.createKeyBatch(scheduler), current, versions, this::joinRecord);
-    batch = lookups;
-    return value -> {
-      try {
-        if (current.logTime < releasedTime && !waiting.isBlocked(current.origin)) {
-          lookups.addRecord(encoder.selectKey(value), value);
-        } else {
-          var _ = encoder.encodeKey(value);
-          encoder.writeRecord(value, waiting.getTail());
-          waiting.blockOrigin(current.origin, current.logTime);
-        }
-      } catch (RuntimeException failure) {
-        throw OperatorException.attribute(output.getOperatorName(), failure);
-      }
-    };
+    Emitter.Targets targets = output.getTargets();
+    List<Class<?>> calledClasses =
+        List.of(encoder.getKeyFunction().getClass(), function.getClass(), targets.main().getClass());
+    Object input = FUSED_INPUTS.createInstance(calledClasses, this, encoder, encoder.createKeyBatch(scheduler), targets);
+    batchJoin = (Runnable) input;
+    return (Consumer<Object>) input;
+  }
+
+  /** Returns true if the current record of the fused input cannot be joined yet. */
+  boolean mustHoldRecord() {
+    return current.logTime >= releasedTime || waiting.isBlocked(current.origin);
+  }
+
+  void holdRecord(Object value, RecordEncoder encoder) {
+    var _ = encoder.encodeKey(value);
+    encoder.writeRecord(value, waiting.getTail());
+    waiting.blockOrigin(current.origin, current.logTime);
   }
 
   @Override
@@ -193,7 +197,8 @@ public final class TemporalJoinOperator implements Operator {
   @Override
   public void advanceTime(int port, long time) {
     if (port == 0) {
-      finishBatch();
+      // The source reports its time after each poll, so no record stays in the batch between two.
+      batchJoin.run();
       recordTime = time;
     } else {
       versionTime = time;
@@ -270,17 +275,6 @@ public final class TemporalJoinOperator implements Operator {
     waiting.releaseBlobs();
   }
 
-  /** The source reports its time after each poll, so no record stays in the batch between two. */
-  private void finishBatch() {
-    try {
-      if (batch != null) {
-        batch.joinRecords();
-      }
-    } catch (RuntimeException failure) {
-      throw OperatorException.attribute(output.getOperatorName(), failure);
-    }
-  }
-
   private void startPass() {
     if (passTime == releasedTime && versionTime > releasedTime) {
       passTime = versionTime;
@@ -297,9 +291,9 @@ public final class TemporalJoinOperator implements Operator {
   private void joinRecords(RecordCursor cursor, long logTime) {
     for (int count = 0; count < RECORDS_PER_CALL && cursor.advance(); count++) {
       if (current.logTime < logTime) {
-        joinRecord(
+        function.joinRecord(
             valueCodec.readValue(cursor.getValue()),
-            versions.findValue(cursor.getKey(), getLookupTime(current)));
+            versions.findValue(cursor.getKey(), getLookupTime(current)), output);
       } else {
         cursor.copyRecord(waiting.getTail());
       }
@@ -311,10 +305,6 @@ public final class TemporalJoinOperator implements Operator {
 
   static long getLookupTime(CurrentRecord record) {
     return Math.min(record.timestamp, record.logTime);
-  }
-
-  private void joinRecord(Object value, @Nullable Object version) {
-    function.joinRecord(value, version, output);
   }
 
   private void restoreRecords(

@@ -120,6 +120,11 @@ public final class EdgeRule {
     return recordCount - markerRecordCount;
   }
 
+  /** Returns the distance from the producer's time to the next that closes a window. */
+  public long getMillisUntilClose() {
+    return nextCloseTime == Times.END ? Long.MAX_VALUE : nextCloseTime - time;
+  }
+
   /** Returns true if a record since the last marker needs the next. */
   public boolean awaitsMarker() {
     return demand.needsMarker() && recordCount != markerRecordCount;

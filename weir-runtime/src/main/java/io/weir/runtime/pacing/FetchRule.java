@@ -9,14 +9,22 @@ public final class FetchRule {
   private static final int FETCHES_PER_INTERVAL = 3;
 
   private static final long MAX_DIRECT_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
-  private static final Duration WINDOWED_INTERVAL = Duration.ofMillis(50);
+  private static final long MIN_WINDOWED_MILLIS = 20;
+  private static final long MAX_WINDOWED_MILLIS = 100;
 
   private FetchRule() {}
 
-  /** {@code needsMarker} is that of any {@link EdgeDemand} of the source's task. */
-  public static Duration computeFetchInterval(boolean needsMarker, long minIntervalNanos) {
-    return needsMarker
-        ? Duration.ofNanos(Math.min(MAX_DIRECT_NANOS, minIntervalNanos / FETCHES_PER_INTERVAL))
-        : WINDOWED_INTERVAL;
+  /** Returns the interval of a source with an edge that {@link EdgeDemand#needsMarker}. */
+  public static Duration computeDirectInterval(long minIntervalNanos) {
+    return Duration.ofNanos(Math.min(MAX_DIRECT_NANOS, minIntervalNanos / FETCHES_PER_INTERVAL));
+  }
+
+  /**
+   * Returns the interval of a source that feeds only aligned windows, whose output waits only for
+   * the fetch that closes one. The task's time trails the log, so it takes half of the distance.
+   */
+  public static Duration computeWindowedInterval(long millisUntilClose) {
+    return Duration.ofMillis(
+        Math.clamp(millisUntilClose / 2, MIN_WINDOWED_MILLIS, MAX_WINDOWED_MILLIS));
   }
 }

@@ -3,7 +3,9 @@ package io.weir.runtime.plan;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.Parameters;
+import io.weir.api.RejectedRecord;
 import io.weir.api.connector.Sink;
+import io.weir.api.graph.Input;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.api.graph.RegionDeclaration;
@@ -46,6 +48,7 @@ public final class Planner {
   /** Every channel carries a marker per checkpoint, so the narrow side shrinks to fit this many. */
   private static final int EDGE_CHANNEL_BUDGET = 16_384;
 
+  private static final int RECEIVERS_PER_BROADCAST_TASK = 16;
   private static final int MIN_NARROW_PARALLELISM = 16;
   private static final int MAX_PARALLELISM = 16_384;
   private static final long DEFAULT_INTERVAL_MILLIS = 25;
@@ -168,7 +171,11 @@ public final class Planner {
         graph
             .getLogicalGraph()
             .parallelismById()
-            .getOrDefault(id, Math.min(defaultParallelism, limitParallelism(targetParallelism)));
+            .getOrDefault(
+                id,
+                Math.min(
+                    Math.min(defaultParallelism, limitParallelism(targetParallelism)),
+                    limitBroadcastSource(index, vertices)));
     parallelism = Math.min(parallelism, getRegionLimit());
     JobPlan.VertexKind kind = JobPlan.VertexKind.KEYED;
     int partitionCount = 0;
@@ -260,6 +267,38 @@ public final class Planner {
                 MIN_NARROW_PARALLELISM,
                 NARROW_PARALLELISM),
             1);
+  }
+
+  /**
+   * Returns the most tasks for a source whose records only become the versions of broadcast joins.
+   * Each task of such a join takes all of them, so further readers would only add fetches and
+   * channels.
+   */
+  private int limitBroadcastSource(int index, JobPlan.Vertex[] vertices) {
+    List<PhysicalGraph.Edge> edges =
+        graph.getEdges().stream()
+            .filter(edge -> edge.sourceVertex() == index)
+            .filter(edge -> !carriesRejects(edge.input()))
+            .toList();
+    Node head = graph.getVertices().get(index).head();
+    if (!(head.operation() instanceof Operation.Read)
+        || edges.isEmpty()
+        || !edges.stream().allMatch(edge -> PhysicalGraph.isBroadcastJoin(edge.consumer()))) {
+      return Integer.MAX_VALUE;
+    }
+    int receiverCount =
+        edges.stream().mapToInt(edge -> vertices[edge.targetVertex()].parallelism()).sum();
+    // An update or a restore with records in its channels needs the stored task count.
+    return Math.max(
+        Math.ceilDiv(receiverCount, RECEIVERS_PER_BROADCAST_TASK),
+        findPreviousVertex(head.name()).map(JobPlan.Vertex::parallelism).orElse(1));
+  }
+
+  private static boolean carriesRejects(Input input) {
+    Node producer = input.output().node();
+    return RejectedRecord.TAG.equals(input.output().tag())
+        || (producer.operation() instanceof Operation.Stateless
+            && producer.inputs().stream().allMatch(Planner::carriesRejects));
   }
 
   private Optional<JobPlan.Vertex> findPreviousVertex(String id) {

@@ -96,9 +96,8 @@ final class TaskPacer {
     budgetEndBytes =
         countOutputBytes() + marker.budgetBytes() / setup.context().vertex().parallelism();
     SourceOperator source = chain.source;
-    if (source != null) {
-      source.setFetchInterval(
-          FetchRule.computeFetchInterval(hasDirectOutput, marker.minIntervalNanos()));
+    if (source != null && hasDirectOutput) {
+      source.setFetchInterval(FetchRule.computeDirectInterval(marker.minIntervalNanos()));
     }
     var workload =
         new Workload(
@@ -155,14 +154,18 @@ final class TaskPacer {
     requestRule.recordSlice(workNanos, getInputPosition(), nowNanos);
     long delayNanos = RequestRule.NEVER;
     long recordCount = 0;
+    long millisUntilClose = Long.MAX_VALUE;
     for (PacedEdge paced : edges) {
       delayNanos = Math.min(delayNanos, paceEdge(paced, nowNanos));
       recordCount += paced.rule().countRecordsSinceMarker();
+      millisUntilClose = Math.min(millisUntilClose, paced.rule().getMillisUntilClose());
     }
     if (chain.source != null) {
       requestRule.updateRecordCount(recordCount, nowNanos);
       if (hasDirectOutput) {
         requestRule.updateValueCount(chain.source.getValueCount(), nowNanos);
+      } else {
+        chain.source.setFetchInterval(FetchRule.computeWindowedInterval(millisUntilClose));
       }
     }
     if (!hasRequested()) {

@@ -57,6 +57,11 @@ public final class ClientThread {
           .name(name)
           .start(this::runSessions);
     }
+    endWait();
+  }
+
+  /** Like {@link #wakeUp}, but starts no thread. */
+  public void endWait() {
     BrokerClient client = activeClient;
     if (client != null) {
       client.wakeUp();

@@ -69,6 +69,10 @@ final class DeferredBatches {
     resumePoints.put(rest.partition(), new ResumePoint(decoder.record.timestamp, retainedBytes));
   }
 
+  boolean holdsBatches(int partition) {
+    return queueByPartition.get(partition) instanceof ArrayDeque<?> queue && !queue.isEmpty();
+  }
+
   long countOffsets() {
     long count = 0;
     for (ArrayDeque<FetchedBatches> queue : queueByPartition.values()) {

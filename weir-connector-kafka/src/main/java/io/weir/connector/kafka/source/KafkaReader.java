@@ -130,6 +130,7 @@ public final class KafkaReader<T> implements SourceReader<T> {
     if (cursor.hasDeferredRecord()) {
       setLastBatch(fetched.partition(), fetched.findBatch(cursor.getLastOffset()));
       deferred.returnBatches(fetched.dropRecordsBefore(cursor.getLastOffset() + 1), records);
+      updateDeferral(fetched.partition());
       return true;
     }
     output.advanceOffset(fetched.partition(), fetched.nextOffset());
@@ -205,8 +206,14 @@ public final class KafkaReader<T> implements SourceReader<T> {
         return null;
       }
       ready = deferred.admitBatches(fetched, output::shouldDeferRecord);
+      updateDeferral(fetched.partition());
     }
+    updateDeferral(ready.partition());
     return ready;
+  }
+
+  private void updateDeferral(int partition) {
+    fetcher.setDeferred(requireNonNull(cursors.get(partition)), deferred.holdsBatches(partition));
   }
 
   /** Returns true if the fetcher must skip the partition. */

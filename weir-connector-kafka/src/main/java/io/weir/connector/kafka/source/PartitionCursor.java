@@ -38,6 +38,9 @@ public final class PartitionCursor {
   /** True while the task wants no further records of the partition. */
   volatile boolean paused;
 
+  /** True while the task holds fetched records of the partition that it cannot process yet. */
+  volatile boolean deferred;
+
   /** The start of the last fetch. */
   long requestNanos = System.nanoTime();
 

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -68,6 +69,9 @@ public final class TopicFetcher {
   private static final long MIN_PACING_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Long.getLong("weir.fetch-interval-ms", 4));
 
+  /** The same time while the task could only defer the result, since it holds earlier records. */
+  private static final long DEFERRED_PACING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final String topic;
   private final boolean bounded;
   private final boolean readsTombstones;
@@ -85,6 +89,10 @@ public final class TopicFetcher {
   private final List<PartitionCursor> cursors = new CopyOnWriteArrayList<>();
   private final Queue<FetchedBatches> queue = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
+
+  /** True if the thread's wait may be for {@link #DEFERRED_PACING_NANOS}. */
+  private final AtomicBoolean awaitsRelease = new AtomicBoolean();
+
   private final FetchOrder order = new FetchOrder();
   private final Set<FetchTarget> fetchingTargets = new HashSet<>();
   private final Map<FetchTarget, Long> lastFetchNanos = new HashMap<>();
@@ -184,7 +192,21 @@ public final class TopicFetcher {
   }
 
   void setFetchInterval(Duration interval) {
+    long previousNanos = pacingNanos;
     pacingNanos = Math.max(MIN_PACING_NANOS, interval.toNanos());
+    if (pacingNanos < previousNanos) {
+      thread.endWait();
+    }
+  }
+
+  /** Takes whether the task holds deferred records of the partition of {@code cursor}. */
+  void setDeferred(PartitionCursor cursor, boolean deferred) {
+    if (cursor.deferred != deferred) {
+      cursor.deferred = deferred;
+      if (!deferred && awaitsRelease.getAndSet(false)) {
+        thread.endWait();
+      }
+    }
   }
 
   /**
@@ -303,7 +325,8 @@ public final class TopicFetcher {
     long nowNanos = System.nanoTime();
     for (Map.Entry<FetchTarget, List<PartitionCursor>> entry : cursorsByTarget.entrySet()) {
       Long lastNanos = lastFetchNanos.get(entry.getKey());
-      long remainingNanos = lastNanos == null ? 0 : lastNanos + pacingNanos - nowNanos;
+      long remainingNanos =
+          lastNanos == null ? 0 : lastNanos + selectPacingNanos(entry.getValue()) - nowNanos;
       if (remainingNanos <= 0 || entry.getValue().stream().anyMatch(PartitionCursor::isInBacklog)) {
         lastFetchNanos.put(entry.getKey(), nowNanos);
         try {
@@ -316,6 +339,26 @@ public final class TopicFetcher {
       }
     }
     return needsMetadata ? 0 : Math.ceilDiv(waitNanos, 1_000_000);
+  }
+
+  private long selectPacingNanos(List<PartitionCursor> due) {
+    if (areAllDeferred(due)) {
+      awaitsRelease.set(true);
+      // A release between the first check and the flag ends no wait.
+      if (areAllDeferred(due)) {
+        return Math.max(pacingNanos, DEFERRED_PACING_NANOS);
+      }
+    }
+    return pacingNanos;
+  }
+
+  private static boolean areAllDeferred(List<PartitionCursor> due) {
+    for (PartitionCursor cursor : due) {
+      if (!cursor.deferred) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the partitions to fetch, by idle target. */

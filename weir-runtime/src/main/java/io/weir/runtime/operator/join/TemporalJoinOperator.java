@@ -38,7 +38,7 @@ import java.util.function.UnaryOperator;
 public final class TemporalJoinOperator implements Operator {
   static final String SECTION = "temporal-join";
   private static final ClassCopies FUSED_INPUTS =
- new ClassCopies(MethodHandles.lookup(), FusedJoinInput.class);
+      new ClassCopies(MethodHandles.lookup(), FusedJoinInput.class);
   private static final int RECORDS_PER_CALL = 256;
 
   /** The disk budget of waiting records, at which their input pauses. */
@@ -158,8 +158,11 @@ public final class TemporalJoinOperator implements Operator {
   public Consumer<Object> createFusedInput(RecordEncoder encoder) {
     Emitter.Targets targets = output.getTargets();
     List<Class<?>> calledClasses =
-        List.of(encoder.getKeyFunction().getClass(), function.getClass(), targets.main().getClass());
-    Object input = FUSED_INPUTS.createInstance(calledClasses, this, encoder, encoder.createKeyBatch(scheduler), targets);
+        List.of(
+            encoder.getKeyFunction().getClass(), function.getClass(), targets.main().getClass());
+    Object input =
+        FUSED_INPUTS.createInstance(
+            calledClasses, this, encoder, encoder.createKeyBatch(scheduler), targets);
     batchJoin = (Runnable) input;
     return (Consumer<Object>) input;
   }
@@ -293,7 +296,8 @@ public final class TemporalJoinOperator implements Operator {
       if (current.logTime < logTime) {
         function.joinRecord(
             valueCodec.readValue(cursor.getValue()),
-            versions.findValue(cursor.getKey(), getLookupTime(current)), output);
+            versions.findValue(cursor.getKey(), getLookupTime(current)),
+            output);
       } else {
         cursor.copyRecord(waiting.getTail());
       }

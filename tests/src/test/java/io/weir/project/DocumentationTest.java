@@ -24,7 +24,7 @@ class DocumentationTest {
   private static final Pattern LINK = Pattern.compile("]\\(([^)#:\\s]*)(?:#([^)]*))?\\)");
   private static final String PACKAGES =
       """
-      java.io java.net java.nio java.nio.file java.time java.util org.jspecify.annotations
+      java.io java.math java.net java.nio java.nio.charset java.nio.file java.time java.util org.jspecify.annotations
       io.weir.api io.weir.api.connector io.weir.api.function io.weir.api.io io.weir.api.state
       io.weir.api.store io.weir.api.transport io.weir.codec.json io.weir.connector.file
       io.weir.connector.kafka io.weir.connector.postgres io.weir.testing.job""";

@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
@@ -34,6 +35,7 @@ final class Scalars {
           Map.entry(long[].class, "longs"),
           Map.entry(double[].class, "doubles"),
           Map.entry(Instant.class, "instant"),
+          Map.entry(LocalDate.class, "date"),
           Map.entry(Duration.class, "duration"),
           Map.entry(UUID.class, "uuid"),
           Map.entry(BigDecimal.class, "decimal"));
@@ -183,6 +185,14 @@ final class Scalars {
 
   private static Instant readInstant(ByteReader input) {
     return Instant.ofEpochSecond(input.readLong(), input.readInt());
+  }
+
+  private static void writeDate(LocalDate value, ByteWriter output) {
+    output.writeLong(value.toEpochDay());
+  }
+
+  private static LocalDate readDate(ByteReader input) {
+    return LocalDate.ofEpochDay(input.readLong());
   }
 
   private static void writeDuration(Duration value, ByteWriter output) {

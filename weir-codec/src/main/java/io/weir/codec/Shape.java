@@ -143,7 +143,7 @@ record Shape(String kind, @Nullable Class<?> type, List<String> names, List<Shap
             + " of type="
             + type.getTypeName()
             + ": use primitives, their boxes, String, byte[], int[], long[], double[], Instant, Duration,"
-            + " UUID, BigDecimal, enums, non-recursive records, sealed interfaces of them, and List,"
+            + " LocalDate, UUID, BigDecimal, enums, non-recursive records, sealed interfaces of them, and List,"
             + " Set or Map components");
   }
 

@@ -33,11 +33,13 @@ record Bounds(long minimum, long maximum) {
         range != null
             ? new Bounds(range.min(), range.max())
             : length != null ? new Bounds(length.min(), length.max()) : NONE;
+    return bounds.limitToType(type);
+  }
+
+  Bounds limitToType(Type type) {
     return type.equals(int.class) || type.equals(Integer.class)
-        ? new Bounds(
-            Math.max(bounds.minimum, Integer.MIN_VALUE),
-            Math.min(bounds.maximum, Integer.MAX_VALUE))
-        : bounds;
+        ? new Bounds(Math.max(minimum, Integer.MIN_VALUE), Math.min(maximum, Integer.MAX_VALUE))
+        : this;
   }
 
   boolean containsValue(long value) {

@@ -10,6 +10,7 @@ import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.RecordComponent;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -72,9 +73,24 @@ record FieldDecoder(
         : valueReader;
   }
 
+  /** Returns the reader of a type without annotations, which is no list or map. */
+  static ValueReader createReader(Class<?> type, JsonNaming naming) {
+    return createReader(type, Bounds.NONE.limitToType(type), naming);
+  }
+
   private static ValueReader createReader(
       AnnotatedType annotated, Bounds bounds, JsonNaming naming) {
-    var type = annotated.getType();
+    ValueKind kind = ValueKind.classifyType(annotated.getType());
+    if (annotated.getType() instanceof Class<?> type) {
+      return createReader(type, bounds, naming);
+    }
+    ValueReader elementReader = createNullableReader(getElementType(annotated), bounds, naming);
+    return kind == ValueKind.LIST
+        ? reader -> readList(reader, elementReader)
+        : reader -> readMap(reader, elementReader);
+  }
+
+  private static ValueReader createReader(Class<?> type, Bounds bounds, JsonNaming naming) {
     return switch (ValueKind.classifyType(type)) {
       case STRING -> bounds::readString;
       case INTEGER ->
@@ -82,18 +98,13 @@ record FieldDecoder(
               ? reader -> (int) bounds.readInteger(reader)
               : bounds::readInteger;
       case INSTANT -> FieldDecoder::readInstant;
+      case DATE -> FieldDecoder::readDate;
+      case DECIMAL -> JsonReader::readDecimal;
       case DOUBLE -> JsonReader::readDouble;
       case BOOLEAN -> JsonReader::readBoolean;
-      case RECORD -> new SpecializingDecoder((Class<?>) type, naming)::readNested;
-      case ENUM -> createEnumReader((Class<?>) type, naming);
-      case LIST -> {
-        ValueReader elementReader = createNullableReader(getElementType(annotated), bounds, naming);
-        yield reader -> readList(reader, elementReader);
-      }
-      case MAP -> {
-        ValueReader elementReader = createNullableReader(getElementType(annotated), bounds, naming);
-        yield reader -> readMap(reader, elementReader);
-      }
+      case RECORD -> new SpecializingDecoder(type, naming)::readNested;
+      case ENUM -> createEnumReader(type, naming);
+      case LIST, MAP -> throw new IllegalStateException("type=" + type + " has no type arguments");
     };
   }
 
@@ -120,6 +131,14 @@ record FieldDecoder(
       return Instant.parse(reader.peekToken() == '"' ? reader.readString() : "");
     } catch (DateTimeParseException _) {
       throw reader.createError("expected a time with an offset, such as \"2027-01-04T09:00:00Z\",");
+    }
+  }
+
+  private static LocalDate readDate(JsonReader reader) throws MalformedRecordException {
+    try {
+      return LocalDate.parse(reader.peekToken() == '"' ? reader.readString() : "");
+    } catch (DateTimeParseException _) {
+      throw reader.createError("expected a date such as \"2027-01-04\"");
     }
   }
 

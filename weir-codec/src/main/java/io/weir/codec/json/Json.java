@@ -9,7 +9,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * JSON decoders and encoders derived from record types, whose components may be boolean, int, long,
- * double, their boxes, String, Instant, enums, records, and lists and String-keyed maps of these.
+ * double, their boxes, String, Instant, LocalDate, BigDecimal, enums, records, and lists and
+ * String-keyed maps of these.
  */
 public final class Json {
   private static final ClassValue<Map<List<Object>, Object>> CACHE =

@@ -3,6 +3,7 @@ package io.weir.codec.json;
 import io.weir.api.io.Bytes;
 import io.weir.api.io.MalformedRecordException;
 import io.weir.codec.Utf8;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -13,6 +14,9 @@ final class JsonReader {
 
   /** Without a limit, each level of nested records could double the time. */
   private static final int MAX_REWIND_COUNT = 4;
+
+  /** The time of arithmetic grows with the digits and the exponent. */
+  private static final int MAX_DECIMAL_DIGITS = 1000;
 
   private static final int MAX_SAFE_DIGITS = 18;
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
@@ -193,6 +197,28 @@ final class JsonReader {
       throw createError("number exceeds the range of double");
     }
     return value;
+  }
+
+  /** Reads a number, or a string with one, which some writers use to keep its precision. */
+  BigDecimal readDecimal() throws MalformedRecordException {
+    boolean quoted = consumeToken('"');
+    int first = position;
+    skipNumber();
+    int length = position - first;
+    if (quoted && !consumeByte('"')) {
+      throw createError("expected a decimal number");
+    }
+    try {
+      if (length <= MAX_DECIMAL_DIGITS) {
+        var value = new BigDecimal(Utf8.createLatin1String(array, first, length));
+        if (Math.abs((long) value.scale()) <= MAX_DECIMAL_DIGITS) {
+          return value;
+        }
+      }
+    } catch (NumberFormatException _) {
+      // The exponent exceeds 32 bits.
+    }
+    throw createError("the length or scale of a decimal exceeds " + MAX_DECIMAL_DIGITS);
   }
 
   /** Consumes the value null if it comes next. */

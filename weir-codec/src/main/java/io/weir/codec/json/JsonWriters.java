@@ -11,7 +11,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -54,9 +53,9 @@ final class JsonWriters {
         switch (ValueKind.classifyType(type)) {
           case INTEGER -> findMethod("writeInteger");
           case DOUBLE -> findMethod("writeDouble");
-          case BOOLEAN -> findMethod("writeToken");
+          case BOOLEAN, DECIMAL -> findMethod("writeToken");
           case STRING -> findMethod("writeString");
-          case INSTANT -> findMethod("writeInstant");
+          case INSTANT, DATE -> findMethod("writeTime");
           case ENUM ->
               findMethod("writeEnum")
                   .bindTo(naming.mapConstants(raw).keySet().toArray(String[]::new));
@@ -103,7 +102,7 @@ final class JsonWriters {
     writeToken(value, output);
   }
 
-  private static void writeInstant(Instant value, ByteWriter output) {
+  private static void writeTime(Object value, ByteWriter output) {
     writeString(value.toString(), output);
   }
 

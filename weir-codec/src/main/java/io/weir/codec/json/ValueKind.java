@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 
@@ -15,33 +17,27 @@ enum ValueKind {
   BOOLEAN,
   STRING,
   INSTANT,
+  DATE,
+  DECIMAL,
   ENUM,
   RECORD,
   LIST,
   MAP;
 
   private static final Map<Class<?>, ValueKind> SCALARS =
-      Map.of(
-          int.class,
-          INTEGER,
-          Integer.class,
-          INTEGER,
-          long.class,
-          INTEGER,
-          Long.class,
-          INTEGER,
-          double.class,
-          DOUBLE,
-          Double.class,
-          DOUBLE,
-          boolean.class,
-          BOOLEAN,
-          Boolean.class,
-          BOOLEAN,
-          String.class,
-          STRING,
-          Instant.class,
-          INSTANT);
+      Map.ofEntries(
+          Map.entry(int.class, INTEGER),
+          Map.entry(Integer.class, INTEGER),
+          Map.entry(long.class, INTEGER),
+          Map.entry(Long.class, INTEGER),
+          Map.entry(double.class, DOUBLE),
+          Map.entry(Double.class, DOUBLE),
+          Map.entry(boolean.class, BOOLEAN),
+          Map.entry(Boolean.class, BOOLEAN),
+          Map.entry(String.class, STRING),
+          Map.entry(Instant.class, INSTANT),
+          Map.entry(LocalDate.class, DATE),
+          Map.entry(BigDecimal.class, DECIMAL));
 
   static ValueKind classifyType(Type type) {
     return switch (type) {

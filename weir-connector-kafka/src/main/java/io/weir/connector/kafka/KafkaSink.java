@@ -7,6 +7,7 @@ import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.api.connector.SinkWriter;
+import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Encoder;
 import io.weir.codec.Utf8;
 import io.weir.connector.kafka.client.BrokerClient;
@@ -15,8 +16,11 @@ import io.weir.connector.kafka.sink.BatchChunkBuilder;
 import io.weir.connector.kafka.sink.LearnedLimits;
 import io.weir.connector.kafka.sink.ShardWriter;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +38,7 @@ public final class KafkaSink<T> implements Sink<T>, ServerIdProvider {
   private final String topic;
   private final Function<? super T, byte @Nullable []> keyFunction;
   private final Encoder<? super T> valueEncoder;
+  private final SinkFormat<T> format;
   private final LearnedLimits limits;
 
   /** 0 if the runtime chooses it. */
@@ -44,7 +49,9 @@ public final class KafkaSink<T> implements Sink<T>, ServerIdProvider {
       String topic,
       Function<? super T, byte @Nullable []> keyFunction,
       Encoder<? super T> valueEncoder,
+      SinkFormat<T> format,
       int shardCount) {
+    this.format = format;
     this.settings = settings;
     this.topic = topic;
     this.keyFunction = keyFunction;
@@ -59,7 +66,13 @@ public final class KafkaSink<T> implements Sink<T>, ServerIdProvider {
       String topic,
       Function<? super T, byte @Nullable []> keyFunction,
       Encoder<? super T> valueEncoder) {
-    return new KafkaSink<>(settings.getClientSettings(), topic, keyFunction, valueEncoder, 0);
+    return new KafkaSink<>(
+        settings.getClientSettings(),
+        topic,
+        keyFunction,
+        valueEncoder,
+        new SinkFormat<>(null, null, null),
+        0);
   }
 
   /** Returns a sink whose keys are UTF-8 text, or null. */
@@ -86,7 +99,32 @@ public final class KafkaSink<T> implements Sink<T>, ServerIdProvider {
     if (count < 1) {
       throw new IllegalArgumentException("shardCount=" + count + " is less than 1");
     }
-    return new KafkaSink<>(settings, topic, keyFunction, valueEncoder, count);
+    return new KafkaSink<>(settings, topic, keyFunction, valueEncoder, format, count);
+  }
+
+  /** Returns this sink with the headers that {@code function} returns for each record. */
+  public KafkaSink<T> withHeaders(Function<? super T, List<KafkaHeader>> function) {
+    return withFormat(
+        new SinkFormat<>(function, format.timestampFunction(), format.tombstonePredicate()));
+  }
+
+  /**
+   * Returns this sink with each record's own timestamp, in epoch milliseconds, instead of the time
+   * of its publication. Kafka's retention then counts from that timestamp.
+   */
+  public KafkaSink<T> withTimestamp(ToLongFunction<? super T> function) {
+    return withFormat(
+        new SinkFormat<>(format.headerFunction(), function, format.tombstonePredicate()));
+  }
+
+  /** Returns this sink with a null value for the records that {@code predicate} accepts. */
+  public KafkaSink<T> withTombstones(Predicate<? super T> predicate) {
+    return withFormat(
+        new SinkFormat<>(format.headerFunction(), format.timestampFunction(), predicate));
+  }
+
+  private KafkaSink<T> withFormat(SinkFormat<T> replacement) {
+    return new KafkaSink<>(settings, topic, keyFunction, valueEncoder, replacement, shardCount);
   }
 
   @Override
@@ -119,30 +157,44 @@ public final class KafkaSink<T> implements Sink<T>, ServerIdProvider {
     return BrokerClient.fetchPartitionCount(settings, topic);
   }
 
-  /** Encodes {@code int hash, int keyLength, key, value}. */
+  /** Encodes the forms that {@link BatchChunkBuilder#addRecord} takes. */
   @Override
   public SinkEncoder<T> createEncoder() {
+    if (format.isPlain()) {
+      return (value, output) -> {
+        int start = output.getPosition();
+        int hash = writeKey(value, output);
+        valueEncoder.encodeValue(value, output);
+        checkSize(output.getPosition() - start);
+        return hash;
+      };
+    }
+    SinkEncoder<T> encoder = format.createEncoder(this::writeKey, valueEncoder);
     return (value, output) -> {
       int start = output.getPosition();
-      byte[] key = keyFunction.apply(value);
-      int hash = key == null ? 0 : Utils.toPositive(Utils.murmur2(key));
-      output.writeInt(hash);
-      output.writeInt(key == null ? -1 : key.length);
-      if (key != null) {
-        output.writeBytes(key);
-      }
-      valueEncoder.encodeValue(value, output);
-      if (output.getPosition() - start > MAX_RECORD_BYTES) {
-        throw new IllegalArgumentException(
-            "recordBytes="
-                + (output.getPosition() - start)
-                + " for topic "
-                + topic
-                + " exceeds "
-                + MAX_RECORD_BYTES);
-      }
+      int hash = encoder.encodeRecord(value, output);
+      checkSize(output.getPosition() - start);
       return hash;
     };
+  }
+
+  /** Writes {@code int hash, int keyLength, key}, and returns the hash. */
+  private int writeKey(T value, ByteWriter output) {
+    byte[] key = keyFunction.apply(value);
+    int hash = key == null ? 0 : Utils.toPositive(Utils.murmur2(key));
+    output.writeInt(hash);
+    output.writeInt(key == null ? -1 : key.length);
+    if (key != null) {
+      output.writeBytes(key);
+    }
+    return hash;
+  }
+
+  private void checkSize(int recordBytes) {
+    if (recordBytes > MAX_RECORD_BYTES) {
+      throw new IllegalArgumentException(
+          "recordBytes=" + recordBytes + " for topic " + topic + " exceeds " + MAX_RECORD_BYTES);
+    }
   }
 
   @Override

@@ -8,6 +8,9 @@ import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.StartPosition;
 import io.weir.api.io.Decoder;
+import io.weir.api.io.MalformedRecordException;
+import io.weir.codec.json.DebeziumJson;
+import io.weir.codec.json.JsonNaming;
 import io.weir.connector.kafka.client.BrokerClient;
 import io.weir.connector.kafka.client.ClientSettings;
 import io.weir.connector.kafka.client.LogOffsets;
@@ -31,6 +34,8 @@ import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,30 +57,25 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
   private final ClientSettings settings;
   private final String topic;
   private final Class<T> type;
-  private final Decoder<T> decoder;
-  private final @Nullable KeyDecoder<?> keyDecoder;
+  private final SourceFormat<T> format;
   private final boolean bounded;
   private final boolean sharesTopic;
   private final StartPosition start;
 
+  /** Creates a source that decodes only the values. */
   public KafkaSource(KafkaSettings settings, String topic, Class<T> type, Decoder<T> decoder) {
-    this(
-        settings.getClientSettings(),
-        topic,
-        type,
-        decoder,
-        null,
-        false,
-        false,
-        StartPosition.earliest());
+    this(settings, topic, type, SourceFormat.ofValues(decoder));
+  }
+
+  private KafkaSource(KafkaSettings settings, String topic, Class<T> type, SourceFormat<T> format) {
+    this(settings.getClientSettings(), topic, type, format, false, false, StartPosition.earliest());
   }
 
   private KafkaSource(
       ClientSettings settings,
       String topic,
       Class<T> type,
-      Decoder<T> decoder,
-      @Nullable KeyDecoder<?> keyDecoder,
+      SourceFormat<T> format,
       boolean bounded,
       boolean sharesTopic,
       StartPosition start) {
@@ -84,9 +84,39 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
     this.settings = settings;
     this.topic = topic;
     this.type = type;
-    this.decoder = decoder;
-    this.keyDecoder = keyDecoder;
+    this.format = format;
     this.bounded = bounded;
+  }
+
+  /**
+   * Returns a source whose decoder sees each record's key, headers and timestamp. It also sees
+   * tombstones, unless the source has a key decoder.
+   */
+  public static <T> KafkaSource<T> ofRecords(
+      KafkaSettings settings, String topic, Class<T> type, KafkaRecordDecoder<T> decoder) {
+    return new KafkaSource<>(settings, topic, type, new SourceFormat<>(null, decoder, null));
+  }
+
+  /**
+   * Returns a source of a join's versions from a table's change events in Debezium's JSON. A
+   * deletion removes its key from the join.
+   *
+   * @param keyType that of the primary key's column, or a record of its columns. The join must know
+   *     the versions by that key.
+   */
+  public static <T extends Record, K> KafkaSource<T> ofDebezium(
+      KafkaSettings settings, String topic, Class<T> rowType, Class<K> keyType, JsonNaming naming) {
+    Decoder<Optional<T>> changeDecoder = DebeziumJson.createChangeDecoder(rowType, naming);
+    KafkaRecordDecoder<T> decoder =
+        record -> {
+          if (!record.hasKey()) {
+            throw new MalformedRecordException(
+                "the change event has no key: its table needs a primary key, and no TRUNCATE");
+          }
+          return record.decodeValue(changeDecoder).orElse(null);
+        };
+    return ofRecords(settings, topic, rowType, decoder)
+        .withKeyDecoder(keyType, DebeziumJson.createKeyDecoder(keyType, naming));
   }
 
   /**
@@ -94,7 +124,7 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
    * fetches it. After a recovery, an unfinished partition ends at its offset at that time.
    */
   public KafkaSource<T> toBounded() {
-    return new KafkaSource<>(settings, topic, type, decoder, keyDecoder, true, sharesTopic, start);
+    return new KafkaSource<>(settings, topic, type, format, true, sharesTopic, start);
   }
 
   /**
@@ -103,8 +133,7 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
    * a source of a join's versions still starts at the earliest offsets.
    */
   public KafkaSource<T> startFrom(StartPosition position) {
-    return new KafkaSource<>(
-        settings, topic, type, decoder, keyDecoder, bounded, sharesTopic, position);
+    return new KafkaSource<>(settings, topic, type, format, bounded, sharesTopic, position);
   }
 
   /**
@@ -116,8 +145,7 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
         settings,
         topic,
         type,
-        decoder,
-        new KeyDecoder<>(keyType, keyDecoder),
+        format.withKeyDecoder(new KeyDecoder<>(keyType, keyDecoder)),
         bounded,
         sharesTopic,
         start);
@@ -132,12 +160,12 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
                     each instanceof KafkaSource<?> other
                         && other.topic.equals(topic)
                         && other.settings.getAddresses().sharesServerWith(settings.getAddresses()));
-    return new KafkaSource<>(settings, topic, type, decoder, keyDecoder, bounded, shared, start);
+    return new KafkaSource<>(settings, topic, type, format, bounded, shared, start);
   }
 
   @Override
   public @Nullable KeyDecoder<?> getKeyDecoder() {
-    return keyDecoder;
+    return format.keyDecoder();
   }
 
   @Override
@@ -167,7 +195,7 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
 
   @Override
   public int fetchPartitionCount() throws IOException {
-    if (keyDecoder != null) {
+    if (format.keyDecoder() != null) {
       try (var client = new BrokerClient(settings)) {
         var _ = client.fetchLayout(topic);
         var _ = TombstoneRetention.fetchSetting(client, topic);
@@ -194,7 +222,35 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
         resolver ->
             resolver.fetchMaxSkippedTime(
                 startOffsets,
-                timeFunction == null ? null : StartResolver.decodeTimes(decoder, timeFunction)));
+                timeFunction == null
+                    ? null
+                    : (partition, record) -> decodeTime(partition, record, timeFunction)));
+  }
+
+  /** Returns {@link StartResolver#NO_TIME} for a record without a value, or a malformed one. */
+  private long decodeTime(
+      int partition,
+      org.apache.kafka.common.record.internal.Record record,
+      ToLongFunction<? super T> timeFunction) {
+    if (record.valueSize() <= 0) {
+      return StartResolver.NO_TIME;
+    }
+    KafkaRecord copy =
+        KafkaRecord.of(
+            partition,
+            record.offset(),
+            record.timestamp(),
+            Utils.toNullableArray(record.key()),
+            Utils.toArray(record.value()),
+            Stream.of(record.headers())
+                .map(header -> new KafkaHeader(header.key(), header.value()))
+                .toList());
+    try {
+      T value = format.recordDecoder().decodeRecord(copy);
+      return value == null ? StartResolver.NO_TIME : timeFunction.applyAsLong(value);
+    } catch (MalformedRecordException _) {
+      return StartResolver.NO_TIME;
+    }
   }
 
   /** Retries with new metadata while a leader or a group's coordinator is being elected. */
@@ -278,7 +334,8 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
       String previousIdentity, String repairedIdentity, boolean acceptsLog) {
     PartitionIdentity.EndSample sample =
         TombstoneExpiry.selectRepairedSample(
-            PartitionIdentity.parseText(previousIdentity), acceptsLog && keyDecoder != null);
+            PartitionIdentity.parseText(previousIdentity),
+            acceptsLog && format.keyDecoder() != null);
     return sample == null
         ? repairedIdentity
         : PartitionIdentity.parseText(repairedIdentity).withEndSample(sample).formatText();
@@ -288,10 +345,14 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
   public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
     String group = getGroup(context);
     ClientSettings shared = settings.withSharedConnections(context);
+    SourceFormat.ReaderParts<T> parts = format.createReaderParts();
     return new KafkaReader<>(
-        new TopicFetcher(shared, topic, group, bounded, keyDecoder != null, context, wakeUp),
+        new TopicFetcher(
+            shared, topic, group, bounded, format.keyDecoder() != null, context, wakeUp),
         new TopicMonitor(shared, topic),
-        decoder);
+        parts.decoder(),
+        parts.preparer(),
+        wakeUp);
   }
 
   private String getGroup(ConnectorContext context) {

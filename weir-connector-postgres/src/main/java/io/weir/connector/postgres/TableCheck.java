@@ -308,9 +308,10 @@ final class TableCheck {
     return switch (raw.getName()) {
       case "long", "java.lang.Long" -> List.of("1");
       case "int", "java.lang.Integer" -> List.of("1", "20270104", "123000");
-      case "double", "java.lang.Double" -> List.of("1.0");
+      case "double", "java.lang.Double", "java.math.BigDecimal" -> List.of("1.0");
       case "boolean", "java.lang.Boolean" -> List.of("true");
       case "java.time.Instant" -> List.of("\"2027-01-04T09:00:05Z\"");
+      case "java.time.LocalDate" -> List.of("\"2027-01-04\"");
       default -> raw.isRecord() || raw == Map.class ? List.of("{}") : List.of();
     };
   }

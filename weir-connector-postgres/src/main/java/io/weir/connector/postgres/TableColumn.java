@@ -4,6 +4,7 @@ import io.weir.connector.postgres.TableCatalog.Attribute;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Set;
 
@@ -106,6 +107,7 @@ record TableColumn(Attribute attribute, Type componentType, boolean key) {
   private boolean takesJsonText() {
     return attribute.outputFunction().matches("jsonb?_out")
         && !isEnum(componentType)
-        && componentType != Instant.class;
+        && componentType != Instant.class
+        && componentType != LocalDate.class;
   }
 }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.connector.Sink;
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +43,19 @@ class ScalarValueTest extends TableTest {
 
     assertThat(server.executeSql("SELECT count(*) FROM target WHERE " + condition))
         .containsExactly("1");
+  }
+
+  @Test
+  void storesADateAndADecimal() throws Exception {
+    record Tariff(LocalDate value, List<BigDecimal> elements) {}
+    server.executeSql("CREATE TABLE target (value date, elements numeric[])");
+    Sink<Tariff> sink = createAppendSink(Tariff.class);
+    var prices = List.of(new BigDecimal("12345678901234567890.1250"), new BigDecimal("1E+3"));
+
+    assertThat(sink.fetchPartitionCount()).isOne();
+    publishRecords(sink, new Tariff(LocalDate.of(2027, 1, 4), prices));
+
+    assertThat(readRows()).containsExactly("(2027-01-04,\"{12345678901234567890.1250,1000}\")");
   }
 
   @ParameterizedTest

@@ -24,7 +24,15 @@ public final class BatchFormat {
   private static final int BASE_SEQUENCE = 53;
   private static final int TRANSACTIONAL_FLAG = 0x10;
 
+  /** The base sequence of a staged batch whose timestamps its publication keeps. */
+  private static final int OWN_TIMESTAMPS_SEQUENCE = -2;
+
   private BatchFormat() {}
+
+  /** Applies to a batch of {@link BatchWriter}, before {@link #assignProducer}. */
+  public static boolean hasOwnTimestamps(ByteBuffer batch) {
+    return batch.getInt(BASE_SEQUENCE) == OWN_TIMESTAMPS_SEQUENCE;
+  }
 
   public static int getRecordCount(ByteBuffer batch) {
     return batch.getInt(RECORD_COUNT);
@@ -39,10 +47,11 @@ public final class BatchFormat {
       ByteBuffer batch, long producerId, short producerEpoch, int baseSequence, long minTimestamp) {
     ByteBuffer copy =
         ByteBuffer.allocate(batch.remaining()).put(0, batch, batch.position(), batch.remaining());
-    long timestamp = Math.max(minTimestamp, System.currentTimeMillis());
+    if (!hasOwnTimestamps(batch)) {
+      long timestamp = Math.max(minTimestamp, System.currentTimeMillis());
+      copy.putLong(BASE_TIMESTAMP, timestamp).putLong(MAX_TIMESTAMP, timestamp);
+    }
     copy.putShort(ATTRIBUTES, (short) (copy.getShort(ATTRIBUTES) | TRANSACTIONAL_FLAG))
-        .putLong(BASE_TIMESTAMP, timestamp)
-        .putLong(MAX_TIMESTAMP, timestamp)
         .putLong(PRODUCER_ID, producerId)
         .putShort(PRODUCER_EPOCH, producerEpoch)
         .putInt(BASE_SEQUENCE, baseSequence);
@@ -51,7 +60,13 @@ public final class BatchFormat {
   }
 
   /** Writes the header before the records in {@code batch}, with the current time. */
-  static void writeHeader(ByteBuffer batch, CompressionType compression, int recordCount) {
+  static void writeHeader(
+      ByteBuffer batch,
+      CompressionType compression,
+      int recordCount,
+      long baseTimestamp,
+      long maxTimestamp) {
+    boolean ownTimestamps = baseTimestamp != BatchWriter.PUBLICATION_TIME;
     long nowMillis = System.currentTimeMillis();
     DefaultRecordBatch.writeHeader(
         batch.duplicate(),
@@ -61,11 +76,11 @@ public final class BatchFormat {
         RecordBatch.MAGIC_VALUE_V2,
         compression,
         TimestampType.CREATE_TIME,
-        nowMillis,
-        nowMillis,
+        ownTimestamps ? baseTimestamp : nowMillis,
+        ownTimestamps ? maxTimestamp : nowMillis,
         RecordBatch.NO_PRODUCER_ID,
         RecordBatch.NO_PRODUCER_EPOCH,
-        RecordBatch.NO_SEQUENCE,
+        ownTimestamps ? OWN_TIMESTAMPS_SEQUENCE : RecordBatch.NO_SEQUENCE,
         false,
         false,
         false,

@@ -1,5 +1,6 @@
 package io.weir.connector.kafka.client;
 
+import io.weir.api.connector.SourceRecord;
 import io.weir.api.io.ByteWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -11,15 +12,20 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 
-/** Encodes the records of one batch. They have no headers, and the timestamp of the batch. */
+/** Encodes the records of one batch. Either all have their own timestamps, or none has. */
 public final class BatchWriter {
-  /** An upper bound of the encoded size of a record, apart from its key and value. */
-  public static final int MAX_RECORD_OVERHEAD_BYTES = 20;
+  /** An upper bound of the encoded size of a record, apart from its key, value and headers. */
+  public static final int MAX_RECORD_OVERHEAD_BYTES = 28;
+
+  /** The timestamp of a record that takes the time at which its batch is published. */
+  public static final long PUBLICATION_TIME = -1;
 
   private static final int MIN_COMPRESSED_BYTES = 4096;
 
   private final ByteWriter records;
   private int recordCount;
+  private long baseTimestamp = PUBLICATION_TIME;
+  private long maxTimestamp = PUBLICATION_TIME;
 
   public BatchWriter(int initialCapacity) {
     records = new ByteWriter(BatchFormat.RECORDS + initialCapacity);
@@ -36,11 +42,6 @@ public final class BatchWriter {
 
   /** Adds the key at {@code offset}, which is null if its length is -1, and the value after it. */
   public void addRecord(byte[] array, int offset, int keyLength, int valueLength) {
-    addRecord(array, offset, keyLength, offset + Math.max(0, keyLength), valueLength);
-  }
-
-  public void addRecord(
-      byte[] array, int keyOffset, int keyLength, int valueOffset, int valueLength) {
     int keyBytes = Math.max(0, keyLength);
     // Attributes, timestamp delta and header count take one zero byte each.
     writeZigzag(
@@ -54,10 +55,49 @@ public final class BatchWriter {
     records.writeByte(0);
     writeZigzag(recordCount++);
     writeZigzag(keyLength);
-    records.writeBytes(array, keyOffset, keyBytes);
+    records.writeBytes(array, offset, keyBytes);
     writeZigzag(valueLength);
-    records.writeBytes(array, valueOffset, valueLength);
+    records.writeBytes(array, offset + keyBytes, valueLength);
     records.writeByte(0);
+  }
+
+  /**
+   * Adds a record whose value may be null, and whose encoded headers follow that up to {@code
+   * endOffset}.
+   *
+   * @param timestamp {@link #PUBLICATION_TIME} exactly if the batch's other records have that
+   */
+  public void addWholeRecord(SourceRecord record, long timestamp, int endOffset) {
+    if (recordCount == 0) {
+      baseTimestamp = timestamp;
+    }
+    maxTimestamp = Math.max(maxTimestamp, timestamp);
+    long timestampDelta = timestamp - baseTimestamp;
+    int keyBytes = Math.max(0, record.keyLength);
+    writeZigzag(
+        1
+            + ByteUtils.sizeOfVarlong(timestampDelta)
+            + ByteUtils.sizeOfVarint(recordCount)
+            + ByteUtils.sizeOfVarint(record.keyLength)
+            + keyBytes
+            + ByteUtils.sizeOfVarint(record.valueLength)
+            + endOffset
+            - record.valueOffset);
+    records.writeByte(0);
+    long zigzag = timestampDelta << 1 ^ timestampDelta >> 63;
+    for (; (zigzag & ~0x7FL) != 0; zigzag >>>= 7) {
+      records.writeByte((int) zigzag | 0x80);
+    }
+    records.writeByte((int) zigzag);
+    writeZigzag(recordCount++);
+    writeZigzag(record.keyLength);
+    records.writeBytes(record.array, record.keyOffset, keyBytes);
+    writeZigzag(record.valueLength);
+    records.writeBytes(record.array, record.valueOffset, endOffset - record.valueOffset);
+  }
+
+  public boolean hasOwnTimestamps() {
+    return baseTimestamp != PUBLICATION_TIME;
   }
 
   /** Returns the uncompressed batch, which is valid until the next record is added. */
@@ -87,7 +127,9 @@ public final class BatchWriter {
   private ByteBuffer sealBatch(ByteWriter buffer, int start, CompressionType compression) {
     ByteBuffer batch =
         ByteBuffer.wrap(buffer.getArray()).slice(start, buffer.getPosition() - start);
-    BatchFormat.writeHeader(batch, compression, recordCount);
+    BatchFormat.writeHeader(batch, compression, recordCount, baseTimestamp, maxTimestamp);
+    baseTimestamp = PUBLICATION_TIME;
+    maxTimestamp = PUBLICATION_TIME;
     records.setPosition(BatchFormat.RECORDS);
     recordCount = 0;
     return batch;

@@ -111,6 +111,11 @@ public final class RecordDecoder {
     return records.capacity();
   }
 
+  /** Returns the index in its array at which the current record ends, after its headers. */
+  public int getRecordEnd() {
+    return position;
+  }
+
   /** Releases the native memory of the decompressor. */
   public void closeBatch() throws IOException {
     InputStream closing = decompressor;

@@ -1,6 +1,7 @@
 package io.weir.connector.kafka.sink;
 
 import io.weir.api.connector.ChunkBuilder;
+import io.weir.api.connector.SourceRecord;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <pre>byte formatVersion, then for each batch: int partition, int length, batch</pre>
  */
 public final class BatchChunkBuilder implements ChunkBuilder {
+  /** In the hash of an encoded record, it marks the extended form. */
+  public static final int EXTENDED_FLAG = Integer.MIN_VALUE;
+
   private static final byte FORMAT_VERSION = 1;
   private static final int MAX_BATCH_BYTES = 900_000;
 
@@ -30,6 +34,7 @@ public final class BatchChunkBuilder implements ChunkBuilder {
   /** A chunk has only the partitions of one shard, so the next one reuses its writers. */
   private final ArrayDeque<BatchWriter> idleWriters = new ArrayDeque<>();
 
+  private final SourceRecord extended = new SourceRecord();
   private final Compression compression;
   private final ByteWriter chunk = new ByteWriter();
 
@@ -58,20 +63,43 @@ public final class BatchChunkBuilder implements ChunkBuilder {
     return result;
   }
 
+  /**
+   * Takes {@code int hash, int keyLength, key}, followed by the value, or in the extended form by
+   * {@code long timestamp, int valueLength, value, headers}. Checkpoints store these forms.
+   */
   @Override
   public void addRecord(byte[] array, int offset, int length) {
-    int partition = Bytes.getInt(array, offset) % batches.length;
+    int hash = Bytes.getInt(array, offset);
+    int keyLength = Bytes.getInt(array, offset + Integer.BYTES);
+    int keyOffset = offset + 2 * Integer.BYTES;
+    int keyEnd = keyOffset + Math.max(0, keyLength);
+    if (hash >= 0) {
+      selectBatch(hash, length, false)
+          .addRecord(array, keyOffset, keyLength, offset + length - keyEnd);
+      return;
+    }
+    extended.array = array;
+    extended.keyOffset = keyOffset;
+    extended.keyLength = keyLength;
+    extended.timestamp = Bytes.getLong(array, keyEnd);
+    extended.valueLength = Bytes.getInt(array, keyEnd + Long.BYTES);
+    extended.valueOffset = keyEnd + Long.BYTES + Integer.BYTES;
+    selectBatch(hash & ~EXTENDED_FLAG, length, extended.timestamp != BatchWriter.PUBLICATION_TIME)
+        .addWholeRecord(extended, extended.timestamp, offset + length);
+  }
+
+  /** Returns the batch of the record's partition, with space for {@code length} bytes. */
+  private BatchWriter selectBatch(int hash, int length, boolean hasOwnTimestamp) {
+    int partition = hash % batches.length;
     BatchWriter batch = batches[partition];
     if (batch == null) {
       batch = idleWriters.isEmpty() ? new BatchWriter(length) : idleWriters.pop();
       batches[partition] = batch;
-    } else if (batch.getSizeBytes() + length > MAX_BATCH_BYTES) {
+    } else if (batch.getSizeBytes() + length > MAX_BATCH_BYTES
+        || batch.hasOwnTimestamps() != hasOwnTimestamp) {
       finishBatch(partition, batch);
     }
-    int keyLength = Bytes.getInt(array, offset + Integer.BYTES);
-    int prefixLength = 2 * Integer.BYTES;
-    batch.addRecord(
-        array, offset + prefixLength, keyLength, length - prefixLength - Math.max(0, keyLength));
+    return batch;
   }
 
   @Override

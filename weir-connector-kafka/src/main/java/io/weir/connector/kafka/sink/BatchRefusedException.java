@@ -25,13 +25,17 @@ final class BatchRefusedException extends IOException {
                 batch.limit(),
                 describeError(result)));
     resolvedBySplitting =
-        result.errorCode() != Errors.INVALID_RECORD.code() && BatchFormat.getRecordCount(batch) > 1;
+        isSizeError(Errors.forCode(result.errorCode())) && BatchFormat.getRecordCount(batch) > 1;
   }
 
   static boolean isRefusal(Errors error) {
-    return error == Errors.MESSAGE_TOO_LARGE
-        || error == Errors.RECORD_LIST_TOO_LARGE
-        || error == Errors.INVALID_RECORD;
+    return isSizeError(error)
+        || error == Errors.INVALID_RECORD
+        || error == Errors.INVALID_TIMESTAMP;
+  }
+
+  private static boolean isSizeError(Errors error) {
+    return error == Errors.MESSAGE_TOO_LARGE || error == Errors.RECORD_LIST_TOO_LARGE;
   }
 
   /** Returns true if the broker may accept the same records in smaller batches. */

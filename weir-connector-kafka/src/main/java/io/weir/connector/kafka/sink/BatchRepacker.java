@@ -41,7 +41,7 @@ final class BatchRepacker {
   List<ByteBuffer> repackBatches(List<ByteBuffer> batches) throws IOException {
     var result = new ArrayList<ByteBuffer>();
     for (int start = 0, end = 1; start < batches.size(); start = end++) {
-      while (end < batches.size() && isSmall(batches.get(start)) && isSmall(batches.get(end))) {
+      while (end < batches.size() && canMerge(batches.get(start), batches.get(end))) {
         end++;
       }
       List<ByteBuffer> run = batches.subList(start, end);
@@ -63,8 +63,10 @@ final class BatchRepacker {
         Math.ceilDiv(BatchFormat.getRecordCount(batch), partCount));
   }
 
-  private static boolean isSmall(ByteBuffer batch) {
-    return batch.remaining() < MAX_MERGED_INPUT_BYTES;
+  private static boolean canMerge(ByteBuffer first, ByteBuffer second) {
+    return first.remaining() < MAX_MERGED_INPUT_BYTES
+        && second.remaining() < MAX_MERGED_INPUT_BYTES
+        && BatchFormat.hasOwnTimestamps(first) == BatchFormat.hasOwnTimestamps(second);
   }
 
   private void addFittingBatches(ByteBuffer batch, List<ByteBuffer> result) throws IOException {
@@ -83,15 +85,18 @@ final class BatchRepacker {
     var writer = new BatchWriter(batches.stream().mapToInt(ByteBuffer::remaining).sum());
     var decoder = new RecordDecoder();
     SourceRecord record = decoder.record;
+    boolean ownTimestamps = BatchFormat.hasOwnTimestamps(batches.getFirst());
     for (decoder.openBatches(batches); decoder.advanceRecord(); ) {
       int recordBytes =
-          record.keyLength + record.valueLength + BatchWriter.MAX_RECORD_OVERHEAD_BYTES;
+          decoder.getRecordEnd() - record.keyOffset + BatchWriter.MAX_RECORD_OVERHEAD_BYTES;
       if (writer.getRecordCount() == maxRecordCount
           || (writer.getRecordCount() > 0 && writer.getSizeBytes() + recordBytes > maxBytes)) {
         result.add(finishBatch(writer));
       }
-      writer.addRecord(
-          record.array, record.keyOffset, record.keyLength, record.valueOffset, record.valueLength);
+      writer.addWholeRecord(
+          record,
+          ownTimestamps ? record.timestamp : BatchWriter.PUBLICATION_TIME,
+          decoder.getRecordEnd());
     }
     result.add(finishBatch(writer));
     return result;

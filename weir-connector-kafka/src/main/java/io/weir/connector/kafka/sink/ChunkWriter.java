@@ -100,6 +100,10 @@ final class ChunkWriter {
   private List<Batch> readMissingBatches(byte[] chunk, long sequence) {
     List<Batch> batches = BatchChunkBuilder.readBatches(chunk);
     batches.removeIf(batch -> position.containsChunk(batch.partition(), sequence));
+    if (batches.stream().anyMatch(batch -> BatchFormat.hasOwnTimestamps(batch.bytes()))) {
+      // A recovery cannot find these in the broker's time index.
+      transactions.getProducer().clearMinTimestamp();
+    }
     return batches;
   }
 

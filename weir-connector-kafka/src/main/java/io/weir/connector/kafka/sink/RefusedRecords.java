@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class RefusedRecords {
   /** {@code encoding} is {@code utf-8} or {@code base64}. */
   record Content(
-      String topic, int partition, String encoding, @Nullable String key, String value) {}
+      String topic, int partition, String encoding, @Nullable String key, @Nullable String value) {}
 
   private RefusedRecords() {}
 
@@ -30,7 +30,7 @@ final class RefusedRecords {
     decoder.advanceRecord();
     SourceRecord record = decoder.record;
     byte[] key = copyBytes(record.array, record.keyOffset, Math.max(0, record.keyLength));
-    byte[] value = copyBytes(record.array, record.valueOffset, record.valueLength);
+    byte[] value = copyBytes(record.array, record.valueOffset, Math.max(0, record.valueLength));
     decoder.closeBatch();
     boolean text = isText(key) && isText(value);
     Function<byte[], String> formatter =
@@ -43,7 +43,7 @@ final class RefusedRecords {
                 partition,
                 text ? "utf-8" : "base64",
                 record.keyLength < 0 ? null : formatter.apply(key),
-                formatter.apply(value)),
+                record.valueLength < 0 ? null : formatter.apply(value)),
             output);
     return new String(output.toByteArray(), UTF_8);
   }

@@ -111,6 +111,11 @@ final class TransactionalProducer {
     return minTimestamp;
   }
 
+  /** For a transaction with records that have their own timestamps. */
+  void clearMinTimestamp() {
+    minTimestamp = 0;
+  }
+
   void updateMinTimestamp() {
     minTimestamp = System.currentTimeMillis();
   }

@@ -31,12 +31,21 @@ public final class KafkaReader<T> implements SourceReader<T> {
   private final Set<PartitionCursor> pausedCursors = new HashSet<>();
   private final RecordDecoder records = new RecordDecoder();
   private final DeferringCursor cursor = new DeferringCursor(records);
+  private final @Nullable PreparingCursor preparing;
   private final DeferredBatches deferred;
   private @Nullable FetchedBatches current;
   private int partitionCount;
   private boolean started;
 
-  public KafkaReader(TopicFetcher fetcher, TopicMonitor monitor, Decoder<T> decoder) {
+  /** {@code preparer} is null if {@code decoder} needs only the value. */
+  public KafkaReader(
+      TopicFetcher fetcher,
+      TopicMonitor monitor,
+      Decoder<T> decoder,
+      @Nullable RecordPreparer preparer,
+      Runnable wakeUp) {
+    this.preparing =
+        preparer == null ? null : new PreparingCursor(cursor, records.record, preparer, wakeUp);
     this.fetcher = fetcher;
     this.deferred = new DeferredBatches(fetcher.getMaxDeferredBytes());
     this.monitor = monitor;
@@ -63,9 +72,11 @@ public final class KafkaReader<T> implements SourceReader<T> {
   public String getLogIdentity(int partition) {
     PartitionCursor partitionCursor = requireNonNull(cursors.get(partition));
     PartitionIdentity identity = partitionCursor.identity;
+    long lastOffset =
+        isWaiting() ? requireNonNull(preparing).getLastOffset() : records.record.offset;
     BatchSignature lastBatch =
-        current != null && current.partition() == partition
-            ? current.findBatch(records.record.offset)
+        current != null && current.partition() == partition && lastOffset >= 0
+            ? current.findBatch(lastOffset)
             : lastBatches.get(partition);
     // A job that has never read the partition has no key for a tombstone to delete.
     boolean mayHaveKeys = lastBatch != null || identity.endSample() != null;
@@ -111,9 +122,15 @@ public final class KafkaReader<T> implements SourceReader<T> {
       }
       current = fetched;
       cursor.openBatches(fetched, output::shouldDeferRecord);
+      if (preparing != null) {
+        preparing.restartOffsets();
+      }
     }
-    if (!output.emitRecords(cursor, records.record, decoder)) {
+    if (!output.emitRecords(preparing == null ? cursor : preparing, records.record, decoder)) {
       return true;
+    }
+    if (isWaiting()) {
+      return false;
     }
     String sizeError = records.takeSizeError();
     if (sizeError != null) {
@@ -183,7 +200,8 @@ public final class KafkaReader<T> implements SourceReader<T> {
 
   @Override
   public String getStallCause() {
-    String cause = fetcher.getStallCause();
+    String cause =
+        isWaiting() ? requireNonNull(preparing).getStallCause() : fetcher.getStallCause();
     return cause.isEmpty() ? monitor.getStallCause() : cause;
   }
 
@@ -196,6 +214,11 @@ public final class KafkaReader<T> implements SourceReader<T> {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  /** Returns true if the current record waits for its schema, and so is after the position. */
+  private boolean isWaiting() {
+    return preparing != null && preparing.isWaiting();
   }
 
   private @Nullable FetchedBatches pollReadyBatches(SourceOutput<T> output) throws IOException {

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.StartPosition;
-import io.weir.api.io.Decoder;
-import io.weir.api.io.MalformedRecordException;
 import io.weir.connector.kafka.client.BrokerClient;
 import io.weir.connector.kafka.client.LogOffsets;
 import io.weir.connector.kafka.client.LogScanner;
@@ -19,18 +17,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.ToLongFunction;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves a {@link StartPosition} in a topic, and bounds the times of what it skips. Blocks. */
 public final class StartResolver {
   /** The result of a time function for a record without a time, and of a start that skips none. */
-  private static final long NO_TIME = Long.MIN_VALUE;
+  public static final long NO_TIME = Long.MIN_VALUE;
 
   private static final long UNKNOWN_TIME = Long.MAX_VALUE;
 
@@ -60,22 +57,6 @@ public final class StartResolver {
     logStartOffsets = scanner.fetchOffsets(partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
   }
 
-  /** Returns a time function for {@link #fetchMaxSkippedTime} that passes malformed records. */
-  public static <T> ToLongFunction<Record> decodeTimes(
-      Decoder<T> decoder, ToLongFunction<? super T> timeFunction) {
-    return record -> {
-      if (record.valueSize() <= 0) {
-        return NO_TIME;
-      }
-      byte[] value = Utils.toArray(record.value());
-      try {
-        return timeFunction.applyAsLong(decoder.decodeValue(value, 0, value.length));
-      } catch (MalformedRecordException _) {
-        return NO_TIME;
-      }
-    };
-  }
-
   /** Implements {@link io.weir.api.connector.Source#fetchStartRanges}. */
   public List<OffsetRange> fetchRanges(StartPosition position) throws IOException {
     Map<Integer, Long> offsets =
@@ -98,9 +79,11 @@ public final class StartResolver {
   /**
    * Implements {@link io.weir.api.connector.Source#fetchMaxSkippedTime}.
    *
-   * @param timeFunction returns a record's time or {@link #NO_TIME}; null for the log's timestamps
+   * @param timeFunction takes a partition and a record, and returns its time or {@link #NO_TIME};
+   *     null for the log's timestamps
    */
-  public long fetchMaxSkippedTime(List<Long> offsets, @Nullable ToLongFunction<Record> timeFunction)
+  public long fetchMaxSkippedTime(
+      List<Long> offsets, @Nullable ToLongBiFunction<Integer, Record> timeFunction)
       throws IOException {
     var skippingOffsets = new HashMap<Integer, Long>();
     var truncatedOffsets = new HashMap<Integer, Long>();
@@ -118,7 +101,8 @@ public final class StartResolver {
                 ? searchMaxTimestamp(skippingOffsets)
                 : sampleMaxTime(skippingOffsets, timeFunction),
             sampleFirstTimes(
-                truncatedOffsets, timeFunction == null ? Record::timestamp : timeFunction));
+                truncatedOffsets,
+                timeFunction == null ? (_, record) -> record.timestamp() : timeFunction));
     return time > Instant.now().plus(MAX_CLOCK_LEAD).toEpochMilli() ? UNKNOWN_TIME : time;
   }
 
@@ -203,7 +187,8 @@ public final class StartResolver {
    * Unless a partition's last records are all late, none of its earlier ones is ahead of them by
    * more than the lateness.
    */
-  private long sampleMaxTime(Map<Integer, Long> endOffsets, ToLongFunction<Record> timeFunction)
+  private long sampleMaxTime(
+      Map<Integer, Long> endOffsets, ToLongBiFunction<Integer, Record> timeFunction)
       throws IOException {
     var startOffsets = new HashMap<>(endOffsets);
     startOffsets.replaceAll(
@@ -225,7 +210,8 @@ public final class StartResolver {
 
   /** The first record that retention has left stands for those that it has removed. */
   private long sampleFirstTimes(
-      Map<Integer, Long> startOffsets, ToLongFunction<Record> timeFunction) throws IOException {
+      Map<Integer, Long> startOffsets, ToLongBiFunction<Integer, Record> timeFunction)
+      throws IOException {
     var endOffsets = new HashMap<>(startOffsets);
     endOffsets.replaceAll(
         (partition, offset) ->
@@ -239,7 +225,7 @@ public final class StartResolver {
   private Map<Integer, List<Long>> readTimes(
       Map<Integer, Long> startOffsets,
       Map<Integer, Long> endOffsets,
-      ToLongFunction<Record> timeFunction)
+      ToLongBiFunction<Integer, Record> timeFunction)
       throws IOException {
     var times = new HashMap<Integer, List<Long>>();
     scanner.scanBatches(
@@ -251,7 +237,7 @@ public final class StartResolver {
               boolean inRange =
                   record.offset() >= getOffset(startOffsets, partition)
                       && record.offset() < getOffset(endOffsets, partition);
-              long time = inRange ? timeFunction.applyAsLong(record) : NO_TIME;
+              long time = inRange ? timeFunction.applyAsLong(partition, record) : NO_TIME;
               if (time != NO_TIME) {
                 times.computeIfAbsent(partition, _ -> new ArrayList<>()).add(time);
               }

@@ -61,6 +61,7 @@ final class PartialCommitTest {
   private final List<SinkWriter> writers = new ArrayList<>();
   private String topic = kafka.createTopic(PARTITION_COUNT);
   private int attempt;
+  private boolean ownTimestamps;
 
   @BeforeAll
   static void startBroker() throws IOException {
@@ -155,6 +156,23 @@ final class PartialCommitTest {
     }
 
     assertPublication(writer, 9);
+  }
+
+  /** The broker's time index has these records before the transaction's start. */
+  @Test
+  void findsRecordsWithTheirOwnTimestampsBehindOtherRecords() throws IOException {
+    topic = kafka.createTopic(PARTITION_COUNT, Map.of("retention.ms", "-1"));
+    ownTimestamps = true;
+    SinkWriter writer = openWriter();
+    writer.prepareChunks(createChunks(0, 7), 7);
+    TestMarkers.writeMarkers(kafka, topic, true, parsePartitions("0"));
+    try (var producer = kafka.createProducer(Map.of())) {
+      for (int index = 0; index <= OutputLog.MAX_UNINDEXED_OFFSET_COUNT; index++) {
+        var _ = producer.send(new ProducerRecord<>(topic, 0, null, FOREIGN_VALUE));
+      }
+    }
+
+    assertPublication(openWriter(), 9);
   }
 
   @Test
@@ -324,7 +342,8 @@ final class PartialCommitTest {
   }
 
   private KafkaSink<String> createSink() {
-    return TestSinks.createSink(kafka.createSettings(Map.of()), topic);
+    KafkaSink<String> sink = TestSinks.createSink(kafka.createSettings(Map.of()), topic);
+    return ownTimestamps ? sink.withTimestamp(_ -> 1000) : sink;
   }
 
   private PipelinedWriter openWriter() throws IOException {

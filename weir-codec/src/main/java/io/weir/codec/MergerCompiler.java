@@ -3,16 +3,19 @@ package io.weir.codec;
 import io.weir.api.io.Bytes;
 import io.weir.codec.MethodGenerator.Operand;
 import io.weir.codec.MethodGenerator.Variable;
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Generates the {@link InPlaceMerger} of a flat record. */
+/** Generates the {@link InPlaceMerger} and the {@link EncodedValueMerger} of a type. */
 final class MergerCompiler {
   /** Keeps the method below the size that the JIT compiler accepts. */
   private static final int MAX_COMPONENT_COUNT = 100;
@@ -27,38 +30,82 @@ final class MergerCompiler {
           long.class, new NumberForm(Long.BYTES, Bytes.class, "Long"),
           double.class, new NumberForm(Double.BYTES, MergerCompiler.class, "Double"));
 
-  /** A component of the stored value. {@code form} is null for a string. */
-  private record Field(
-      RecordComponent component, @Nullable NumberForm form, Variable start, Variable value) {}
+  /** A component, or the number in a box. {@code form} is null for a string. */
+  private record Field(Class<?> type, MethodHandle accessor, @Nullable NumberForm form) {
+    Field(MethodHandle accessor) {
+      this(accessor.type().returnType(), accessor, NUMBER_FORMS.get(accessor.type().returnType()));
+    }
+  }
 
-  private final RecordType record;
+  /** Reads the fields of one binary form in order. */
+  private final class FieldReader {
+    final Variable array;
+    final Variable position;
+    final List<Variable> starts = new ArrayList<>();
+    final List<Variable> values = new ArrayList<>();
+
+    /** The array and its start are the parameters from {@code parameterIndex} on. */
+    FieldReader(int parameterIndex) {
+      array = method.getParameter(parameterIndex);
+      position = method.getParameter(parameterIndex + 1);
+    }
+
+    void readNumber(Class<?> type, NumberForm form) {
+      starts.add(method.declareVariable(int.class, position));
+      values.add(
+          method.declareVariable(
+              type, method.createCall(form.owner(), "get" + form.methodSuffix(), array, position)));
+      position.addConstant(form.byteCount());
+    }
+
+    /** Moves past a string that is known to be {@code value}. */
+    void skipString(Variable value) {
+      starts.add(position);
+      values.add(value);
+      position.assignValue(method.createCall(StringForm.class, "skipShortString", position, value));
+    }
+  }
+
   private final MethodGenerator method;
-  private final Variable array;
-  private final Variable position;
-  private final Variable addition;
+  private final MethodHandle constructor;
+  private final List<Field> fields;
 
-  private MergerCompiler(RecordType record, MethodGenerator method) {
-    this.record = record;
+  private MergerCompiler(Class<?> type, MethodGenerator method) {
     this.method = method;
-    array = method.getParameter(0);
-    position = method.getParameter(1);
-    addition = method.getParameter(2);
+    if (type.isRecord()) {
+      RecordType record = RecordType.of(type);
+      constructor = record.findConstructor();
+      fields = record.components().stream().map(record::findAccessor).map(Field::new).toList();
+    } else {
+      MethodHandle identity = MethodHandles.identity(unboxType(type));
+      constructor = identity.asType(identity.type().changeReturnType(type));
+      fields = List.of(new Field(identity.asType(identity.type().changeParameterType(0, type))));
+    }
   }
 
   static boolean supportsType(Class<?> type) {
     return type.isRecord()
-        && type.getRecordComponents().length <= MAX_COMPONENT_COUNT
-        && Arrays.stream(type.getRecordComponents())
-            .map(RecordComponent::getType)
-            .allMatch(part -> part == String.class || NUMBER_FORMS.containsKey(part));
+        ? type.getRecordComponents().length <= MAX_COMPONENT_COUNT
+            && Arrays.stream(type.getRecordComponents())
+                .map(RecordComponent::getType)
+                .allMatch(part -> part == String.class || NUMBER_FORMS.containsKey(part))
+        : !type.isPrimitive() && NUMBER_FORMS.containsKey(unboxType(type));
   }
 
-  static InPlaceMerger compileMerger(RecordType record) {
+  static InPlaceMerger compileMerger(Class<?> type) {
     return MethodGenerator.implementInterface(
         MethodHandles.lookup(),
         InPlaceMerger.class,
         "mergeValue",
-        method -> new MergerCompiler(record, method).emitBody());
+        method -> new MergerCompiler(type, method).emitMergeValue());
+  }
+
+  static EncodedValueMerger compileEncodedMerger(Class<?> type) {
+    return MethodGenerator.implementInterface(
+        MethodHandles.lookup(),
+        EncodedValueMerger.class,
+        "mergeEncoded",
+        method -> new MergerCompiler(type, method).emitMergeEncoded());
   }
 
   static boolean getBoolean(byte[] array, int offset) {
@@ -82,53 +129,86 @@ final class MergerCompiler {
     return stored == merged;
   }
 
-  private void emitBody() {
-    var fields = new ArrayList<Field>();
-    record.components().forEach(component -> fields.add(emitRead(component)));
-    Operand stored =
-        method.createCall(record.findConstructor(), fields.stream().map(Field::value).toList());
+  private static Class<?> unboxType(Class<?> type) {
+    return MethodType.methodType(type).unwrap().returnType();
+  }
+
+  private void emitMergeValue() {
+    var stored = new FieldReader(0);
+    Variable addition = method.getParameter(2);
+    for (Field field : fields) {
+      NumberForm form = field.form();
+      if (form == null) {
+        Variable text = loadField(field, addition);
+        method.emitGuard(
+            method.createCall(
+                StringForm.class, "matchesShortString", stored.array, stored.position, text));
+        stored.skipString(text);
+      } else {
+        stored.readNumber(field.type(), form);
+      }
+    }
+    emitMerge(stored, addition, method.getParameter(3));
+  }
+
+  private void emitMergeEncoded() {
+    var stored = new FieldReader(0);
+    var addition = new FieldReader(2);
+    for (Field field : fields) {
+      NumberForm form = field.form();
+      if (form == null) {
+        Variable text =
+            method.declareVariable(
+                String.class,
+                method.createCall(
+                    StringForm.class,
+                    "readCommonString",
+                    stored.array,
+                    stored.position,
+                    addition.array,
+                    addition.position));
+        method.emitGuard(method.createCall(Objects.class, "nonNull", text));
+        stored.skipString(text);
+        addition.skipString(text);
+      } else {
+        stored.readNumber(field.type(), form);
+        addition.readNumber(field.type(), form);
+      }
+    }
+    emitMerge(stored, method.createCall(constructor, addition.values), method.getParameter(4));
+  }
+
+  /** Writes nothing until all strings of the result have been checked. */
+  private void emitMerge(FieldReader stored, Operand addition, Variable function) {
+    Operand storedValue = method.createCall(constructor, stored.values);
     Variable merged =
         method.declareVariable(
             Object.class,
-            method.createCall(BiFunction.class, "apply", method.getParameter(3), stored, addition));
+            method.createCall(BiFunction.class, "apply", function, storedValue, addition));
     var writes = new ArrayList<Operand>();
-    for (Field field : fields) {
-      Variable value = loadComponent(field.component(), merged);
-      NumberForm form = field.form();
+    for (int index = 0; index < fields.size(); index++) {
+      Variable value = loadField(fields.get(index), merged);
+      NumberForm form = fields.get(index).form();
       if (form == null) {
         method.emitGuard(
-            method.createCall(MergerCompiler.class, "isSameString", field.value(), value));
+            method.createCall(
+                MergerCompiler.class, "isSameString", stored.values.get(index), value));
       } else {
         writes.add(
             method.createCall(
-                form.owner(), "put" + form.methodSuffix(), array, field.start(), value));
+                form.owner(),
+                "put" + form.methodSuffix(),
+                stored.array,
+                stored.starts.get(index),
+                value));
       }
     }
     writes.forEach(Operand::emitCode);
     method.emitReturnOfTrue();
   }
 
-  private Field emitRead(RecordComponent component) {
-    Variable start = method.declareVariable(int.class, position);
-    NumberForm form = NUMBER_FORMS.get(component.getType());
-    Variable value;
-    if (form == null) {
-      value = loadComponent(component, addition);
-      method.emitGuard(
-          method.createCall(StringForm.class, "matchesShortString", array, start, value));
-      position.assignValue(method.createCall(StringForm.class, "skipShortString", start, value));
-    } else {
-      value =
-          method.declareVariable(
-              component.getType(),
-              method.createCall(form.owner(), "get" + form.methodSuffix(), array, start));
-      position.addConstant(form.byteCount());
-    }
-    return new Field(component, form, start, value);
-  }
-
-  private Variable loadComponent(RecordComponent component, Variable instance) {
+  private Variable loadField(Field field, Variable instance) {
     return method.declareVariable(
-        component.getType(), method.createCall(record.findAccessor(component), List.of(instance)));
+        field.type(), method.createCall(field.accessor(), List.of(instance)));
   }
 }

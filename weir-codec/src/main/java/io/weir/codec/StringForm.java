@@ -67,6 +67,18 @@ public final class StringForm {
     return start + 1 + value.length();
   }
 
+  /** Returns the string at both positions, or null unless it is the same short one. */
+  static @Nullable String readCommonString(
+      byte[] left, int leftStart, byte[] right, int rightStart) {
+    byte header = left[leftStart];
+    return header > 0
+            && (header & 1) == 1
+            && header == right[rightStart]
+            && Bytes.equalRanges(left, leftStart + 1, right, rightStart + 1, header >>> 1)
+        ? Utf8.createLatin1String(right, rightStart + 1, header >>> 1)
+        : null;
+  }
+
   private static void writeAnyString(@Nullable String value, ByteWriter output) {
     if (value == null) {
       output.writeByte(0);

@@ -2,10 +2,15 @@ package io.weir.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.io.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
+import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class InPlaceMergerTest {
   private static final List<String> TEXTS =
@@ -24,15 +29,16 @@ final class InPlaceMergerTest {
 
   private final Random random = new Random(1);
 
-  @Test
-  void storesTheMergedValueOrChangesNothing() {
-    InPlaceMerger merger = InPlaceMerger.compileMerger(Row.class);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesTheMergedValueOrChangesNothing(boolean encodesAddition) {
+    InPlaceMerger merger = compileMerger(Row.class, encodesAddition);
     var codec = Codecs.forType(Row.class);
     int replacedCount = 0;
     for (int iteration = 0; iteration < 20_000; iteration++) {
       Row stored = createRow(selectText(), selectText());
       Row addition = varyRow(stored);
-      Row merged = varyRow(addition);
+      Row variant = varyRow(addition);
       byte[] array = codec.toBytes(stored);
       boolean replaced =
           merger.mergeValue(
@@ -41,14 +47,23 @@ final class InPlaceMergerTest {
               addition,
               (left, right) -> {
                 assertThat(List.of(left, right)).containsExactly(stored, addition);
-                return merged;
+                return keepEqualStrings(variant, (Row) right);
               });
       assertThat(array)
           .as("iteration=%d", iteration)
-          .isEqualTo(codec.toBytes(replaced ? merged : stored));
+          .isEqualTo(codec.toBytes(replaced ? variant : stored));
       replacedCount += replaced ? 1 : 0;
     }
     assertThat(replacedCount).isBetween(4_000, 12_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergesBoxedNumbers(boolean encodesAddition) {
+    checkMerge(encodesAddition, Long.class, 1L << 40, -3L, Long::sum);
+    checkMerge(encodesAddition, Integer.class, 7, 300, (left, right) -> left - right);
+    checkMerge(encodesAddition, Double.class, -0.0, 0.0, Math::min);
+    checkMerge(encodesAddition, Boolean.class, true, false, Boolean::logicalAnd);
   }
 
   @Test
@@ -60,6 +75,44 @@ final class InPlaceMergerTest {
             InPlaceMerger.compileMerger(Nested.class)
                 .mergeValue(array, 0, value, (left, _) -> left))
         .isFalse();
+  }
+
+  private static <T> void checkMerge(
+      boolean encodesAddition, Class<T> type, T stored, T addition, BinaryOperator<T> merge) {
+    byte[] array = Codecs.forType(type).toBytes(stored);
+    assertThat(
+            compileMerger(type, encodesAddition)
+                .mergeValue(
+                    array,
+                    0,
+                    addition,
+                    (left, right) -> merge.apply(type.cast(left), type.cast(right))))
+        .isTrue();
+    assertThat(array).isEqualTo(Codecs.forType(type).toBytes(merge.apply(stored, addition)));
+  }
+
+  private static <T> InPlaceMerger compileMerger(Class<T> type, boolean encodesAddition) {
+    if (!encodesAddition) {
+      return InPlaceMerger.compileMerger(type);
+    }
+    EncodedValueMerger merger = EncodedValueMerger.compileMerger(type);
+    return (array, start, addition, merge) -> {
+      var encoded = new ByteWriter();
+      encoded.writeByte(0);
+      Codecs.forType(type).writeValue(type.cast(addition), encoded);
+      return merger.mergeEncoded(array, start, encoded.toByteArray(), 1, merge);
+    };
+  }
+
+  /** Returns {@code row} with the instances of the strings that {@code source} has too. */
+  private static Row keepEqualStrings(Row row, Row source) {
+    return new Row(
+        row.count(),
+        Objects.equals(row.first(), source.first()) ? source.first() : row.first(),
+        row.flag(),
+        row.mean(),
+        Objects.equals(row.second(), source.second()) ? source.second() : row.second(),
+        row.sum());
   }
 
   private Row varyRow(Row row) {

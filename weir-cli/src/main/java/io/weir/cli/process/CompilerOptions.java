@@ -70,6 +70,7 @@ final class CompilerOptions {
   /** Large methods for one record, which each level of a window close would compile again. */
   private static final List<String> LARGE_METHODS =
       List.of(
+          "codec.GeneratedEncodedValueMerger*::mergeEncoded",
           "codec.json.GeneratedEncoder*::encodeValue",
           "runtime.edge.SinkEdge::writeRecord",
           "state.keyed.Drain::pollEntry",

@@ -24,7 +24,13 @@ public final class NativeMemory {
 
   private static final long ARRAY_BASE_OFFSET =
       UNCHECKED ? UnsafeApi.arrayBaseOffset(byte[].class) : 0;
-  private static final int MAX_WORD_COPY_BYTES = 64;
+
+  /**
+   * The JVM's vector copy also loads the cache line after a range, which no prefetch has loaded.
+   */
+  private static final int MAX_WORD_COPY_BYTES = 256;
+
+  private static final int COPY_STEP_BYTES = 4 * Long.BYTES;
   private static final long MIN_UNDO_LIMIT_BYTES = 4 * 1024 * 1024;
 
   private final long maxBudgetBytes;
@@ -202,15 +208,35 @@ public final class NativeMemory {
       UnsafeApi.copyMemory(source, sourceOffset, target, targetOffset, length);
       return;
     }
-    long last = (long) length - Long.BYTES;
-    for (long position = 0; position < last; position += Long.BYTES) {
-      UnsafeApi.putLongUnaligned(
-          target,
-          targetOffset + position,
-          UnsafeApi.getLongUnaligned(source, sourceOffset + position));
+    int last = length - Long.BYTES;
+    int position = 0;
+    for (; position + COPY_STEP_BYTES < length; position += COPY_STEP_BYTES) {
+      copyWord(source, sourceOffset, target, targetOffset, position);
+      copyWord(source, sourceOffset, target, targetOffset, position + Long.BYTES);
+      copyWord(source, sourceOffset, target, targetOffset, position + 2 * Long.BYTES);
+      copyWord(source, sourceOffset, target, targetOffset, position + 3 * Long.BYTES);
     }
+    if (position + 2 * Long.BYTES < length) {
+      copyWord(source, sourceOffset, target, targetOffset, position);
+      copyWord(source, sourceOffset, target, targetOffset, position + Long.BYTES);
+      position += 2 * Long.BYTES;
+    }
+    if (position < last) {
+      copyWord(source, sourceOffset, target, targetOffset, position);
+    }
+    copyWord(source, sourceOffset, target, targetOffset, last);
+  }
+
+  private static void copyWord(
+      byte @Nullable [] source,
+      long sourceOffset,
+      byte @Nullable [] target,
+      long targetOffset,
+      int position) {
     UnsafeApi.putLongUnaligned(
-        target, targetOffset + last, UnsafeApi.getLongUnaligned(source, sourceOffset + last));
+        target,
+        targetOffset + position,
+        UnsafeApi.getLongUnaligned(source, sourceOffset + position));
   }
 
   /** Checks a range of {@code array}, and returns its distance from the object's header. */

@@ -9,12 +9,10 @@ import io.weir.api.function.WindowFunction;
 import io.weir.api.graph.Operation;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.Codec;
-import io.weir.codec.Handles;
 import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.MergeOperator;
-import java.lang.invoke.MethodHandles;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BinaryOperator;
@@ -22,14 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Panes with one accumulator for each key. */
 final class AccumulatorPanes implements Panes {
-  private static final ClassValue<Class<?>> MERGER_CLASSES =
-      new ClassValue<>() {
-        @Override
-        protected Class<?> computeValue(Class<?> type) {
-          return Handles.copyClass(MethodHandles.lookup(), InlinedMergeOperator.class, type);
-        }
-      };
-
   private final PaneTable table;
   private final Codec<Object> codec;
   private final BinaryOperator<Object> mergeAccumulators;
@@ -45,10 +35,7 @@ final class AccumulatorPanes implements Panes {
     table = PaneTable.openWindows(setup, name, KeyedStore.NO_LIST, windows);
     codec = setup.createValueCodec(0);
     mergeAccumulators = operation.aggregation().mergeAccumulators();
-    merger =
-        (MergeOperator)
-            Handles.callConstructor(
-                MERGER_CLASSES.get(operation.aggregation().type()), codec, mergeAccumulators);
+    merger = new AccumulatorMerger(codec, operation.aggregation());
     function = operation.function();
   }
 

@@ -1,0 +1,54 @@
+package io.weir.runtime.operator.window;
+
+import io.weir.api.Aggregation;
+import io.weir.api.io.ByteReader;
+import io.weir.api.io.ByteWriter;
+import io.weir.api.io.Codec;
+import io.weir.codec.EncodedValueMerger;
+import io.weir.runtime.record.VersionedCodec;
+import io.weir.state.keyed.MergeOperator;
+import java.util.function.BinaryOperator;
+
+/** Merges accumulators in the form of {@link VersionedCodec}, in place if their type allows it. */
+final class AccumulatorMerger implements MergeOperator {
+  private static final ClassValue<EncodedValueMerger> MERGERS =
+      new ClassValue<>() {
+        @Override
+        protected EncodedValueMerger computeValue(Class<?> type) {
+          return EncodedValueMerger.compileMerger(type);
+        }
+      };
+
+  private final Codec<Object> codec;
+  private final BinaryOperator<Object> mergeAccumulators;
+  private final EncodedValueMerger merger;
+
+  /** The first byte that {@code codec} writes. No byte has the initial value. */
+  private int currentSchema = Integer.MAX_VALUE;
+
+  AccumulatorMerger(Codec<Object> codec, Aggregation<?, Object> aggregation) {
+    this.codec = codec;
+    this.mergeAccumulators = aggregation.mergeAccumulators();
+    this.merger = MERGERS.get(aggregation.type());
+  }
+
+  @Override
+  public void mergeValues(ByteWriter stored, ByteReader addition) {
+    byte[] array = stored.getArray();
+    int start = addition.getPosition();
+    if (array[0] != currentSchema
+        || addition.getArray()[start] != currentSchema
+        || !merger.mergeEncoded(array, 1, addition.getArray(), start + 1, mergeAccumulators)) {
+      mergeDecoded(stored, addition);
+    }
+  }
+
+  private void mergeDecoded(ByteWriter stored, ByteReader addition) {
+    byte[] array = stored.getArray();
+    Object value = codec.readValue(new ByteReader(array).wrapRange(array, 0, stored.getPosition()));
+    Object merged = mergeAccumulators.apply(value, codec.readValue(addition));
+    stored.setPosition(0);
+    codec.writeValue(merged, stored);
+    currentSchema = stored.getArray()[0];
+  }
+}

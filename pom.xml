@@ -22,6 +22,9 @@
     <module>weir-connector-file</module>
     <module>weir-connector-postgres</module>
     <module>weir-connector-kafka</module>
+    <module>weir-format-registry</module>
+    <module>weir-format-avro</module>
+    <module>weir-format-protobuf</module>
     <module>weir-cli</module>
     <module>examples/grid</module>
     <module>examples/transport</module>
@@ -110,6 +113,21 @@
       <dependency>
         <groupId>io.weir</groupId>
         <artifactId>weir-connector-postgres</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.weir</groupId>
+        <artifactId>weir-format-registry</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.weir</groupId>
+        <artifactId>weir-format-avro</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.weir</groupId>
+        <artifactId>weir-format-protobuf</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

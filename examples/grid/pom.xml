@@ -15,6 +15,10 @@
       <groupId>io.weir</groupId>
       <artifactId>weir-connector-kafka</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.weir</groupId>
+      <artifactId>weir-format-avro</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

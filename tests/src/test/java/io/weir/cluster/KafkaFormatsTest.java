@@ -4,6 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.Message;
+import io.weir.api.io.ByteWriter;
+import io.weir.api.io.Decoder;
+import io.weir.cluster.TranscodingJob.Count;
+import io.weir.codec.json.JsonNaming;
+import io.weir.format.avro.Avro;
+import io.weir.format.protobuf.Protobuf;
+import io.weir.format.registry.SchemaRegistry;
+import io.weir.http.Polling;
+import io.weir.testing.server.SchemaRegistryServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,6 +35,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs a job for each format of Kafka's records through a killed worker, on one shared cluster. */
 @Tag("process")
 final class KafkaFormatsTest {
+  private static final JsonNaming NAMING = JsonNaming.SNAKE_CASE;
+
   private static TestCluster cluster;
   private static TestTopics topics;
 
@@ -102,12 +116,90 @@ final class KafkaFormatsTest {
     cluster.runWeir("job cancel pricing").requireSuccess();
   }
 
+  @Test
+  void transcodesAvroAndProtobufThroughAnOutageOfTheRegistry() throws Exception {
+    record LaterCount(long weight, int number, String name) {}
+    topics.createTopics(2, "avro-input", "protobuf", "avro-output", "avro-rejects");
+    Path jar =
+        JobJars.writeJar(
+            TranscodingJob.class, cluster.directory, List.of(Protobuf.class, Message.class));
+    int recordCount = 4000;
+    try (var server = new SchemaRegistryServer();
+        var producer = topics.createProducer()) {
+      String options = "--param schema-registry.url=" + server.getUrl();
+      var registry = SchemaRegistry.fromParameters(Map.of("schema-registry.url", server.getUrl()));
+      var first = Avro.createEncoder(registry, "avro-input-value", Count.class, NAMING);
+      var later = Avro.createEncoder(registry, "avro-input-value", LaterCount.class, NAMING);
+      var values = new ArrayList<byte[]>();
+      for (int index = 0; index < recordCount; index++) {
+        var output = new ByteWriter();
+        if (index < recordCount / 2) {
+          first.encodeValue(new Count("key-" + index % 10, index), output);
+        } else {
+          later.encodeValue(new LaterCount(-index, index, "key-" + index % 10), output);
+        }
+        values.add(output.toByteArray());
+      }
+      server.setAvailable(false);
+      assertThat(runSubmission("transcoding", jar, options).output())
+          .contains("subject=", "the schema registry is unavailable");
+      server.setAvailable(true);
+      submitJob("transcoding", jar, options);
+
+      for (int index = 0; index < recordCount; index++) {
+        var _ =
+            producer.send(
+                new ProducerRecord<>("avro-input", "key-" + index % 10, values.get(index)));
+        if (index == recordCount / 4) {
+          var _ = topics.readRecords("avro-output", index + 1);
+          server.setAvailable(false);
+        }
+      }
+      var _ = producer.send(new ProducerRecord<>("avro-input", "key", new byte[] {0, 0, 0, 9, 9}));
+      waitForRegistryStall();
+      restartBusiestWorker();
+      waitForRegistryStall();
+      server.setAvailable(true);
+
+      Decoder<Count> decoder = Avro.createDecoder(registry, Count.class, NAMING);
+      var numbersByName = new TreeMap<String, List<Integer>>();
+      for (var record : topics.readRecords("avro-output", recordCount)) {
+        Count count = decoder.decodeValue(record.value(), 0, record.value().length);
+        assertThat(record.key()).startsWith("\0").endsWith(count.name());
+        numbersByName.computeIfAbsent(count.name(), _ -> new ArrayList<>()).add(count.number());
+      }
+      assertThat(numbersByName)
+          .isEqualTo(
+              IntStream.range(0, recordCount)
+                  .boxed()
+                  .collect(Collectors.groupingBy(index -> "key-" + index % 10)));
+      assertThat(topics.readRecords("avro-rejects", 1))
+          .extracting(record -> new String(record.value(), UTF_8))
+          .containsExactly("the schema registry has no schemaId=2313");
+      cluster.runWeir("job cancel transcoding").requireSuccess();
+    }
+  }
+
+  private static void waitForRegistryStall() throws IOException {
+    Polling.waitUntil(
+        TestCluster.TIMEOUT,
+        "the status does not name the registry",
+        () ->
+            cluster
+                .runWeir("job status transcoding")
+                .output()
+                .contains("waits: the schema registry is unavailable"));
+  }
+
   private static void submitJob(String name, Path jar, String options) throws IOException {
-    cluster
-        .runWeir(
-            "job submit %s --name %s --param bootstrap-servers=%s %s"
-                .formatted(jar, name, cluster.bootstrapServers, options))
-        .requireSuccess();
+    runSubmission(name, jar, options).requireSuccess();
+  }
+
+  private static TestCluster.Result runSubmission(String name, Path jar, String options)
+      throws IOException {
+    return cluster.runWeir(
+        "job submit %s --name %s --param bootstrap-servers=%s %s"
+            .formatted(jar, name, cluster.bootstrapServers, options));
   }
 
   private static void restartBusiestWorker() throws IOException {

@@ -27,7 +27,8 @@ class DocumentationTest {
       java.io java.math java.net java.nio java.nio.charset java.nio.file java.time java.util org.jspecify.annotations
       io.weir.api io.weir.api.connector io.weir.api.function io.weir.api.io io.weir.api.state
       io.weir.api.store io.weir.api.transport io.weir.codec.json io.weir.connector.file
-      io.weir.connector.kafka io.weir.connector.postgres io.weir.testing.job""";
+      io.weir.connector.kafka io.weir.connector.postgres io.weir.format.avro
+      io.weir.format.protobuf io.weir.format.registry io.weir.testing.job io.weir.testing.server""";
 
   static List<Path> listPages() throws IOException {
     try (Stream<Path> pages = Stream.concat(Files.list(ROOT), Files.walk(ROOT.resolve("docs")))) {

@@ -7,8 +7,6 @@ import io.weir.api.io.ByteWriter;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
-import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -254,13 +252,9 @@ final class CodecBuilder {
   private static MethodHandle createDefaultSupplier(Shape record, int componentIndex) {
     Class<?> type = record.children().get(componentIndex).getType();
     RecordType recordType = RecordType.of(record.getType());
-    Field field = recordType.findDefaultField(record.names().get(componentIndex));
-    if (field != null) {
-      if (!Modifier.isStatic(field.getModifiers()) || !type.isAssignableFrom(field.getType())) {
-        throw new IllegalArgumentException(
-            "field=" + field + " has @DefaultFor, so it must be a static " + type.getName());
-      }
-      return recordType.findGetter(field).asType(MethodType.methodType(type));
+    if (recordType.findDefaultValue(recordType.components().get(componentIndex))
+        instanceof MethodHandle declared) {
+      return declared;
     }
     return Shape.COLLECTION_KINDS.containsKey(type)
         ? findMethod("createContainer")

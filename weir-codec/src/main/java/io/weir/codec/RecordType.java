@@ -2,10 +2,12 @@ package io.weir.codec;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,20 @@ public record RecordType(Class<?> type, List<RecordComponent> components) {
       throw new IllegalArgumentException(
           "cannot access the components of " + type.getName(), exception);
     }
+  }
+
+  /** Returns a handle without parameters for the {@link DefaultFor} of a component, or null. */
+  public @Nullable MethodHandle findDefaultValue(RecordComponent component) {
+    Field field = findDefaultField(component.getName());
+    if (field == null) {
+      return null;
+    }
+    Class<?> valueType = component.getType();
+    if (!Modifier.isStatic(field.getModifiers()) || !valueType.isAssignableFrom(field.getType())) {
+      throw new IllegalArgumentException(
+          "field=" + field + " has @DefaultFor, so it must be a static " + valueType.getName());
+    }
+    return findGetter(field).asType(MethodType.methodType(valueType));
   }
 
   /** Returns the field with {@link DefaultFor} of the component {@code name}, or null. */

@@ -60,6 +60,16 @@ public final class ByteWriter {
     writeByte(remaining);
   }
 
+  /** Writes {@code value} as an unsigned LEB128 integer of 1 to 10 bytes. */
+  public void writeVarLong(long value) {
+    long remaining = value;
+    while ((remaining & ~0x7FL) != 0) {
+      writeByte((int) remaining | 0x80);
+      remaining >>>= 7;
+    }
+    writeByte((int) remaining);
+  }
+
   public void writeBytes(byte[] source) {
     writeBytes(source, 0, source.length);
   }

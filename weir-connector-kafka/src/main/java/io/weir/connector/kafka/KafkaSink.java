@@ -16,6 +16,7 @@ import io.weir.connector.kafka.sink.BatchChunkBuilder;
 import io.weir.connector.kafka.sink.LearnedLimits;
 import io.weir.connector.kafka.sink.ShardWriter;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -33,6 +34,21 @@ public final class KafkaSink<T> implements Sink<T>, ServerIdProvider {
 
   /** With its batch header, a record fits Kafka's default {@code max.message.bytes}. */
   private static final int MAX_RECORD_BYTES = 1_000_000;
+
+  private record EncodedKey<T, K>(
+      Function<? super T, @Nullable K> function, Encoder<? super K> encoder)
+      implements Function<T, byte @Nullable []> {
+    @Override
+    public byte @Nullable [] apply(T value) {
+      K key = function.apply(value);
+      if (key == null) {
+        return null;
+      }
+      var output = new ByteWriter();
+      encoder.encodeValue(key, output);
+      return output.toByteArray();
+    }
+  }
 
   private final ClientSettings settings;
   private final String topic;
@@ -73,6 +89,16 @@ public final class KafkaSink<T> implements Sink<T>, ServerIdProvider {
         valueEncoder,
         new SinkFormat<>(null, null, null),
         0);
+  }
+
+  /** Returns a sink whose keys {@code keyEncoder} writes. A null key stays null. */
+  public static <T, K> KafkaSink<T> ofEncodedKey(
+      KafkaSettings settings,
+      String topic,
+      Function<? super T, @Nullable K> keyFunction,
+      Encoder<? super K> keyEncoder,
+      Encoder<? super T> valueEncoder) {
+    return ofBytesKey(settings, topic, new EncodedKey<>(keyFunction, keyEncoder), valueEncoder);
   }
 
   /** Returns a sink whose keys are UTF-8 text, or null. */
@@ -144,7 +170,16 @@ public final class KafkaSink<T> implements Sink<T>, ServerIdProvider {
 
   @Override
   public Map<String, String> fetchServerIds() throws IOException {
-    return settings.fetchServerIds();
+    var ids = new HashMap<String, String>();
+    if (keyFunction instanceof EncodedKey<?, ?> key
+        && key.encoder() instanceof ServerIdProvider provider) {
+      ids.putAll(provider.fetchServerIds());
+    }
+    if (valueEncoder instanceof ServerIdProvider provider) {
+      ids.putAll(provider.fetchServerIds());
+    }
+    ids.putAll(settings.fetchServerIds());
+    return ids;
   }
 
   @Override

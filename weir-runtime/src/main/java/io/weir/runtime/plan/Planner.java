@@ -191,6 +191,8 @@ public final class Planner {
       parallelism = Math.min(parallelism, partitionCount);
     } else if (vertex.head().operation() instanceof Operation.Write<?> write) {
       kind = JobPlan.VertexKind.SINK;
+      // Refuses a record type that the sink cannot encode, before a task fails on it.
+      var _ = write.sink().createEncoder();
       partitionCount = planSinkPartitions(id, write.sink());
       int defaultShardCount =
           findPreviousVertex(id)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.weir.api.Job;
 import io.weir.api.connector.Sink;
+import io.weir.api.connector.SinkEncoder;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +44,26 @@ final class DriverSinkTest {
           .withMessageContaining("shardCount=3");
       assertThat(driver.readOutput("output", String.class)).containsExactly("a 1", "b 2");
     }
+  }
+
+  @Test
+  void refusesASinkThatCannotEncodeItsType() {
+    Sink<String> sink =
+        new JobTestDriverTest.UnreachableSink() {
+          @Override
+          public SinkEncoder<String> createEncoder() {
+            throw new IllegalArgumentException("injected unsupported type");
+          }
+        };
+    Job job =
+        (graph, _) ->
+            graph
+                .readFrom("input", new InputLog(1).createSource(String.class))
+                .writeTo("output", sink);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new JobTestDriver(job, Map.of()).close())
+        .withMessageContaining("injected unsupported type");
   }
 
   private static Job createCopyJob(int shardCount) {

@@ -24,6 +24,8 @@ import io.weir.codec.json.JsonNaming;
 import io.weir.connector.kafka.KafkaSettings;
 import io.weir.connector.kafka.KafkaSink;
 import io.weir.connector.kafka.KafkaSource;
+import io.weir.format.avro.Avro;
+import io.weir.format.registry.SchemaRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,7 +55,7 @@ public final class GridJob implements Job, Bootstrap {
         graph.readFrom(
             "readings",
             topics
-                .createSource("readings", Reading.class)
+                .createReadingSource(parameters)
                 .startFrom(StartPosition.parseText(parameters.getString("start", "earliest"))),
             readingTime);
     SourceStream<FeederEvent> events =
@@ -156,11 +158,24 @@ public final class GridJob implements Job, Bootstrap {
     return new ListSpec<>("history", Sample.class, parameters.getInt("history-depth", 28, 1));
   }
 
-  /** The job's Kafka topics, which hold JSON values. */
+  /** The job's Kafka topics, which hold JSON values. The readings may be Avro instead. */
   private record Topics(KafkaSettings kafka, String prefix) {
     <T extends Record> KafkaSource<T> createSource(String topic, Class<T> type) {
       return new KafkaSource<>(
           kafka, prefix + topic, type, Json.createDecoder(type, JsonNaming.SNAKE_CASE));
+    }
+
+    KafkaSource<Reading> createReadingSource(Parameters parameters) {
+      String topic = parameters.getString("readings-topic", "readings");
+      if (parameters.getChoice("readings-format", "json", "avro").equals("json")) {
+        return createSource(topic, Reading.class);
+      }
+      SchemaRegistry registry = SchemaRegistry.fromParameters(parameters.asMap());
+      return new KafkaSource<>(
+          kafka,
+          prefix + topic,
+          Reading.class,
+          Avro.createDecoder(registry, Reading.class, JsonNaming.SNAKE_CASE));
     }
 
     <T extends Record> KafkaSink<T> createSink(

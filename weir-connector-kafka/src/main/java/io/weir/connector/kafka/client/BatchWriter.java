@@ -84,11 +84,7 @@ public final class BatchWriter {
             + endOffset
             - record.valueOffset);
     records.writeByte(0);
-    long zigzag = timestampDelta << 1 ^ timestampDelta >> 63;
-    for (; (zigzag & ~0x7FL) != 0; zigzag >>>= 7) {
-      records.writeByte((int) zigzag | 0x80);
-    }
-    records.writeByte((int) zigzag);
+    records.writeVarLong(timestampDelta << 1 ^ timestampDelta >> 63);
     writeZigzag(recordCount++);
     writeZigzag(record.keyLength);
     records.writeBytes(record.array, record.keyOffset, keyBytes);

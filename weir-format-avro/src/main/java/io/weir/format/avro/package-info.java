@@ -1,0 +1,2 @@
+/** Avro decoders and encoders of Java records. See docs/guide/schemas.md. */
+package io.weir.format.avro;

@@ -1,0 +1,178 @@
+package io.weir.format.protobuf;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import io.weir.api.io.ByteWriter;
+import io.weir.api.io.Decoder;
+import io.weir.api.io.Encoder;
+import io.weir.api.io.MalformedRecordException;
+import io.weir.format.registry.RegistryDecoder;
+import io.weir.format.registry.RegistryEncoder;
+import io.weir.format.registry.RegistrySchema;
+import io.weir.format.registry.SchemaRegistry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decoders and encoders of Protobuf messages in a schema registry's wire format. A payload starts
+ * with the indexes of its message type in the schema's file. Weir's streams carry records, so a
+ * function converts each message.
+ */
+public final class Protobuf {
+  private static final String SCHEMA_TYPE = "PROTOBUF";
+
+  private Protobuf() {}
+
+  /**
+   * Returns a decoder of the messages whose type has the full name of {@code prototype}, in any
+   * version of its schema. Others are malformed, and so is one for which {@code converter} throws
+   * an IllegalArgumentException.
+   *
+   * @param prototype the {@code getDefaultInstance()} of a generated class or a dynamic message
+   */
+  public static <M extends Message, T> Decoder<T> createDecoder(
+      SchemaRegistry registry, M prototype, Function<? super M, ? extends T> converter) {
+    String typeName = prototype.getDescriptorForType().getFullName();
+    return new RegistryDecoder<>(
+        registry,
+        SCHEMA_TYPE,
+        schema -> {
+          FileDescriptorProto file = parseFile(schema);
+          int[] indexes =
+              findIndexes(file.getMessageTypeList(), file.getPackage(), typeName, List.of());
+          if (indexes == null) {
+            throw new IllegalArgumentException("it has no message type " + typeName);
+          }
+          return (array, offset, length) -> {
+            try {
+              var input = CodedInputStream.newInstance(array, offset, length);
+              if (!matchIndexes(input, indexes)) {
+                throw new MalformedRecordException("its message type is not " + typeName);
+              }
+              return converter.apply(parseMessage(prototype, input));
+            } catch (IOException | IllegalArgumentException exception) {
+              throw new MalformedRecordException(String.valueOf(exception.getMessage()));
+            }
+          };
+        });
+  }
+
+  /**
+   * Returns an encoder that registers the file of {@code prototype} in {@code subject}, and each of
+   * its imports in the subject of that file's name.
+   *
+   * @param subject by convention the topic's name with {@code -value}
+   */
+  public static <M extends Message, T> Encoder<T> createEncoder(
+      SchemaRegistry registry, String subject, M prototype, Function<? super T, M> converter) {
+    Descriptor type = prototype.getDescriptorForType();
+    byte[] indexes = encodeIndexes(type);
+    return new RegistryEncoder<>(
+        registry,
+        subject,
+        describeFile(type.getFile()),
+        (T value, ByteWriter output) -> {
+          M message = converter.apply(value);
+          if (!message.getDescriptorForType().getFullName().equals(type.getFullName())) {
+            throw new IllegalArgumentException(
+                "messageType=%s is not the registered %s"
+                    .formatted(message.getDescriptorForType().getFullName(), type.getFullName()));
+          }
+          output.writeBytes(indexes);
+          output.writeBytes(message.toByteArray());
+        });
+  }
+
+  private static FileDescriptorProto parseFile(RegistrySchema schema) {
+    try {
+      return FileDescriptorProto.parseFrom(Base64.getDecoder().decode(schema.text()));
+    } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {
+      throw new IllegalArgumentException(
+          "the registry has not returned it in format=serialized", exception);
+    }
+  }
+
+  /**
+   * Returns the path of {@code typeName} among {@code messages} and their nested types, or null.
+   */
+  private static int @Nullable [] findIndexes(
+      List<DescriptorProto> messages, String scope, String typeName, List<Integer> parentIndexes) {
+    // A map field's entry type exists only in the descriptor, and not in the .proto file.
+    List<DescriptorProto> declared =
+        messages.stream().filter(message -> !message.getOptions().getMapEntry()).toList();
+    for (int index = 0; index < declared.size(); index++) {
+      String name = (scope.isEmpty() ? "" : scope + ".") + declared.get(index).getName();
+      var indexes = new ArrayList<>(parentIndexes);
+      indexes.add(index);
+      if (name.equals(typeName)) {
+        return indexes.stream().mapToInt(Integer::intValue).toArray();
+      }
+      if (typeName.startsWith(name + ".")) {
+        return findIndexes(declared.get(index).getNestedTypeList(), name, typeName, indexes);
+      }
+    }
+    return null;
+  }
+
+  /** The count and the indexes are zigzag varints. A count of 0 stands for the single index 0. */
+  private static boolean matchIndexes(CodedInputStream input, int[] expected) throws IOException {
+    int count = input.readSInt32();
+    if (count == 0) {
+      return expected.length == 1 && expected[0] == 0;
+    }
+    boolean matches = count == expected.length;
+    for (int index = 0; matches && index < count; index++) {
+      matches = input.readSInt32() == expected[index];
+    }
+    return matches;
+  }
+
+  private static byte[] encodeIndexes(Descriptor type) {
+    FileDescriptorProto file = type.getFile().toProto();
+    int[] indexes =
+        Objects.requireNonNull(
+            findIndexes(
+                file.getMessageTypeList(), file.getPackage(), type.getFullName(), List.of()));
+    if (indexes.length == 1 && indexes[0] == 0) {
+      return new byte[1];
+    }
+    var output = new ByteWriter();
+    output.writeVarInt(indexes.length << 1);
+    for (int index : indexes) {
+      output.writeVarInt(index << 1);
+    }
+    return output.toByteArray();
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <M extends Message> M parseMessage(M prototype, CodedInputStream input)
+      throws IOException {
+    var message = (M) prototype.getParserForType().parseFrom(input);
+    input.checkLastTagWas(0);
+    return message;
+  }
+
+  /** A registry knows the files of protobuf-java itself. */
+  private static RegistrySchema describeFile(FileDescriptor file) {
+    return new RegistrySchema(
+        SCHEMA_TYPE,
+        Base64.getEncoder().encodeToString(file.toProto().toByteArray()),
+        file.getDependencies().stream()
+            .filter(imported -> !imported.getName().startsWith("google/protobuf/"))
+            .map(
+                imported ->
+                    new RegistrySchema.Reference(
+                        imported.getName(), imported.getName(), describeFile(imported)))
+            .toList());
+  }
+}

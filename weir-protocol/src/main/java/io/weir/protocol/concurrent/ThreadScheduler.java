@@ -168,7 +168,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   @Override
   public synchronized long getLoopCpuNanos() {
     for (LoopThread thread : loopThreads) {
-      long cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
+      long cpuNanos = ThreadCounters.BEAN.getThreadCpuTime(thread.threadId());
       if (cpuNanos > thread.countedCpuNanos) {
         loopCpuNanos += cpuNanos - thread.countedCpuNanos;
         thread.countedCpuNanos = cpuNanos;
@@ -263,6 +263,13 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     }
   }
 
+  /** Each lookup of the bean searches all providers, and the first one loads their classes. */
+  private static final class ThreadCounters {
+    static final ThreadMXBean BEAN = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    private ThreadCounters() {}
+  }
+
   private final class LoopThread extends Thread {
     /** The duration of the actions that have ended since the last overrun check. */
     final AtomicLong busyNanos = new AtomicLong();
@@ -293,8 +300,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
       if (actionStartNanos - lastCheckNanos >= 0) {
         baselineAllocatedBytes = checkedAllocatedBytes;
       }
-      checkedAllocatedBytes =
-          ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getThreadAllocatedBytes(threadId());
+      checkedAllocatedBytes = ThreadCounters.BEAN.getThreadAllocatedBytes(threadId());
       return checkedAllocatedBytes - baselineAllocatedBytes;
     }
 

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * What a channel needs from its task.
  *
  * @param usesNetwork false if the frames stay in the memory of one host
- * @param defersFrames true if {@link FrameDeferral} applies, which requires a link to a relay
  * @param log the edge's log, if its transport has one
  * @param wakeUp thread-safe; schedules the task
  */
@@ -18,7 +17,7 @@ public record ChannelContext(
     ChannelId id,
     Link link,
     boolean usesNetwork,
-    boolean defersFrames,
+    FrameDeferral.Policy deferral,
     LongSupplier nanoClock,
     @Nullable EdgeLog log,
     JobStorage storage,
@@ -26,6 +25,6 @@ public record ChannelContext(
     Runnable wakeUp) {
   public ChannelContext withLink(Link replacement) {
     return new ChannelContext(
-        id, replacement, usesNetwork, defersFrames, nanoClock, log, storage, signals, wakeUp);
+        id, replacement, usesNetwork, deferral, nanoClock, log, storage, signals, wakeUp);
   }
 }

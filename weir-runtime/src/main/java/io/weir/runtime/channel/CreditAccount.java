@@ -59,9 +59,10 @@ final class CreditAccount {
         Frames.createFrame(context.id(), Frames.GRANT, Frames.BODY + Long.BYTES + Integer.BYTES);
     Bytes.putLong(frame, Frames.BODY, grantedLimit);
     Bytes.putInt(frame, Frames.BODY + Long.BYTES, grantedWindowBytes);
-    if (!deferral.tryDeferFrame(frame, receivedCredit <= previousGrantEnd)) {
-      // On shared memory, this pair of calls wakes the peer without this worker's network thread.
-      context.link().bufferMessage(frame);
+    deferral.markFrame(frame, receivedCredit <= previousGrantEnd);
+    // On shared memory, this pair of calls wakes the peer without this worker's network thread.
+    context.link().bufferMessage(frame);
+    if (!Frames.isDeferred(frame)) {
       context.link().flushMessages();
     }
   }

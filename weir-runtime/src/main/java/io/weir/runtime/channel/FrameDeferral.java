@@ -4,36 +4,48 @@ import io.weir.protocol.net.Network;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Lets the frames from one end of a slow channel wait for a network tick, in the sender and in the
- * relay. The frames of many channels then share one wake-up. See journal/light-workers.md.
+ * Lets the frames from one end of a channel wait for a tick: in the sender's link, in a relay, and
+ * in the queue of an idle receiver. The frames of many channels then share one wake-up. See
+ * journal/deferred-frames.md.
  */
-final class FrameDeferral {
-  static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2 * Network.TICK_MILLIS);
+public final class FrameDeferral {
+  /** The longest time until a deferred frame in a task's queue wakes the task. */
+  public static final long WAKE_UP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  static final long MAX_DELAY_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(2 * Network.TICK_MILLIS) + WAKE_UP_DELAY_NANOS;
+
+  /** When the frames of a channel may wait. */
+  public enum Policy {
+    NEVER,
+    /** Only frames that are far apart, so that a marker finds few records that are not processed. */
+    WHILE_SLOW,
+    ALWAYS
+  }
 
   private final ChannelContext context;
   private final long minIntervalNanos;
   private long frameNanos;
   private boolean deferred;
 
-  /** A frame can wait only if the previous one is {@code minIntervalNanos} older. */
-  FrameDeferral(ChannelContext context, long minIntervalNanos) {
+  /** A channel is slow if its previous frame is at least {@code slowIntervalNanos} older. */
+  FrameDeferral(ChannelContext context, long slowIntervalNanos) {
     this.context = context;
-    this.minIntervalNanos = minIntervalNanos;
+    minIntervalNanos = context.deferral() == Policy.ALWAYS ? 0 : slowIntervalNanos;
     frameNanos = context.nanoClock().getAsLong();
   }
 
-  /** Returns false if the caller must send {@code frame}. */
-  boolean tryDeferFrame(byte[] frame, boolean canWait) {
-    if (!context.defersFrames()) {
-      return false;
+  /** Marks a new {@code frame} as deferred, if {@code canWait} and the policy allow it. */
+  void markFrame(byte[] frame, boolean canWait) {
+    if (context.deferral() == Policy.NEVER) {
+      return;
     }
     long nowNanos = context.nanoClock().getAsLong();
     deferred = canWait && nowNanos - frameNanos >= minIntervalNanos;
     frameNanos = nowNanos;
     if (deferred) {
-      context.link().bufferMessage(Frames.copyAsDeferred(frame));
+      Frames.markDeferred(frame);
     }
-    return deferred;
   }
 
   /** Returns true if the latest frame may still be waiting. */

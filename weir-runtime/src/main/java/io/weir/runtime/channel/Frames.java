@@ -42,7 +42,7 @@ public final class Frames {
   /** The credit that a frame costs beyond its length, for the objects that hold it. */
   static final int OVERHEAD_BYTES = 64;
 
-  /** A bit of the type, which is set only on the way to a relay. See {@link FrameDeferral}. */
+  /** A bit of the type, which lets a frame wait for a tick. See {@link FrameDeferral}. */
   private static final byte DEFERRED_FLAG = 0x40;
 
   private static final int TYPE = 1;
@@ -65,17 +65,12 @@ public final class Frames {
     return (byte) (frame[TYPE] & ~DEFERRED_FLAG);
   }
 
-  /** Removes the flag from a frame that a relay has received, and returns true if it was set. */
-  public static boolean clearDeferredFlag(byte[] frame) {
-    boolean deferred = (frame[TYPE] & DEFERRED_FLAG) != 0;
-    frame[TYPE] = getType(frame);
-    return deferred;
+  public static boolean isDeferred(byte[] frame) {
+    return (frame[TYPE] & DEFERRED_FLAG) != 0;
   }
 
-  static byte[] copyAsDeferred(byte[] frame) {
-    byte[] copy = frame.clone();
-    copy[TYPE] |= DEFERRED_FLAG;
-    return copy;
+  static void markDeferred(byte[] frame) {
+    frame[TYPE] |= DEFERRED_FLAG;
   }
 
   public static int getEdgeIndex(byte[] frame) {
@@ -109,7 +104,7 @@ public final class Frames {
   }
 
   static void setType(byte[] frame, byte type) {
-    frame[TYPE] = type;
+    frame[TYPE] = (byte) (type | (frame[TYPE] & DEFERRED_FLAG));
   }
 
   static byte[] copyHeader(byte[] frame, byte type) {

@@ -18,6 +18,8 @@ public final class OutputChannel {
 
   /** What {@link #flushProgress} queues without credit. */
   public enum FlushMode {
+    /** Nothing, and what it sends may wait for a tick. */
+    DEFERRED,
     WITHIN_CREDIT,
     FORCE_RECORDS,
     /** Also progress that accompanies no record. */
@@ -77,11 +79,15 @@ public final class OutputChannel {
                 >= Math.min(
                     Frames.getCost(batch.getPosition() + (frontierChanged ? frontier.length : 0)),
                     Math.max(1, windowBytes / 2));
-    boolean hasNewProgress = frontierChanged || time > sentTime || deferral.hasPendingFrame();
+    // A further frame ends the wait of a deferred one, as the marker does after a forced flush.
+    boolean hasNewProgress =
+        frontierChanged
+            || time > sentTime
+            || (mode == FlushMode.WITHIN_CREDIT && deferral.hasPendingFrame());
     if (hasRecords()
-        ? hasCredit || mode != FlushMode.WITHIN_CREDIT
+        ? hasCredit || mode == FlushMode.FORCE_RECORDS || mode == FlushMode.FORCE_ALL
         : hasNewProgress && ((hasCredit && !blocked) || mode == FlushMode.FORCE_ALL)) {
-      flushBatch(time);
+      queueBatch(time, mode == FlushMode.DEFERRED);
     }
     return unsent.isEmpty() && !hasRecords() && time <= sentTime;
   }
@@ -183,8 +189,12 @@ public final class OutputChannel {
     }
   }
 
-  /** Queues the batch, with or without credit. */
+  /** Queues a full batch, with or without credit. */
   public void flushBatch(long time) {
+    queueBatch(time, true);
+  }
+
+  private void queueBatch(long time, boolean canWait) {
     int recordsEnd = batch.getPosition();
     if (frontierChanged) {
       batch.writeBytes(frontier);
@@ -199,6 +209,9 @@ public final class OutputChannel {
     }
     batch.setPosition(Frames.RECORDS);
     sentTime = time;
+    // Half of the window covers any next frame, so a channel never blocks behind a deferred one.
+    long remainingCredit = creditLimit - sentCredit - Frames.getCost(frame.length);
+    deferral.markFrame(frame, canWait && unsent.isEmpty() && remainingCredit >= windowBytes / 2);
     queueFrame(frame);
   }
 
@@ -221,14 +234,15 @@ public final class OutputChannel {
   private void sendFrame(byte[] frame) {
     byte[] message = context.usesNetwork() ? FrameCompressor.compressFrame(frame) : frame;
     sentBytes += appender == null ? message.length : 0;
-    // Half of the window covers any next frame, so a channel never blocks behind a deferred one.
-    if (deferral.tryDeferFrame(
-        message, frame.length >= batchLimit && creditLimit - sentCredit >= windowBytes / 2)) {
+    if (Frames.isDeferred(frame)) {
+      context.link().bufferMessage(message);
       return;
     }
     // The link counts compressed bytes, so by itself it could hold back the whole window.
     unflushedSavedBytes += frame.length - message.length;
-    if (frame.length >= batchLimit && unflushedSavedBytes < windowBytes / 4) {
+    if (frame.length >= batchLimit
+        && unflushedSavedBytes < windowBytes / 4
+        && context.deferral() != FrameDeferral.Policy.ALWAYS) {
       context.link().bufferMessage(message);
     } else {
       unflushedSavedBytes = 0;

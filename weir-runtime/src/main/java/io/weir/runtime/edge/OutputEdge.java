@@ -231,9 +231,10 @@ public abstract class OutputEdge implements Consumer<Object> {
 
   /**
    * Sends partial batches and progress as far as the credit allows, and returns true if nothing is
-   * left. With {@code releaseAll}, that includes all held records.
+   * left. With {@code releaseAll}, that includes all held records. With {@code canWait}, the frames
+   * may be deferred.
    */
-  public final boolean flushWithoutMarker(boolean releaseAll) {
+  public final boolean flushWithoutMarker(boolean releaseAll, boolean canWait) {
     try {
       if (releaseAll) {
         prepareSnapshot(true);
@@ -245,9 +246,12 @@ public abstract class OutputEdge implements Consumer<Object> {
     }
     long time = getTime();
     boolean complete = true;
-    links.values().forEach(BundlingLink::openBundle);
+    if (!canWait) {
+      links.values().forEach(BundlingLink::openBundle);
+    }
     for (OutputChannel channel : channels) {
-      complete &= channel.flushProgress(time, FlushMode.WITHIN_CREDIT);
+      complete &=
+          channel.flushProgress(time, canWait ? FlushMode.DEFERRED : FlushMode.WITHIN_CREDIT);
     }
     links.values().forEach(BundlingLink::closeBundle);
     return complete;

@@ -58,6 +58,20 @@ public record EdgeDemand(boolean needsMarker, Set<CloseSchedule> closeSchedules)
     return new EdgeDemand(needsMarker, schedules);
   }
 
+  /**
+   * Returns true if only sinks follow the vertex {@code vertexIndex}, directly or behind aligned
+   * windows.
+   */
+  public static boolean precedesOnlyWindowsAndSinks(PhysicalGraph graph, int vertexIndex) {
+    return graph.getEdges().stream()
+        .filter(edge -> edge.sourceVertex() == vertexIndex)
+        .allMatch(
+            edge ->
+                edge.consumer().operation() instanceof Operation.Write
+                    || (findAlignedWindows(edge.consumer().operation()) != null
+                        && precedesOnlyWindowsAndSinks(graph, edge.targetVertex())));
+  }
+
   /** Returns the first log time after {@code time} that closes a window, or {@link Times#END}. */
   long findCloseAfter(long time) {
     long closeTime = Times.END;

@@ -17,6 +17,8 @@ public final class EdgeRule {
   /** Before the end of its input, a sink only reports its time. */
   private static final long MIN_SINK_FLUSH_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long MIN_FINAL_FLUSH_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   /** Regular markers are less than this many minimum intervals apart, and replace all flushes. */
   private static final int INTERVALS_PER_FLUSH = 2;
 
@@ -38,6 +40,8 @@ public final class EdgeRule {
     SINK,
     /** Tumbling or sliding windows, which need the time only at a close. */
     ALIGNED_WINDOWS,
+    /** Such windows, behind which no operator needs the time between two closes either. */
+    FINAL_WINDOWS,
     /** An operator whose records wait for this edge, such as a join for its versions. */
     WAITING_OPERATOR,
     OTHER_OPERATOR
@@ -72,13 +76,15 @@ public final class EdgeRule {
 
     this.demand = demand;
     this.consumer = consumer;
-    long intervalNanos =
-        (consumer == Consumer.SINK ? MIN_SINK_FLUSH_NANOS : MIN_FLUSH_NANOS)
-            + channelCount * FLUSH_NANOS_PER_CHANNEL;
+    long channelNanos = channelCount * FLUSH_NANOS_PER_CHANNEL;
+    long reportNanos = REPORT_NANOS_PER_CHANNEL * producerCount * channelCount;
     flushIntervalNanos =
-        consumer == Consumer.SINK || consumer == Consumer.ALIGNED_WINDOWS
-            ? Math.max(intervalNanos, REPORT_NANOS_PER_CHANNEL * producerCount * channelCount)
-            : intervalNanos;
+        switch (consumer) {
+          case SINK -> Math.max(MIN_SINK_FLUSH_NANOS + channelNanos, reportNanos);
+          case FINAL_WINDOWS -> Math.max(MIN_FINAL_FLUSH_NANOS + channelNanos, reportNanos);
+          case ALIGNED_WINDOWS -> Math.max(MIN_FLUSH_NANOS + channelNanos, reportNanos);
+          case WAITING_OPERATOR, OTHER_OPERATOR -> MIN_FLUSH_NANOS + channelNanos;
+        };
     nextCloseTime = demand.findCloseAfter(time);
     unflushedCloseTime = nextCloseTime;
     recordMarker(minIntervalNanos, nowNanos);
@@ -145,6 +151,11 @@ public final class EdgeRule {
       }
     }
     return false;
+  }
+
+  /** Returns true if no output waits for a flush at this time. */
+  public boolean canDeferFlush() {
+    return consumer == Consumer.FINAL_WINDOWS && time < unflushedCloseTime;
   }
 
   /** Returns the time until the next flush, or {@link RequestRule#NEVER}. */

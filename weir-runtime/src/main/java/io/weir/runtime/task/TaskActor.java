@@ -80,6 +80,10 @@ public final class TaskActor {
     }
   }
 
+  public boolean hasQueuedFrames() {
+    return !frames.isEmpty();
+  }
+
   /** Runs {@code action} in the task, between two records. */
   public void executeAction(Consumer<Task> action) {
     if (!stopRequested) {

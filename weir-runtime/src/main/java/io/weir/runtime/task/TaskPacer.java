@@ -13,6 +13,7 @@ import io.weir.runtime.pacing.RequestRule;
 import io.weir.runtime.pacing.SourceLoad;
 import io.weir.runtime.pacing.Transfer;
 import io.weir.runtime.pacing.Workload;
+import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.record.Times;
 import java.util.ArrayList;
 import java.util.List;
@@ -209,7 +210,8 @@ final class TaskPacer {
     }
     boolean beforeClose = !hasRequested() && rule.needsCheckpointBeforeClose(nowNanos);
     if (beforeClose || rule.getFlushDelayNanos(nowNanos) == 0) {
-      rule.recordFlush(paced.edge().flushWithoutMarker(beforeClose), nowNanos);
+      boolean canWait = !beforeClose && rule.canDeferFlush();
+      rule.recordFlush(paced.edge().flushWithoutMarker(beforeClose, canWait), nowNanos);
     }
     if (beforeClose) {
       requestCheckpoint();
@@ -290,15 +292,19 @@ final class TaskPacer {
   }
 
   private EdgeRule.Consumer classifyConsumer(int edgeIndex, OutputEdge edge) {
-    Operation operation = setup.graph().getEdges().get(edgeIndex).consumer().operation();
+    PhysicalGraph.Edge graphEdge = setup.graph().getEdges().get(edgeIndex);
+    Operation operation = graphEdge.consumer().operation();
     if (operation instanceof Operation.Write) {
       return EdgeRule.Consumer.SINK;
     }
     if (edge.flushesEagerly()) {
       return EdgeRule.Consumer.WAITING_OPERATOR;
     }
-    return EdgeDemand.findAlignedWindows(operation) == null
-        ? EdgeRule.Consumer.OTHER_OPERATOR
+    if (EdgeDemand.findAlignedWindows(operation) == null) {
+      return EdgeRule.Consumer.OTHER_OPERATOR;
+    }
+    return EdgeDemand.precedesOnlyWindowsAndSinks(setup.graph(), graphEdge.targetVertex())
+        ? EdgeRule.Consumer.FINAL_WINDOWS
         : EdgeRule.Consumer.ALIGNED_WINDOWS;
   }
 }

@@ -1,5 +1,6 @@
 package io.weir.runtime.task;
 
+import io.weir.api.graph.Operation;
 import io.weir.api.transport.EdgeLog;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Placement;
@@ -7,8 +8,10 @@ import io.weir.protocol.net.Network;
 import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.channel.ChannelContext;
 import io.weir.runtime.channel.ChannelId;
+import io.weir.runtime.channel.FrameDeferral;
 import io.weir.runtime.edge.EdgeSetup;
 import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.pacing.EdgeDemand;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.state.keyed.KeyedStore;
 import java.util.ArrayList;
@@ -77,7 +80,7 @@ public record TaskSetup(
         id,
         host.getLink(id),
         usesNetwork(id),
-        defersFrames(id),
+        selectDeferral(id),
         context.scheduler()::getNanoTime,
         host.getEdgeLog(edgeIndex),
         context.storage(),
@@ -86,11 +89,17 @@ public record TaskSetup(
   }
 
   /** A sink's input comes in bursts, which no earlier frame predicts. */
-  private boolean defersFrames(ChannelId channel) {
+  private FrameDeferral.Policy selectDeferral(ChannelId channel) {
     int targetVertex = getPlan().edges().get(channel.edgeIndex()).targetVertex();
-    return host.usesRelay(channel)
-        && host.getEdgeLog(channel.edgeIndex()) == null
-        && getPlan().vertices().get(targetVertex).kind() != JobPlan.VertexKind.SINK;
+    if (host.getEdgeLog(channel.edgeIndex()) != null
+        || getPlan().vertices().get(targetVertex).kind() == JobPlan.VertexKind.SINK) {
+      return FrameDeferral.Policy.NEVER;
+    }
+    Operation operation = graph.getEdges().get(channel.edgeIndex()).consumer().operation();
+    if (EdgeDemand.findAlignedWindows(operation) != null) {
+      return FrameDeferral.Policy.ALWAYS;
+    }
+    return host.usesRelay(channel) ? FrameDeferral.Policy.WHILE_SLOW : FrameDeferral.Policy.NEVER;
   }
 
   private boolean usesNetwork(ChannelId channel) {

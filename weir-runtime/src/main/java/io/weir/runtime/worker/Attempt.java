@@ -71,6 +71,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   private final AttemptLinks links;
   private final FrameRelay relay;
   private final Map<TaskId, TaskSlot> slots = new LinkedHashMap<>();
+  private final DeferredWakeUps deferredWakeUps;
   private final CheckpointNode checkpointNode;
   private final AtomicInteger startedCount = new AtomicInteger();
   private final AtomicBoolean failed = new AtomicBoolean();
@@ -119,6 +120,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
     var channelMemory = new ChannelMemory(deployment.plan(), taskIds, services.buffers());
     taskIds.forEach(
         id -> slots.put(id, new TaskSlot(slotContext, id, channelMemory.createLimit(id))));
+    deferredWakeUps = new DeferredWakeUps(services.scheduler(), slots.values());
     var context =
         new CheckpointContext(
             deployment,
@@ -186,7 +188,9 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
       TaskActor receiver = queueOrForward(channelFrame, bundled);
       forwarded |= receiver == null;
       hasMarker |= Frames.getType(channelFrame) == Frames.MARKER;
-      if (receiver != null && (receivers.isEmpty() || !receiver.equals(receivers.getLast()))) {
+      if (receiver != null && Frames.isDeferred(channelFrame)) {
+        deferredWakeUps.scheduleWakeUps();
+      } else if (receiver != null && (receivers.isEmpty() || !receiver.equals(receivers.getLast()))) {
         receivers.add(receiver);
       }
     }

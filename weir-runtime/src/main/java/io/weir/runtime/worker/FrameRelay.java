@@ -38,7 +38,7 @@ final class FrameRelay {
   /** Forwards {@code frame} to a worker. {@code bundled} is true if it arrived in a bundle. */
   synchronized void forwardFrame(int workerIndex, byte[] frame, boolean bundled) {
     byte type = Frames.getType(frame);
-    if (Frames.clearDeferredFlag(frame)) {
+    if (Frames.isDeferred(frame)) {
       Link link =
           type == Frames.GRANT
               ? links.getLink(workerIndex)

@@ -58,7 +58,7 @@ final class BlockedChannelTest {
             new ChannelId(1, 1, 0, 0, 0),
             link,
             false,
-            false,
+            FrameDeferral.Policy.NEVER,
             () -> 0,
             null,
             storage,

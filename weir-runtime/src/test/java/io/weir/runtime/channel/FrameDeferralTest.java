@@ -12,9 +12,13 @@ import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@EnumSource(names = {"WHILE_SLOW", "ALWAYS"})
 final class FrameDeferralTest {
   private static final int WINDOW_BYTES = 32_000;
   private static final int BATCH_BYTES = 1000;
@@ -41,7 +45,7 @@ final class FrameDeferralTest {
     @Override
     public void sendMessage(byte[] frame) {
       heldFrames.add(new HeldFrame(frame, nowNanos + FrameDeferral.MAX_DELAY_NANOS));
-      if (!Frames.clearDeferredFlag(frame)) {
+      if (!Frames.isDeferred(frame)) {
         immediateCount++;
         forwardFrames(Long.MAX_VALUE);
       }
@@ -57,8 +61,15 @@ final class FrameDeferralTest {
   private long nowNanos;
   private final RelayLink dataLink = new RelayLink();
   private final RelayLink grantLink = new RelayLink();
-  private final OutputChannel channel = new OutputChannel(createContext(dataLink), BATCH_BYTES);
-  private final CreditAccount account = new CreditAccount(createContext(grantLink));
+  private final FrameDeferral.Policy policy;
+  private final OutputChannel channel;
+  private final CreditAccount account;
+
+  FrameDeferralTest(FrameDeferral.Policy policy) {
+    this.policy = policy;
+    channel = new OutputChannel(createContext(dataLink), BATCH_BYTES);
+    account = new CreditAccount(createContext(grantLink));
+  }
 
   @BeforeEach
   void openChannel() {
@@ -81,6 +92,14 @@ final class FrameDeferralTest {
     assertThat(dataLink.heldFrames).hasSize(1);
     assertThat(channel.flushProgress(0, OutputChannel.FlushMode.WITHIN_CREDIT)).isTrue();
     assertThat(dataLink.heldFrames).isEmpty();
+  }
+
+  @Test
+  void aDeferredFlushSendsTheTimeWithoutAWakeUp() {
+    sendBatch(FrameDeferral.MAX_DELAY_NANOS, BATCH_BYTES);
+    nowNanos += FrameDeferral.MAX_DELAY_NANOS / 2;
+    assertThat(channel.flushProgress(1, OutputChannel.FlushMode.DEFERRED)).isTrue();
+    assertThat(dataLink.heldFrames).hasSize(2);
   }
 
   @ParameterizedTest
@@ -122,7 +141,7 @@ final class FrameDeferralTest {
         new ChannelId(1, 1, 0, 0, 0),
         link,
         false,
-        true,
+        policy,
         () -> nowNanos,
         null,
         TestTasks.createStub(JobStorage.class, Map.of()),

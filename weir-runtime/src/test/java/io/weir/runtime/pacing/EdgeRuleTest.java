@@ -32,6 +32,7 @@ final class EdgeRuleTest {
   @CsvSource({
     "ALIGNED_WINDOWS, 16, 32, 116",
     "ALIGNED_WINDOWS, 16, 2800, 4480",
+    "FINAL_WINDOWS, 16, 32, 266",
     "SINK, 2800, 32, 8960",
     "WAITING_OPERATOR, 2800, 32, 116"
   })
@@ -51,6 +52,20 @@ final class EdgeRuleTest {
     rule.recordFlush(true, nowNanos);
     rule.recordProgress(1, 65_000);
     assertThat(rule.getFlushDelayNanos(nowNanos)).isZero();
+  }
+
+  @Test
+  void defersTheFlushesIntoFinalWindowsUntilACloseIsDue() {
+    var demand = new EdgeDemand(false, Set.of(new EdgeDemand.CloseSchedule(60_000, 65_000)));
+    var rule = new EdgeRule(demand, EdgeRule.Consumer.FINAL_WINDOWS, 16, 16, 1, 0);
+    rule.recordProgress(1, 64_999);
+    rule.recordFlush(true, 0);
+    assertThat(rule.canDeferFlush()).isTrue();
+    rule.recordProgress(1, 65_000);
+    rule.recordFlush(false, 0);
+    assertThat(rule.canDeferFlush()).isFalse();
+    rule.recordFlush(true, 0);
+    assertThat(rule.canDeferFlush()).isTrue();
   }
 
   @Test

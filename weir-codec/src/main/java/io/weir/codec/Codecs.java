@@ -45,6 +45,14 @@ public final class Codecs {
   }
 
   /**
+   * Returns the function behind {@link Codec#writeValue} of {@code type}. Each type's has its own
+   * class, so a call site that sees only one inlines it.
+   */
+  public static BiFunction<Object, ByteWriter, ?> getWriter(Class<?> type) {
+    return CODECS.get(type).writer();
+  }
+
+  /**
    * Returns the text that describes the binary form of {@code type}. It contains no record class
    * names.
    */

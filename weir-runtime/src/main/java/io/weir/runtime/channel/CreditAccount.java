@@ -16,15 +16,17 @@ final class CreditAccount {
   private long grantedLimit;
   private int grantedWindowBytes;
 
-  /** The {@code receivedCredit} above which the sender may be waiting for the latest grant. */
-  private long previousGrantEnd;
+  /** False if the sender may be waiting for a grant, according to its latest frame. */
+  private boolean senderHasSpareCredit;
 
   CreditAccount(ChannelContext context) {
     this.context = context;
     deferral = new FrameDeferral(context, FrameDeferral.MAX_DELAY_NANOS);
   }
 
-  void chargeCredit(int creditBytes) {
+  /** Returns the cost of an uncompressed {@code frame}. */
+  int chargeFrame(byte[] frame) {
+    int creditBytes = Frames.getCost(frame.length);
     receivedCredit += creditBytes;
     if (receivedCredit > grantedLimit) {
       throw new IllegalStateException(
@@ -35,9 +37,11 @@ final class CreditAccount {
               + " on "
               + context.id());
     }
-    if (receivedCredit > previousGrantEnd && deferral.hasPendingFrame()) {
+    senderHasSpareCredit = Frames.hasSpareCredit(frame);
+    if (!senderHasSpareCredit && deferral.hasPendingFrame()) {
       sendGrant();
     }
+    return creditBytes;
   }
 
   /**
@@ -47,7 +51,6 @@ final class CreditAccount {
   void returnCredit(int creditBytes, int windowBytes) {
     consumedCredit += creditBytes;
     if (grantedLimit - consumedCredit <= grantedWindowBytes - grantedWindowBytes / 4) {
-      previousGrantEnd = grantedLimit - Math.max(1, grantedWindowBytes / 2);
       grantedWindowBytes = windowBytes;
       grantedLimit = Math.max(grantedLimit, consumedCredit + windowBytes);
       sendGrant();
@@ -59,7 +62,7 @@ final class CreditAccount {
         Frames.createFrame(context.id(), Frames.GRANT, Frames.BODY + Long.BYTES + Integer.BYTES);
     Bytes.putLong(frame, Frames.BODY, grantedLimit);
     Bytes.putInt(frame, Frames.BODY + Long.BYTES, grantedWindowBytes);
-    deferral.markFrame(frame, receivedCredit <= previousGrantEnd);
+    deferral.markFrame(frame, senderHasSpareCredit);
     // On shared memory, this pair of calls wakes the peer without this worker's network thread.
     context.link().bufferMessage(frame);
     if (!Frames.isDeferred(frame)) {

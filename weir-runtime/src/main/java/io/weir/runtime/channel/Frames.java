@@ -45,6 +45,11 @@ public final class Frames {
   /** A bit of the type, which lets a frame wait for a tick. See {@link FrameDeferral}. */
   private static final byte DEFERRED_FLAG = 0x40;
 
+  /** A bit of the type, which declares that the sender has half of its window left. */
+  private static final byte SPARE_CREDIT_FLAG = 0x20;
+
+  private static final byte FLAGS = DEFERRED_FLAG | SPARE_CREDIT_FLAG;
+
   private static final int TYPE = 1;
   private static final int EDGE = 2;
   private static final int ATTEMPT = 4;
@@ -62,7 +67,7 @@ public final class Frames {
   }
 
   public static byte getType(byte[] frame) {
-    return (byte) (frame[TYPE] & ~DEFERRED_FLAG);
+    return (byte) (frame[TYPE] & ~FLAGS);
   }
 
   public static boolean isDeferred(byte[] frame) {
@@ -71,6 +76,14 @@ public final class Frames {
 
   static void markDeferred(byte[] frame) {
     frame[TYPE] |= DEFERRED_FLAG;
+  }
+
+  static boolean hasSpareCredit(byte[] frame) {
+    return (frame[TYPE] & SPARE_CREDIT_FLAG) != 0;
+  }
+
+  static void markSpareCredit(byte[] frame) {
+    frame[TYPE] |= SPARE_CREDIT_FLAG;
   }
 
   public static int getEdgeIndex(byte[] frame) {
@@ -104,7 +117,7 @@ public final class Frames {
   }
 
   static void setType(byte[] frame, byte type) {
-    frame[TYPE] = (byte) (type | (frame[TYPE] & DEFERRED_FLAG));
+    frame[TYPE] = (byte) (type | (frame[TYPE] & FLAGS));
   }
 
   static byte[] copyHeader(byte[] frame, byte type) {

@@ -47,8 +47,7 @@ public final class InputChannel {
 
   public void acceptFrame(byte[] bytes) {
     var frame = new QueuedFrame(FrameCompressor.decompressFrame(bytes));
-    frame.creditBytes = Frames.getCost(frame.length);
-    credit.chargeCredit(frame.creditBytes);
+    frame.creditBytes = credit.chargeFrame(frame.getBytes());
     if (window.reserveFrame(frame.creditBytes)) {
       returnCredit(frame.creditBytes);
       frame.creditBytes = 0;

@@ -210,8 +210,11 @@ public final class OutputChannel {
     batch.setPosition(Frames.RECORDS);
     sentTime = time;
     // Half of the window covers any next frame, so a channel never blocks behind a deferred one.
-    long remainingCredit = creditLimit - sentCredit - Frames.getCost(frame.length);
-    deferral.markFrame(frame, canWait && unsent.isEmpty() && remainingCredit >= windowBytes / 2);
+    if (unsent.isEmpty()
+        && creditLimit - sentCredit - Frames.getCost(frame.length) >= windowBytes / 2) {
+      Frames.markSpareCredit(frame);
+    }
+    deferral.markFrame(frame, canWait && Frames.hasSpareCredit(frame));
     queueFrame(frame);
   }
 

@@ -9,6 +9,7 @@ import io.weir.protocol.net.Link;
 import io.weir.runtime.channel.BundlingLink;
 import io.weir.runtime.channel.ChannelContext;
 import io.weir.runtime.channel.ChannelState;
+import io.weir.runtime.channel.FrameDeferral;
 import io.weir.runtime.channel.Marker;
 import io.weir.runtime.channel.OutputChannel;
 import io.weir.runtime.channel.OutputChannel.FlushMode;
@@ -25,6 +26,10 @@ import java.util.function.Consumer;
 /** A task's channels on one outgoing edge. Subclasses encode and route the records. */
 public abstract class OutputEdge implements Consumer<Object> {
   private static final int MAX_BATCH_BYTES = 16 * 1024;
+
+  /** No output waits for these batches. A larger one could have too many rows to be compressed. */
+  private static final int MAX_DEFERRED_BATCH_BYTES = 32 * 1024;
+
   private static final int MAX_RECORD_BYTES = 64 * 1024 * 1024;
 
   /** A join holds a version, its encoding and the frames of the next ones at the same time. */
@@ -75,14 +80,17 @@ public abstract class OutputEdge implements Consumer<Object> {
     flushesEagerly =
         (edge.input().port() == 1 || carriesStamps)
             && channels.length <= MAX_CHANNELS_WITH_EAGER_FLUSH;
-    int maxBatchBytes =
-        (int) Math.min(MAX_BATCH_BYTES, setup.channelMemoryBytes() / 4 / channels.length);
+    long batchMemoryBytes = setup.channelMemoryBytes() / 4 / channels.length;
     for (int targetTask = 0; targetTask < channels.length; targetTask++) {
       ChannelContext context = setup.channelFactory().apply(targetTask);
+      int maxBatchBytes =
+          context.deferral() == FrameDeferral.Policy.ALWAYS
+              ? MAX_DEFERRED_BATCH_BYTES
+              : MAX_BATCH_BYTES;
       channels[targetTask] =
           new OutputChannel(
               context.withLink(links.computeIfAbsent(context.link(), BundlingLink::new)),
-              maxBatchBytes);
+              (int) Math.min(maxBatchBytes, batchMemoryBytes));
     }
   }
 

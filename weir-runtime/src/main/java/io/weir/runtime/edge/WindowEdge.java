@@ -1,8 +1,9 @@
 package io.weir.runtime.edge;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.Aggregation;
 import io.weir.api.Windows;
-import io.weir.api.function.RecordContext;
 import io.weir.api.graph.Operation;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
@@ -10,6 +11,7 @@ import io.weir.protocol.job.Placement;
 import io.weir.runtime.channel.OutputChannel;
 import io.weir.runtime.combine.Combiner;
 import io.weir.runtime.combine.HotKeyCache;
+import io.weir.runtime.operator.ClassCopies;
 import io.weir.runtime.operator.RecordEncoder;
 import io.weir.runtime.plan.StateCatalog;
 import io.weir.runtime.record.CurrentRecord;
@@ -19,7 +21,8 @@ import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.StateKey;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.function.BiFunction;
+import java.lang.invoke.MethodHandles;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +30,13 @@ import org.jspecify.annotations.Nullable;
 final class WindowEdge extends OutputEdge {
   private static final long MAX_COMBINER_BYTES = 16 * 1024 * 1024;
   private static final String SECTION_PREFIX = "combiner-";
+  private static final ClassCopies WRITERS =
+      new ClassCopies(MethodHandles.lookup(), InlinedAccumulatorWriter.class);
 
   private final RecordEncoder encoder;
   private final CurrentRecord record;
   private final CurrentRecord combinedRecord;
-  private final BiFunction<Object, RecordContext, Object> createAccumulator;
+  private final AccumulatorWriter writer;
   private final @Nullable HotKeyCache cache;
   private final @Nullable Combiner combiner;
 
@@ -52,8 +57,16 @@ final class WindowEdge extends OutputEdge {
     encoder = setup.createEncoder();
     record = setup.context().record();
     combinedRecord = new CurrentRecord(record.getTaskIndex());
-    createAccumulator = aggregation.createAccumulator();
     var keyType = (Class<Object>) StateCatalog.getKey(setup.getEdge().consumer(), 0).type();
+    List<Class<?>> calledClasses =
+        List.of(
+            encoder.getKeyFunction().getClass(),
+            keyType,
+            aggregation.createAccumulator().getClass(),
+            aggregation.type());
+    writer =
+        (AccumulatorWriter)
+            WRITERS.createInstance(calledClasses, this, record, encoder, keyType, aggregation);
     cache =
         HotKeyCache.supportsTypes(keyType, aggregation.type())
             ? createCache(keyType, aggregation, operation.windows())
@@ -81,7 +94,7 @@ final class WindowEdge extends OutputEdge {
 
   @Override
   void writeRecord(Object value) {
-    sendAccumulator(encoder.selectKey(value), createAccumulator.apply(value, record));
+    writer.writeRecord(value);
   }
 
   @Override
@@ -94,21 +107,27 @@ final class WindowEdge extends OutputEdge {
     return super.getRecordCount() + (cache == null ? 0 : cache.getRecordCount());
   }
 
-  private void sendAccumulator(Object selectedKey, Object accumulator) {
-    boolean full;
-    if (combiner != null && combiner.isCombining()) {
-      full = combiner.addAccumulator(selectedKey, accumulator);
-    } else {
-      StateKey key = encoder.encodeSelectedKey(selectedKey);
-      full = combiner != null && combiner.sampleKey(key.hash);
-      OutputChannel channel = selectChannel(key.hash);
-      encoder.writeRecord(accumulator, channel.getBatch());
-      finishRecord(channel);
+  boolean isCombining() {
+    return combiner != null && combiner.isCombining();
+  }
+
+  /** Requires {@link #isCombining}. */
+  void combineAccumulator(Object key, Object accumulator) {
+    if (requireNonNull(combiner).addAccumulator(key, accumulator)) {
+      flushCombiner();
     }
-    if (full && combiner != null) {
-      combiner.flushAccumulators();
-      heldTime = super.getTime();
+  }
+
+  /** Takes the key of a record that was not combined. */
+  void sampleKey(long keyHash) {
+    if (combiner != null && combiner.sampleKey(keyHash)) {
+      flushCombiner();
     }
+  }
+
+  private void flushCombiner() {
+    requireNonNull(combiner).flushAccumulators();
+    heldTime = super.getTime();
   }
 
   @Override
@@ -144,7 +163,7 @@ final class WindowEdge extends OutputEdge {
   @Override
   long getTime() {
     return Math.min(
-        cacheTime, combiner != null && combiner.isCombining() ? heldTime : super.getTime());
+        cacheTime, isCombining() ? heldTime : super.getTime());
   }
 
   private HotKeyCache createCache(
@@ -167,7 +186,11 @@ final class WindowEdge extends OutputEdge {
       Object key, Object accumulator, long firstTimestamp, long lastTimestamp) {
     long currentTimestamp = record.timestamp;
     record.timestamp = firstTimestamp;
-    sendAccumulator(key, accumulator);
+    if (isCombining()) {
+      combineAccumulator(key, accumulator);
+    } else {
+      writer.writeAccumulator(key, accumulator);
+    }
     record.timestamp = currentTimestamp;
   }
 

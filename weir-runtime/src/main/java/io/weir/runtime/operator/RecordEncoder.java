@@ -14,6 +14,7 @@ import io.weir.runtime.plan.StateCatalog;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.record.ResultPath;
+import io.weir.runtime.record.VersionedCodec;
 import io.weir.state.KeyHash;
 import io.weir.state.StateKey;
 import java.util.function.Function;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordEncoder {
   private final Function<Object, Object> keyFunction;
   private final Codec<Object> keyCodec;
-  private final Codec<Object> valueCodec;
+  private final VersionedCodec<Object> valueCodec;
   private final boolean immutableTypes;
   private final CurrentRecord record;
   private final boolean stamped;
@@ -50,7 +51,7 @@ public final class RecordEncoder {
 
   /** Returns the codec of the values that {@code port} of {@code consumer} receives. */
   @SuppressWarnings("unchecked")
-  public static Codec<Object> createValueCodec(JobPlan.Vertex vertex, Node consumer, int port) {
+  public static VersionedCodec<Object> createValueCodec(JobPlan.Vertex vertex, Node consumer, int port) {
     return StateCatalog.createCodec(
         vertex,
         StateCatalog.getInputName(consumer, port),
@@ -61,7 +62,7 @@ public final class RecordEncoder {
     return keyFunction;
   }
 
-  public Codec<Object> getValueCodec() {
+  public VersionedCodec<Object> getValueCodec() {
     return valueCodec;
   }
 

@@ -58,7 +58,7 @@ public final class StateCatalog {
   }
 
   /** Returns the codec of the schema {@code name} of {@code vertex}. */
-  public static <T> Codec<T> createCodec(JobPlan.Vertex vertex, String name, Class<T> type) {
+  public static <T> VersionedCodec<T> createCodec(JobPlan.Vertex vertex, String name, Class<T> type) {
     JobPlan.StateSchema schema = findSchema(vertex.states(), name);
     if (schema == null || !schema.valueSchemas().getLast().equals(Codecs.getSchema(type))) {
       throw new IllegalArgumentException(

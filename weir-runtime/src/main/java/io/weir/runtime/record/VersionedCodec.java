@@ -27,8 +27,13 @@ public final class VersionedCodec<T> implements Codec<T> {
 
   @Override
   public void writeValue(T value, ByteWriter output) {
-    output.writeByte(currentIndex);
+    writeSchemaIndex(output);
     currentCodec.writeValue(value, output);
+  }
+
+  /** Starts a value that the caller continues in the current schema. */
+  public void writeSchemaIndex(ByteWriter output) {
+    output.writeByte(currentIndex);
   }
 
   @Override

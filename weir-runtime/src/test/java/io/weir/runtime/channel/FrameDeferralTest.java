@@ -87,6 +87,18 @@ final class FrameDeferralTest {
   }
 
   @Test
+  void defersTheBatchesOfAFastChannelOnlyUnderThePolicyAlways() {
+    for (int index = 0; index < 100; index++) {
+      sendBatch(0, BATCH_BYTES);
+      dataLink.forwardFrames(Long.MAX_VALUE);
+      grantLink.forwardFrames(Long.MAX_VALUE);
+    }
+    boolean always = policy == FrameDeferral.Policy.ALWAYS;
+    assertThat(dataLink.immediateCount).isEqualTo(always ? 0 : 100);
+    assertThat(grantLink.immediateCount == 1).isEqualTo(always);
+  }
+
+  @Test
   void aFlushDeliversADeferredBatchWithTheSameTime() {
     sendBatch(FrameDeferral.MAX_DELAY_NANOS, BATCH_BYTES);
     assertThat(dataLink.heldFrames).hasSize(1);
@@ -129,8 +141,7 @@ final class FrameDeferralTest {
       if (dataLink.forwardedFrames.isEmpty()) {
         channel.acceptGrant(grantLink.forwardedFrames.remove());
       } else {
-        int cost = Frames.getCost(dataLink.forwardedFrames.remove().length);
-        account.chargeCredit(cost);
+        int cost = account.chargeFrame(dataLink.forwardedFrames.remove());
         account.returnCredit(cost, WINDOW_BYTES);
       }
     }

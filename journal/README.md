@@ -64,6 +64,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Readings per CPU-second](efficiency.md)
 - [The output of a window close](window-close.md)
 - [Compact batches](compact-batches.md)
+- [The shuffle into windows](deferred-frames.md)
 - [Flow control and the cost of shm](transports.md)
 - [The placement of a small region](placement.md)
 - [Many lightly loaded workers](light-workers.md)

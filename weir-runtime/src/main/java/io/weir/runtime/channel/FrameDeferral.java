@@ -18,7 +18,9 @@ public final class FrameDeferral {
   /** When the frames of a channel may wait. */
   public enum Policy {
     NEVER,
-    /** Only frames that are far apart, so that a marker finds few records that are not processed. */
+    /**
+     * Only frames that are far apart, so that a marker finds few records that are not processed.
+     */
     WHILE_SLOW,
     ALWAYS
   }

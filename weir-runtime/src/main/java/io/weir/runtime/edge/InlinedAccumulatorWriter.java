@@ -47,13 +47,13 @@ final class InlinedAccumulatorWriter implements AccumulatorWriter {
 
   @Override
   public void writeRecord(Object value) {
-      Object key = requireNonNull(keyFunction.apply(value), "key is null");
-      // With one call before the branch, the accumulator would escape on both paths.
-      if (edge.isCombining()) {
-        edge.combineAccumulator(key, createAccumulator.apply(value, record));
-      } else {
-        writeAccumulator(key, createAccumulator.apply(value, record));
-      }
+    Object key = requireNonNull(keyFunction.apply(value), "key is null");
+    // With one call before the branch, the accumulator would escape on both paths.
+    if (edge.isCombining()) {
+      edge.combineAccumulator(key, createAccumulator.apply(value, record));
+    } else {
+      writeAccumulator(key, createAccumulator.apply(value, record));
+    }
   }
 
   @Override

@@ -19,9 +19,9 @@ import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.StateKey;
+import java.lang.invoke.MethodHandles;
 import java.util.Arrays;
 import java.util.Collections;
-import java.lang.invoke.MethodHandles;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -162,8 +162,7 @@ final class WindowEdge extends OutputEdge {
 
   @Override
   long getTime() {
-    return Math.min(
-        cacheTime, isCombining() ? heldTime : super.getTime());
+    return Math.min(cacheTime, isCombining() ? heldTime : super.getTime());
   }
 
   private HotKeyCache createCache(

@@ -51,7 +51,8 @@ public final class RecordEncoder {
 
   /** Returns the codec of the values that {@code port} of {@code consumer} receives. */
   @SuppressWarnings("unchecked")
-  public static VersionedCodec<Object> createValueCodec(JobPlan.Vertex vertex, Node consumer, int port) {
+  public static VersionedCodec<Object> createValueCodec(
+      JobPlan.Vertex vertex, Node consumer, int port) {
     return StateCatalog.createCodec(
         vertex,
         StateCatalog.getInputName(consumer, port),

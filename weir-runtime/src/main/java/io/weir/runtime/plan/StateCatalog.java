@@ -12,7 +12,6 @@ import io.weir.api.graph.Input;
 import io.weir.api.graph.Key;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
-import io.weir.api.io.Codec;
 import io.weir.api.state.ListSpec;
 import io.weir.api.state.MapSpec;
 import io.weir.api.state.StateSpec;
@@ -58,7 +57,8 @@ public final class StateCatalog {
   }
 
   /** Returns the codec of the schema {@code name} of {@code vertex}. */
-  public static <T> VersionedCodec<T> createCodec(JobPlan.Vertex vertex, String name, Class<T> type) {
+  public static <T> VersionedCodec<T> createCodec(
+      JobPlan.Vertex vertex, String name, Class<T> type) {
     JobPlan.StateSchema schema = findSchema(vertex.states(), name);
     if (schema == null || !schema.valueSchemas().getLast().equals(Codecs.getSchema(type))) {
       throw new IllegalArgumentException(

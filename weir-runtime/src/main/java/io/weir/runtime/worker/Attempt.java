@@ -190,7 +190,8 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
       hasMarker |= Frames.getType(channelFrame) == Frames.MARKER;
       if (receiver != null && Frames.isDeferred(channelFrame)) {
         deferredWakeUps.scheduleWakeUps();
-      } else if (receiver != null && (receivers.isEmpty() || !receiver.equals(receivers.getLast()))) {
+      } else if (receiver != null
+          && (receivers.isEmpty() || !receiver.equals(receivers.getLast()))) {
         receivers.add(receiver);
       }
     }

@@ -1,0 +1,36 @@
+# The shuffle into windows
+
+**Problem.** Live, the grid job spent 281 ns per reading on its shuffle and 270 on the task loop and wake-ups. With 8 million meters and 7.5 readings per window, no combiner absorbs any of that.
+
+## Method
+
+`benchmarks/workloads/shuffle/run 1500000 6000000 40` has the grid job's accumulator without Kafka: 12 sources and 12 window tasks on three workers and two hosts.
+It ran on 4 cores of a machine with two runnable threads per core, under async-profiler. Figures are ns per reading from the 20th to the 40th second, one run for each column, all with exact totals.
+The window table did not change, so its row shows the noise.
+
+| term | before | deferred frames | and the writer, 32 KiB | and the spare credit flag |
+| --- | --- | --- | --- | --- |
+| parking and waking event loops, timers | 154 | 58 | 52 | 43 |
+| network threads | 97 | 51 | 55 | 40 |
+| task loop | 78 | 41 | 45 | 32 |
+| encoding, sampling for the combiner | 74 | 61 | 59 | 54 |
+| copying and sending frames | 43 | 29 | 35 | 33 |
+| compression, both directions | 30 | 25 | 31 | 27 |
+| **sum** | **476** | **265** | **277** | **229** |
+| sources and window table | 477 | 393 | 439 | 374 |
+| context switches per second: event loops, network | 2,719, 1,262 | 622, 490 | 376, 479 | 266, 351 |
+
+## Wake-ups
+
+The first guess was that bytes and copies cost most. They were a third. Each batch of 16 KiB woke a window task for 150 records, each grant woke a source, and every source reported its time to every task ten times a second.
+The code of a slice also runs too rarely for the C2 compiler, and with cold caches.
+
+No output waits for a frame into a window before a close. Such frames now carry a flag, with which they wait in the link and in the receiver's queue. One timer of the attempt wakes the receivers after 100 ms.
+A sender sets the flag only while half of its window remains, so a saturated channel behaves as before. A marker and the flush for a close have no flag.
+
+**Failed: the receiver infers the sender's credit.** It repeated a deferred grant once it had received half of the window before it, as relayed channels did. It cannot tell whether that grant has arrived,
+so on a fast channel it repeated every one. A second flag now tells it whether the sender has spare credit.
+
+## The writer
+
+A copy of `InlinedAccumulatorWriter` for each edge inlines the key function, the accumulator's constructor and both codecs. Its gain is within the noise of this job, which has few types.

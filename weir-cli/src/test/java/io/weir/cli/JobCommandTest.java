@@ -1,5 +1,6 @@
 package io.weir.cli;
 
+import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +24,7 @@ final class JobCommandTest {
   private static final String SECRET = "s".repeat(43);
 
   private final List<String> changedPaths = new CopyOnWriteArrayList<>();
+  private volatile String repairReason = "";
 
   @ParameterizedTest
   @ValueSource(
@@ -32,6 +34,21 @@ final class JobCommandTest {
         "savepoint create counts"
       })
   void sendsTheIdThatItFirstResolved(String command, @TempDir Path directory) throws IOException {
+    assertThat(runCommand(command, directory)).isZero();
+    assertThat(changedPaths).isNotEmpty().allMatch(path -> path.startsWith("/api/jobs/counts-1/"));
+  }
+
+  @Test
+  void failsIfOneRegionRefusesARepair(@TempDir Path directory) throws IOException {
+    String command = "job repair set-position counts --operator input --offset earliest";
+    repairReason = "";
+    assertThat(runCommand(command, directory)).isZero();
+
+    repairReason = "except in one region: its state includes the records";
+    assertThat(runCommand(command, directory)).isNotZero();
+  }
+
+  private int runCommand(String command, Path directory) throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::answerRequest);
     server.start();
@@ -39,11 +56,10 @@ final class JobCommandTest {
       var arguments = new ArrayList<>(List.of(command.split(" ")));
       arguments.add("--coordinators=a=127.0.0.1:" + (server.getAddress().getPort() - 1));
       arguments.add("--secret-file=" + Files.writeString(directory.resolve("secret"), SECRET));
-      assertThat(new CommandLine(new Main()).execute(arguments.toArray(String[]::new))).isZero();
+      return new CommandLine(new Main()).execute(arguments.toArray(String[]::new));
     } finally {
       server.stop(0);
     }
-    assertThat(changedPaths).isNotEmpty().allMatch(path -> path.startsWith("/api/jobs/counts-1/"));
   }
 
   /** The name passes to another job at each change, and a cancellation needs two requests. */
@@ -56,10 +72,13 @@ final class JobCommandTest {
       if (exchange.getRequestMethod().equals("POST")) {
         changedPaths.add(exchange.getRequestURI().getPath());
       }
-      byte[] body =
-          "{\"id\":\"counts-%d\",\"done\":%b}"
-              .formatted(changedPaths.size() + 1, changedPaths.size() > 1)
-              .getBytes(UTF_8);
+      String json =
+          exchange.getRequestURI().getPath().endsWith("/repairs")
+              ? "{\"id\":2,\"epoch_millis\":0,\"command\":\"\",\"state\":\"APPLIED\",\"reason\":\"%s\"}"
+                  .formatted(repairReason)
+              : "{\"id\":\"counts-%d\",\"done\":%b}"
+                  .formatted(changedPaths.size() + 1, changedPaths.size() > 1);
+      byte[] body = json.getBytes(UTF_8);
       exchange.sendResponseHeaders(200, body.length);
       exchange.getResponseBody().write(body);
     }

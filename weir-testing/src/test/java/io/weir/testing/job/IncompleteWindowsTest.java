@@ -88,6 +88,38 @@ final class IncompleteWindowsTest {
     }
   }
 
+  /** The even number waits in the sink for the odd one before it, which waits in the join. */
+  @Test
+  void dropsTheRecordsThatWaitForTheirOrderAtARewind() {
+    Job job =
+        (graph, _) -> {
+          EventTime<Long> time = EventTime.<Long>ofLogTime().withoutJumpConfirmation();
+          var input = graph.readFrom("input", new InputLog(1).createSource(Long.class), time);
+          var versions = graph.readFrom("versions", new InputLog(1).createSource(Long.class), time);
+          input
+              .filter(number -> number % 2 == 1)
+              .keyBy(Long.class, number -> number)
+              .<Long, Long>joinTemporal(
+                  "join",
+                  versions.keyBy(Long.class, number -> number),
+                  Long.class,
+                  (number, _, output) -> output.emit(number))
+              .union(input.filter(number -> number % 2 == 0))
+              .map(String.class, number -> number + " 0")
+              .writeTo("output", new JobTestDriverTest.UnreachableSink());
+        };
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      driver.pipeInputAt("input", 0, START_MILLIS, 1L);
+      driver.pipeInputAt("input", 0, START_MILLIS, 2L);
+      assertThat(readResults(driver)).isEmpty();
+
+      driver.rewindJob(START, Map.of("weir.allow-dropped-state", "join"));
+      driver.finishInput();
+
+      assertThat(readResults(driver)).extracting(Result::start).containsExactly(1L, 2L);
+    }
+  }
+
   @Test
   void appliesADeclaredStartOnlyOnce() {
     Map<String, String> parameters = Map.of("start", START.formatText(), "time", "log");

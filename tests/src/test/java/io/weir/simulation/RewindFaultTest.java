@@ -122,7 +122,8 @@ final class RewindFaultTest {
   }
 
   private void checkRepetition(String sinkId, int partition) {
-    List<Integer> all = IntStream.range(0, ITEM_COUNT).filter(id -> id % 2 == partition).boxed().toList();
+    List<Integer> all =
+        IntStream.range(0, ITEM_COUNT).filter(id -> id % 2 == partition).boxed().toList();
     List<Integer> repeated = all.subList(START_ID / 2, all.size());
     List<Integer> actual = readIds(sinkId, partition);
     int prefixCount = actual.size() - repeated.size();
